@@ -1,0 +1,3 @@
+//! The `shapeshift` command.
+
+fn main() {}

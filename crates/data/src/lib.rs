@@ -1,0 +1,1 @@
+//! Corpus preparation, token shards and batch sampling.

@@ -1,0 +1,1 @@
+//! OpenAI-compatible HTTP API, metrics and dashboard.

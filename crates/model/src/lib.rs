@@ -1,0 +1,1 @@
+//! One pipeline stage: forward and backward passes, optimizer, transforms and codecs.

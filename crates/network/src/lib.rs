@@ -1,0 +1,1 @@
+//! Authenticated QUIC transport and a datagram-level link emulator.

@@ -1,0 +1,1 @@
+//! Runs the protocol state machines on sockets, disks and threads.

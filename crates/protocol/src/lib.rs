@@ -1,0 +1,1 @@
+//! The Shapeshift protocol as state machines without I/O.

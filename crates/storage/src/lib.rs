@@ -1,0 +1,1 @@
+//! Checksummed logs and atomically written files.
