@@ -1,0 +1,115 @@
+//! The `[placement]` section of a run's configuration.
+
+use serde::{Deserialize, Serialize};
+
+/// The smallest number of voters, which are stage 0's replicas, that a genesis may name.
+pub const MINIMUM_VOTER_COUNT: usize = 3;
+
+/// Rules that decide which identities receive which stage, and when.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlacementConfig {
+    /// Number of leading stages that only vetted identities receive. `None` is a quarter of the stages, rounded up.
+    pub guarded_stage_count: Option<usize>,
+    /// Whether only vetted identities receive the last stage.
+    pub guard_last_stage: bool,
+    /// A stage with fewer members receives the next eligible joiner and is exempt from pacing.
+    pub minimum_stage_size: usize,
+    /// The draw favors stages with fewer members than this. `None` is the stage's formation size.
+    pub target_stage_size: Option<usize>,
+    /// Replicas that each stage needs before training starts.
+    pub formation_size: usize,
+    /// Formation size of each stage. If not empty, it has one entry per stage and overrides `formation_size`.
+    pub formation_sizes: Vec<usize>,
+    /// Largest fraction of the stages that newcomers receive in one epoch. At least one stage is always allowed.
+    pub newcomer_stage_fraction: f64,
+    /// Turns off guarded stages, pacing and the random draw, so that a joiner receives the smallest stage.
+    ///
+    /// It gives the extraction audit a control in which the coalition must succeed. It is off because any coalition
+    /// can then collect the model. Turn it on only in that control; see `journal/placement.md`.
+    pub disable_defenses: bool,
+}
+
+/// An invalid value in [`PlacementConfig`].
+#[derive(Debug, thiserror::Error)]
+#[error("placement.{parameter} = {value}: {requirement}")]
+pub struct PlacementConfigError {
+    parameter: &'static str,
+    value: String,
+    requirement: String,
+}
+
+impl Default for PlacementConfig {
+    fn default() -> Self {
+        Self {
+            guarded_stage_count: None,
+            guard_last_stage: true,
+            minimum_stage_size: 3,
+            target_stage_size: None,
+            formation_size: 3,
+            formation_sizes: Vec::new(),
+            newcomer_stage_fraction: 0.25,
+            disable_defenses: false,
+        }
+    }
+}
+
+impl PlacementConfig {
+    /// Checks every parameter against a model of `stage_count` stages.
+    pub fn validate(&self, stage_count: usize) -> Result<(), PlacementConfigError> {
+        let require = |is_valid: bool, parameter, value: &dyn std::fmt::Debug, requirement: &str| {
+            let error =
+                || PlacementConfigError { parameter, value: format!("{value:?}"), requirement: requirement.into() };
+            is_valid.then_some(()).ok_or_else(error)
+        };
+        let guarded_count = self.get_leading_guarded_count(stage_count);
+        let guarded_range = format!("must be from 1 (stage 0 holds the voters) to stage_count = {stage_count}");
+        require((1..=stage_count).contains(&guarded_count), "guarded_stage_count", &guarded_count, &guarded_range)?;
+        let two_holders = "must be at least 2, because a saved version needs two holders";
+        require(self.minimum_stage_size >= 2, "minimum_stage_size", &self.minimum_stage_size, two_holders)?;
+        require(self.formation_size >= 2, "formation_size", &self.formation_size, two_holders)?;
+        let sizes = &self.formation_sizes;
+        require(sizes.iter().all(|&size| size >= 2), "formation_sizes", sizes, &format!("each entry {two_holders}"))?;
+        let size_count = format!("must be empty or have stage_count = {stage_count} entries");
+        require(sizes.is_empty() || sizes.len() == stage_count, "formation_sizes", sizes, &size_count)?;
+        let target_size = self.target_stage_size.unwrap_or(2);
+        require(target_size >= 2, "target_stage_size", &target_size, two_holders)?;
+        let fraction = self.newcomer_stage_fraction;
+        require(fraction > 0.0 && fraction <= 1.0, "newcomer_stage_fraction", &fraction, "must be in (0, 1]")
+    }
+
+    fn get_leading_guarded_count(&self, stage_count: usize) -> usize {
+        self.guarded_stage_count.unwrap_or(stage_count.div_ceil(4))
+    }
+
+    /// Returns whether only vetted identities receive `stage_index`.
+    pub fn is_guarded(&self, stage_index: usize, stage_count: usize) -> bool {
+        !self.disable_defenses
+            && (stage_index < self.get_leading_guarded_count(stage_count)
+                || (self.guard_last_stage && stage_index + 1 == stage_count))
+    }
+
+    /// Returns the number of replicas that `stage_index` needs before training starts.
+    pub fn get_formation_size(&self, stage_index: usize) -> usize {
+        let size = self.formation_sizes.get(stage_index).copied().unwrap_or(self.formation_size);
+        if stage_index == 0 { size.max(MINIMUM_VOTER_COUNT) } else { size }
+    }
+
+    /// Returns the size below which `stage_index` is depleted. It never exceeds the stage's formation size.
+    pub fn get_minimum_size(&self, stage_index: usize) -> usize {
+        self.minimum_stage_size.min(self.get_formation_size(stage_index))
+    }
+
+    /// Returns the size below which the draw favors `stage_index`.
+    pub fn get_target_size(&self, stage_index: usize) -> usize {
+        self.target_stage_size.unwrap_or_else(|| self.get_formation_size(stage_index))
+    }
+
+    /// Returns the number of distinct stages that newcomers may receive in one epoch.
+    pub fn get_newcomer_stage_limit(&self, stage_count: usize) -> usize {
+        if self.disable_defenses {
+            return stage_count;
+        }
+        ((stage_count as f64 * self.newcomer_stage_fraction) as usize).max(1)
+    }
+}

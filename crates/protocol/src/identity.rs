@@ -1,0 +1,140 @@
+//! Ed25519 identities and domain-separated signatures over serializable values.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// An Ed25519 public key. It identifies a node or a founder and is also a node's network address.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// An Ed25519 secret key. It is zeroized on drop and redacted in `Debug` output.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+/// An Ed25519 signature, stored as its `R` and `s` components.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+/// A string that is not the hexadecimal form of a key.
+#[derive(Debug, thiserror::Error)]
+#[error("invalid public key {0:?}: expected 64 hexadecimal digits")]
+pub struct ParseKeyError(String);
+
+/// Returns the BLAKE3 digest of `value`'s postcard encoding, separated by `domain`.
+pub fn compute_digest<T: Serialize + ?Sized>(domain: &str, value: &T) -> [u8; 32] {
+    let bytes = postcard::to_stdvec(&(domain, value)).expect("protocol types have a postcard encoding");
+    blake3::hash(&bytes).into()
+}
+
+impl PublicKey {
+    /// Returns whether `signature` is this key's signature over `value` in `domain`.
+    pub fn verify<T: Serialize + ?Sized>(&self, domain: &str, value: &T, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(&compute_digest(domain, value), &signature).is_ok())
+    }
+
+    /// Returns the first eight hexadecimal digits, for logs and tables.
+    pub fn to_short_string(&self) -> String {
+        hex::encode(&self.0[..4])
+    }
+}
+
+impl SecretKey {
+    /// Builds the key from its 32-byte seed.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&bytes))
+    }
+
+    /// Returns the key's 32-byte seed.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Returns the matching public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// Signs `value`. A signature made in one `domain` does not verify in another.
+    pub fn sign<T: Serialize + ?Sized>(&self, domain: &str, value: &T) -> Signature {
+        let signature = self.0.sign(&compute_digest(domain, value));
+        Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.to_short_string())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey(public_key = {:?})", self.get_public_key())
+    }
+}
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Signature({})", hex::encode(&self.0[0][..4]))
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = ParseKeyError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(text, &mut bytes).map_err(|_| ParseKeyError(text.to_owned()))?;
+        Ok(Self(bytes))
+    }
+}
+
+/// Text formats hold the hexadecimal form; binary formats hold the 32 bytes.
+impl Serialize for PublicKey {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
+    }
+}
+
+impl<'de> Deserialize<'de> for PublicKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+        } else {
+            <[u8; 32]>::deserialize(deserializer).map(Self)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signature_is_bound_to_key_domain_and_value() {
+        let key = SecretKey::from_bytes([1; 32]);
+        let signature = key.sign("domain", &7_u64);
+        assert!(key.get_public_key().verify("domain", &7_u64, &signature));
+        assert!(!key.get_public_key().verify("other domain", &7_u64, &signature));
+        assert!(!key.get_public_key().verify("domain", &8_u64, &signature));
+        assert!(!SecretKey::from_bytes([2; 32]).get_public_key().verify("domain", &7_u64, &signature));
+    }
+
+    #[test]
+    fn public_key_round_trips_through_text() {
+        let public_key = SecretKey::from_bytes([3; 32]).get_public_key();
+        assert_eq!(public_key.to_string().parse::<PublicKey>().unwrap(), public_key);
+        assert!("abcd".parse::<PublicKey>().is_err());
+    }
+}
