@@ -1,0 +1,17 @@
+//! One module per subcommand. Each exports `Arguments` and `run_command`.
+
+mod completions;
+
+/// The subcommands, in the order that `--help` lists them.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a shell completion script.
+    Completions(completions::Arguments),
+}
+
+/// Runs one subcommand to completion.
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Completions(arguments) => completions::run_command(arguments),
+    }
+}
