@@ -1,0 +1,144 @@
+//! The model's shape and its division into stages.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ModelError;
+
+/// The upper bound of every dimension, which keeps products of dimensions far from overflow.
+const MAX_DIMENSION: usize = 1 << 20;
+const MAX_BLOCK_COUNT: usize = 1 << 12;
+
+/// The operand type of the matrix products in training passes. Sums, weights, updates and inference are always f32.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TrainingPrecision {
+    /// The same bits on every CPU.
+    #[default]
+    F32,
+    /// bf16 dot products on CPUs with AVX-512 BF16, and f32 on the others.
+    Bf16,
+}
+
+/// The shape of a Llama-style decoder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ModelConfig {
+    /// The number of pipeline stages.
+    pub stage_count: usize,
+    /// The total number of blocks, spread evenly; a stage may have none. `None` means one a stage.
+    pub block_count: Option<usize>,
+    /// The width of the residual stream.
+    pub width: usize,
+    /// The hidden width of the SwiGLU feed-forward network.
+    pub ffn_width: usize,
+    /// The number of query heads.
+    pub head_count: usize,
+    /// The number of key and value heads. `None` means `head_count`.
+    pub key_value_head_count: Option<usize>,
+    /// The number of tokens in a training sequence. Inference is not limited by it.
+    pub sequence_length: usize,
+    /// The number of distinct tokens.
+    pub vocabulary_size: usize,
+    /// The base of the rotary position embedding's frequencies.
+    pub rope_theta: f32,
+    /// The constant that RMSNorm adds to the mean square.
+    pub norm_epsilon: f32,
+    /// The width of a narrow boundary, with trainable exit and entry matrices. `None` means a frozen square exit.
+    pub boundary_width: Option<usize>,
+    /// The operand type of the products in forward and backward passes.
+    pub training_precision: TrainingPrecision,
+}
+
+impl Default for ModelConfig {
+    fn default() -> Self {
+        Self {
+            stage_count: 32,
+            block_count: None,
+            width: 128,
+            ffn_width: 352,
+            head_count: 4,
+            key_value_head_count: None,
+            sequence_length: 128,
+            vocabulary_size: 256,
+            rope_theta: 10_000.0,
+            norm_epsilon: 1e-5,
+            boundary_width: None,
+            training_precision: TrainingPrecision::default(),
+        }
+    }
+}
+
+impl ModelConfig {
+    /// Checks every parameter. All other functions of this crate assume a valid configuration.
+    pub fn validate(&self) -> Result<(), ModelError> {
+        let key_value_head_count = self.get_key_value_head_count();
+        for (parameter, value, maximum) in [
+            ("model.stage_count", self.stage_count, MAX_BLOCK_COUNT),
+            ("model.block_count", self.get_block_count(), MAX_BLOCK_COUNT),
+            ("model.width", self.width, MAX_DIMENSION),
+            ("model.ffn_width", self.ffn_width, MAX_DIMENSION),
+            ("model.head_count", self.head_count, self.width),
+            ("model.key_value_head_count", key_value_head_count, self.head_count),
+            ("model.sequence_length", self.sequence_length, MAX_DIMENSION),
+            ("model.vocabulary_size", self.vocabulary_size, MAX_DIMENSION),
+            ("model.boundary_width", self.get_boundary_width(), self.width),
+        ] {
+            let requirement = format!("must be between 1 and {maximum}");
+            ModelError::check_config((1..=maximum).contains(&value), parameter, value, requirement)?;
+        }
+        ModelError::check_config(
+            self.width.is_multiple_of(2 * self.head_count),
+            "model.width",
+            self.width,
+            format!("must be a multiple of twice head_count {}", self.head_count),
+        )?;
+        ModelError::check_config(
+            self.head_count.is_multiple_of(key_value_head_count),
+            "model.key_value_head_count",
+            key_value_head_count,
+            format!("must divide head_count {}", self.head_count),
+        )?;
+        for (parameter, value) in [("model.rope_theta", self.rope_theta), ("model.norm_epsilon", self.norm_epsilon)] {
+            ModelError::check_config(
+                value.is_normal() && value > 0.0,
+                parameter,
+                value,
+                "must be finite and positive",
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns the total number of blocks.
+    pub fn get_block_count(&self) -> usize {
+        self.block_count.unwrap_or(self.stage_count)
+    }
+
+    /// Returns the model-wide indices of a stage's blocks.
+    pub fn get_stage_blocks(&self, stage_index: usize) -> Range<usize> {
+        let get_first_block = |index: usize| (index * self.get_block_count() + self.stage_count / 2) / self.stage_count;
+        get_first_block(stage_index)..get_first_block(stage_index + 1)
+    }
+
+    /// Returns the number of key and value heads.
+    pub fn get_key_value_head_count(&self) -> usize {
+        self.key_value_head_count.unwrap_or(self.head_count)
+    }
+
+    /// Returns the width of one attention head.
+    pub fn get_head_width(&self) -> usize {
+        self.width / self.head_count
+    }
+
+    /// Returns the width of all key heads together, which is also that of all value heads.
+    pub fn get_key_value_width(&self) -> usize {
+        self.get_key_value_head_count() * self.get_head_width()
+    }
+
+    /// Returns the number of values per token that cross a boundary.
+    pub fn get_boundary_width(&self) -> usize {
+        self.boundary_width.unwrap_or(self.width)
+    }
+}

@@ -1,0 +1,158 @@
+//! The position, shape and role of each matrix in a stage's flat buffer.
+//!
+//! Matrices are row-major and act on row vectors, `y = x W`. The exception is the head, which has one row per token
+//! like the embedding: `logits = x Wᵀ`.
+
+use std::ops::Range;
+
+use shapeshift_kernels::{MatrixView, MatrixViewMut};
+
+use crate::ModelConfig;
+
+/// The function of a matrix. The variants are in buffer order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MatrixRole {
+    /// `vocabulary_size x width`, at stage 0.
+    Embedding,
+    /// `boundary_width x width`, after a narrow boundary.
+    Entry,
+    /// `width x width`.
+    Query,
+    /// `width x key_value_width`.
+    Key,
+    /// `width x key_value_width`.
+    Value,
+    /// `width x width`.
+    AttentionOutput,
+    /// `width x ffn_width`.
+    Gate,
+    /// `width x ffn_width`.
+    Up,
+    /// `ffn_width x width`.
+    Down,
+    /// `vocabulary_size x width`, at the last stage.
+    Head,
+    /// `width x boundary_width`, at every stage but the last. Trainable only before a narrow boundary.
+    Exit,
+}
+
+/// The vector space that indexes a matrix's rows or columns.
+///
+/// Folding maps `W` to `Rᵀ W C`, where `R` and `C` are the transforms of its row and column bases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// Tokens, attention heads or feed-forward units: never transformed.
+    Fixed,
+    /// The stage's residual stream. Without a narrow boundary it is also the incoming boundary's basis; with one, and
+    /// at stage 0, its transform is private to the stage.
+    Residual,
+    /// The incoming narrow boundary.
+    Incoming,
+    /// The outgoing boundary.
+    Outgoing,
+}
+
+/// One matrix of a stage.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MatrixLayout {
+    /// The tensor name, such as `embedding` or `blocks.7.query`, with the model-wide block index.
+    pub name: String,
+    pub role: MatrixRole,
+    /// The model-wide index of the block that holds the matrix.
+    pub block_index: Option<usize>,
+    pub row_count: usize,
+    pub column_count: usize,
+    /// The index of the first element in the flat buffer.
+    pub offset: usize,
+    pub row_basis: Basis,
+    pub column_basis: Basis,
+    /// False only for the square exit matrix.
+    pub is_trainable: bool,
+}
+
+impl MatrixLayout {
+    /// Returns the matrix's index range in the flat buffer.
+    pub fn get_range(&self) -> Range<usize> {
+        self.offset..self.offset + self.row_count * self.column_count
+    }
+
+    /// Views the matrix in a flat buffer with this layout.
+    pub fn get_view<'a, T>(&self, buffer: &'a [T]) -> MatrixView<'a, T> {
+        MatrixView::new(&buffer[self.get_range()], self.row_count, self.column_count)
+    }
+
+    /// Mutably views the matrix in a flat buffer with this layout.
+    pub fn get_view_mut<'a, T>(&self, buffer: &'a mut [T]) -> MatrixViewMut<'a, T> {
+        MatrixViewMut::new(&mut buffer[self.get_range()], self.row_count, self.column_count)
+    }
+}
+
+/// All matrices of a stage, without padding. The trainable ones are a prefix, so weights and gradients share offsets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    matrices: Vec<MatrixLayout>,
+}
+
+impl Layout {
+    /// Lists the matrices of one stage.
+    pub fn new(config: &ModelConfig, stage_index: usize) -> Self {
+        let fixed = |size| (size, Basis::Fixed);
+        let residual = (config.width, Basis::Residual);
+        let is_narrow = config.boundary_width.is_some();
+        let mut matrices: Vec<MatrixLayout> = Vec::new();
+        let mut add_matrix = |name: &str, role, block_index: Option<usize>, rows, columns| {
+            let ((row_count, row_basis), (column_count, column_basis)) = (rows, columns);
+            matrices.push(MatrixLayout {
+                name: block_index.map_or_else(|| name.to_owned(), |index| format!("blocks.{index}.{name}")),
+                role,
+                block_index,
+                row_count,
+                column_count,
+                offset: matrices.last().map_or(0, |matrix| matrix.get_range().end),
+                row_basis,
+                column_basis,
+                is_trainable: role != MatrixRole::Exit || is_narrow,
+            });
+        };
+        if stage_index == 0 {
+            add_matrix("embedding", MatrixRole::Embedding, None, fixed(config.vocabulary_size), residual);
+        } else if is_narrow {
+            add_matrix("entry", MatrixRole::Entry, None, (config.get_boundary_width(), Basis::Incoming), residual);
+        }
+        for block_index in config.get_stage_blocks(stage_index).map(Some) {
+            add_matrix("query", MatrixRole::Query, block_index, residual, fixed(config.width));
+            add_matrix("key", MatrixRole::Key, block_index, residual, fixed(config.get_key_value_width()));
+            add_matrix("value", MatrixRole::Value, block_index, residual, fixed(config.get_key_value_width()));
+            add_matrix("attention_output", MatrixRole::AttentionOutput, block_index, fixed(config.width), residual);
+            add_matrix("gate", MatrixRole::Gate, block_index, residual, fixed(config.ffn_width));
+            add_matrix("up", MatrixRole::Up, block_index, residual, fixed(config.ffn_width));
+            add_matrix("down", MatrixRole::Down, block_index, fixed(config.ffn_width), residual);
+        }
+        if stage_index + 1 == config.stage_count {
+            add_matrix("head", MatrixRole::Head, None, fixed(config.vocabulary_size), residual);
+        } else {
+            add_matrix("exit", MatrixRole::Exit, None, residual, (config.get_boundary_width(), Basis::Outgoing));
+        }
+        Self { matrices }
+    }
+
+    /// Returns the matrices in buffer order.
+    pub fn get_matrices(&self) -> &[MatrixLayout] {
+        &self.matrices
+    }
+
+    /// Returns the trainable matrices in buffer order.
+    pub fn get_trainable_matrices(&self) -> &[MatrixLayout] {
+        &self.matrices[..self.matrices.partition_point(|matrix| matrix.is_trainable)]
+    }
+
+    /// Returns the length of the weight buffer.
+    pub fn get_value_count(&self) -> usize {
+        self.matrices.last().map_or(0, |matrix| matrix.get_range().end)
+    }
+
+    /// Returns the length of the gradient buffer. It is 0 for a middle stage without blocks.
+    pub fn get_trainable_value_count(&self) -> usize {
+        self.get_trainable_matrices().last().map_or(0, |matrix| matrix.get_range().end)
+    }
+}

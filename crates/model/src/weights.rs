@@ -1,0 +1,81 @@
+//! A stage's weights and the sum of their gradients.
+
+use crate::{Layout, ModelConfig, ModelError};
+
+/// The immutable weights of one stage.
+pub struct StageWeights {
+    config: ModelConfig,
+    stage_index: usize,
+    layout: Layout,
+    values: Vec<f32>,
+}
+
+impl StageWeights {
+    /// Wraps a flat buffer in the order of [`Layout::new`].
+    pub fn new(config: &ModelConfig, stage_index: usize, values: Vec<f32>) -> Result<Self, ModelError> {
+        ModelError::check_config(
+            stage_index < config.stage_count,
+            "stage_index",
+            stage_index,
+            format!("must be below stage_count {}", config.stage_count),
+        )?;
+        let layout = Layout::new(config, stage_index);
+        ModelError::check_length("weight buffer", values.len(), layout.get_value_count())?;
+        Ok(Self { config: config.clone(), stage_index, layout, values })
+    }
+
+    /// Returns the model's configuration.
+    pub fn get_config(&self) -> &ModelConfig {
+        &self.config
+    }
+
+    /// Returns the stage's index in the pipeline.
+    pub fn get_stage_index(&self) -> usize {
+        self.stage_index
+    }
+
+    /// Returns whether the stage ends in the head.
+    pub fn is_last_stage(&self) -> bool {
+        self.stage_index + 1 == self.config.stage_count
+    }
+
+    /// Returns the layout of the flat buffer.
+    pub fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Returns the flat buffer.
+    pub fn as_slice(&self) -> &[f32] {
+        &self.values
+    }
+}
+
+/// Omits the values, which are secret.
+impl std::fmt::Debug for StageWeights {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_struct("StageWeights").field("stage_index", &self.stage_index).finish_non_exhaustive()
+    }
+}
+
+/// The sum of microbatch gradients, in the layout of the stage's trainable matrices.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GradientSum {
+    values: Vec<f32>,
+}
+
+impl GradientSum {
+    /// Returns a zero gradient for `weights`.
+    pub fn new(weights: &StageWeights) -> Self {
+        Self { values: vec![0.0; weights.layout.get_trainable_value_count()] }
+    }
+
+    /// Returns the flat buffer.
+    pub fn as_slice(&self) -> &[f32] {
+        &self.values
+    }
+
+    /// Returns the flat buffer for modification.
+    pub fn as_mut_slice(&mut self) -> &mut [f32] {
+        &mut self.values
+    }
+}
