@@ -1,0 +1,231 @@
+//! Crash-safe files and logs in one directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use bytes::Bytes;
+
+use crate::log_format::{FORMAT_VERSION, UnsupportedVersion, decode_log, encode_records};
+use crate::{FileSystem, StorageError};
+
+const LOG_SUFFIX: &str = ".log";
+const TEMPORARY_SUFFIX: &str = ".partial";
+
+/// Everything that a directory holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Contents {
+    /// The files written by [`Store::write_file`]. They have no checksum; the caller verifies them.
+    pub files: BTreeMap<String, Bytes>,
+    /// Each log's records up to its first bad checksum.
+    pub logs: BTreeMap<String, Vec<Bytes>>,
+    /// The logs that had invalid bytes after their last valid record, from a torn write or from corruption.
+    pub truncated_logs: BTreeSet<String>,
+}
+
+/// What a log needs before the next append.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Repair {
+    #[default]
+    None,
+    /// Invalid bytes may follow the last record.
+    Truncate,
+    /// A sync failed. The kernel may have dropped the dirty pages, so a later sync would not write them.
+    Rewrite,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct LogState {
+    valid_byte_count: usize,
+    repair: Repair,
+    is_name_durable: bool,
+}
+
+/// Crash-safe files and logs in one directory. Names that end in `.log` are logs. Every call blocks.
+///
+/// A failed call may or may not have taken effect. It never affects earlier or later calls.
+#[derive(Debug)]
+pub struct Store<F> {
+    file_system: F,
+    logs: BTreeMap<String, LogState>,
+}
+
+/// Reads a directory without modifying it.
+pub fn read_contents(file_system: &impl FileSystem) -> Result<Contents, StorageError> {
+    scan_directory(file_system).map(|(contents, _)| contents)
+}
+
+fn describe_error(
+    file_system: &impl FileSystem,
+    operation: &'static str,
+    name: &str,
+    source: io::Error,
+) -> StorageError {
+    StorageError::Io { operation, path: file_system.get_directory().join(name), source }
+}
+
+fn scan_directory(file_system: &impl FileSystem) -> Result<(Contents, BTreeMap<String, LogState>), StorageError> {
+    let mut contents = Contents::default();
+    let mut states = BTreeMap::new();
+    let names = file_system.list_files().map_err(|source| describe_error(file_system, "list", "", source))?;
+    for name in names.into_iter().filter(|name| !name.ends_with(TEMPORARY_SUFFIX)) {
+        let bytes =
+            file_system.read_file(&name).map_err(|source| describe_error(file_system, "read", &name, source))?;
+        let bytes = Bytes::from(bytes);
+        if !name.ends_with(LOG_SUFFIX) {
+            contents.files.insert(name, bytes);
+            continue;
+        }
+        let log = decode_log(&bytes).map_err(|UnsupportedVersion(version)| StorageError::UnsupportedVersion {
+            path: file_system.get_directory().join(&name),
+            version,
+            expected_version: FORMAT_VERSION,
+        })?;
+        let mut state = LogState { valid_byte_count: log.valid_byte_count, ..LogState::default() };
+        if log.valid_byte_count < bytes.len() {
+            state.repair = Repair::Truncate;
+            contents.truncated_logs.insert(name.clone());
+        }
+        states.insert(name.clone(), state);
+        contents.logs.insert(name, log.records);
+    }
+    Ok((contents, states))
+}
+
+fn validate_name(name: &str, is_log_expected: Option<bool>) -> Result<(), StorageError> {
+    let requirement = if matches!(name, "" | "." | "..") || name.contains('/') {
+        "expected one path component"
+    } else if name.ends_with(TEMPORARY_SUFFIX) {
+        "the suffix .partial is reserved"
+    } else if is_log_expected.is_some_and(|is_log| is_log != name.ends_with(LOG_SUFFIX)) {
+        "logs, and only logs, end in .log"
+    } else {
+        return Ok(());
+    };
+    Err(StorageError::InvalidName { name: name.to_owned(), requirement })
+}
+
+impl<F: FileSystem> Store<F> {
+    /// Reads the directory and removes the temporary files of interrupted writes. Needs no free space.
+    ///
+    /// The returned contents are durable, even if the process that wrote them died before it synced.
+    pub fn open(file_system: F) -> Result<(Self, Contents), StorageError> {
+        let (contents, logs) = scan_directory(&file_system)?;
+        let store = Self { file_system, logs };
+        store.sync_existing_files().map_err(|source| describe_error(&store.file_system, "sync", "", source))?;
+        Ok((store, contents))
+    }
+
+    /// Creates or replaces a file atomically and durably.
+    pub fn write_file(&mut self, name: &str, bytes: &[u8]) -> Result<(), StorageError> {
+        validate_name(name, Some(false))?;
+        self.replace_file(name, bytes)
+            .and_then(|()| self.file_system.sync_directory())
+            .map_err(|source| describe_error(&self.file_system, "write", name, source))
+    }
+
+    /// Creates or replaces a log atomically and durably.
+    pub fn replace_log(&mut self, name: &str, records: &[Bytes]) -> Result<(), StorageError> {
+        validate_name(name, Some(true))?;
+        self.write_log(name, &encode_records(0, records))
+            .and_then(|()| self.sync_log_name(name))
+            .map_err(|source| describe_error(&self.file_system, "write", name, source))
+    }
+
+    /// Appends one record, creating the log if necessary. With `sync`, it and all earlier records become durable.
+    pub fn append_log(&mut self, name: &str, record: &[u8], sync: bool) -> Result<(), StorageError> {
+        self.append_records(name, &[record], sync)
+    }
+
+    /// Appends several records with one write. A power loss before the sync may keep any prefix of them.
+    pub fn append_records(&mut self, name: &str, records: &[impl AsRef<[u8]>], sync: bool) -> Result<(), StorageError> {
+        validate_name(name, Some(true))?;
+        self.repair_log(name)
+            .and_then(|()| self.extend_log(name, records, sync))
+            .map_err(|source| describe_error(&self.file_system, "append to", name, source))
+    }
+
+    /// Deletes a file or log durably. Deleting a missing one succeeds.
+    pub fn delete(&mut self, name: &str) -> Result<(), StorageError> {
+        validate_name(name, None)?;
+        let result = self.file_system.remove_file(name).and_then(|()| {
+            self.logs.remove(name);
+            self.file_system.sync_directory()
+        });
+        result.map_err(|source| describe_error(&self.file_system, "delete", name, source))
+    }
+
+    fn sync_existing_files(&self) -> io::Result<()> {
+        let names = self.file_system.list_files()?;
+        for name in &names {
+            if name.ends_with(TEMPORARY_SUFFIX) {
+                self.file_system.remove_file(name)?;
+            } else if name.ends_with(LOG_SUFFIX) {
+                self.file_system.sync_file(name)?;
+            }
+        }
+        if names.is_empty() { Ok(()) } else { self.file_system.sync_directory() }
+    }
+
+    /// Replaces `name` by a rename. The caller syncs the directory.
+    fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        self.file_system.remove_file(&temporary_name)?;
+        let result = (self.file_system.append_file(&temporary_name, bytes))
+            .and_then(|()| self.file_system.sync_file(&temporary_name))
+            .and_then(|()| self.file_system.rename_file(&temporary_name, name));
+        if result.is_err() {
+            // Frees the space. If this fails too, the next write or open removes the file.
+            self.file_system.remove_file(&temporary_name).ok();
+        }
+        result
+    }
+
+    fn write_log(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.replace_file(name, bytes)?;
+        self.logs.insert(name.to_owned(), LogState { valid_byte_count: bytes.len(), ..LogState::default() });
+        Ok(())
+    }
+
+    fn sync_log_name(&mut self, name: &str) -> io::Result<()> {
+        if let Some(state) = self.logs.get_mut(name).filter(|state| !state.is_name_durable) {
+            self.file_system.sync_directory()?;
+            state.is_name_durable = true;
+        }
+        Ok(())
+    }
+
+    fn repair_log(&mut self, name: &str) -> io::Result<()> {
+        let Some(state) = self.logs.get_mut(name) else { return Ok(()) };
+        match state.repair {
+            Repair::None => {}
+            Repair::Truncate => {
+                // The sync keeps discarded records from reappearing after the new ones.
+                match self.file_system.truncate_file(name, state.valid_byte_count as u64) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound && state.valid_byte_count == 0 => {}
+                    result => {
+                        result?;
+                        self.file_system.sync_file(name).inspect_err(|_| state.repair = Repair::Rewrite)?;
+                    }
+                }
+                state.repair = Repair::None;
+            }
+            Repair::Rewrite => {
+                let mut bytes = self.file_system.read_file(name)?;
+                bytes.truncate(state.valid_byte_count);
+                self.write_log(name, &bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn extend_log(&mut self, name: &str, records: &[impl AsRef<[u8]>], sync: bool) -> io::Result<()> {
+        let state = self.logs.entry(name.to_owned()).or_default();
+        let bytes = encode_records(state.valid_byte_count, records);
+        self.file_system.append_file(name, &bytes).inspect_err(|_| state.repair = Repair::Truncate)?;
+        if sync {
+            self.file_system.sync_file(name).inspect_err(|_| state.repair = Repair::Rewrite)?;
+        }
+        state.valid_byte_count += bytes.len();
+        if sync { self.sync_log_name(name) } else { Ok(()) }
+    }
+}
