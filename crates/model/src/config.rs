@@ -47,6 +47,10 @@ pub struct ModelConfig {
     pub norm_epsilon: f32,
     /// The width of a narrow boundary, with trainable exit and entry matrices. `None` means a frozen square exit.
     pub boundary_width: Option<usize>,
+    /// The largest width that gets a Haar-distributed transform. Wider bases get randomized Hadamard rounds, whose
+    /// cost per weight grows with the logarithm of the width. Raise it to use Haar transforms everywhere, if slower
+    /// rotations are acceptable (`journal/transforms.md`).
+    pub max_haar_width: usize,
     /// The operand type of the products in forward and backward passes.
     pub training_precision: TrainingPrecision,
 }
@@ -65,6 +69,7 @@ impl Default for ModelConfig {
             rope_theta: 10_000.0,
             norm_epsilon: 1e-5,
             boundary_width: None,
+            max_haar_width: 256,
             training_precision: TrainingPrecision::default(),
         }
     }

@@ -15,6 +15,12 @@ pub enum ModelError {
     /// An input or operation does not apply to this stage.
     #[error("invalid input for stage {stage_index}: {reason}")]
     InvalidInput { stage_index: usize, reason: String },
+    /// A received or stored tensor has an infinite or NaN value.
+    #[error("{name} has a non-finite value")]
+    NonFinite { name: String },
+    /// A stage file is malformed or belongs to another stage or model shape.
+    #[error("invalid stage file: {reason}")]
+    InvalidSnapshot { reason: String },
 }
 
 impl ModelError {

@@ -1,0 +1,71 @@
+//! The wire formats of activations, activation gradients and weight gradients.
+
+mod gradient;
+mod quantize;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ModelError;
+pub use gradient::GradientCodec;
+use quantize::{UNCOMPRESSED_BITS, dequantize_rows, get_row_byte_count, is_supported, quantize_rows};
+
+/// Bits per value on each kind of link: 2 to 8, 16, or 32 for uncompressed f32. `journal/codecs.md` gives the cost in
+/// loss of each width.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CodecConfig {
+    /// Activations sent to the next stage.
+    pub activation_bits: u8,
+    /// Activation gradients sent to the previous stage.
+    pub gradient_bits: u8,
+    /// Weight gradients exchanged within a stage.
+    pub reduction_bits: u8,
+}
+
+impl Default for CodecConfig {
+    fn default() -> Self {
+        Self { activation_bits: 8, gradient_bits: 8, reduction_bits: 8 }
+    }
+}
+
+impl CodecConfig {
+    /// Plain f32 on every link.
+    pub const UNCOMPRESSED: Self = Self {
+        activation_bits: UNCOMPRESSED_BITS,
+        gradient_bits: UNCOMPRESSED_BITS,
+        reduction_bits: UNCOMPRESSED_BITS,
+    };
+
+    /// Checks that every bit width is supported.
+    pub fn validate(&self) -> Result<(), ModelError> {
+        check_bits("codec.activation_bits", self.activation_bits)?;
+        check_bits("codec.gradient_bits", self.gradient_bits)?;
+        check_bits("codec.reduction_bits", self.reduction_bits)
+    }
+}
+
+fn check_bits(parameter: &'static str, bits: u8) -> Result<(), ModelError> {
+    ModelError::check_config(is_supported(bits), parameter, bits, "must be 2 to 8, 16 or 32")
+}
+
+/// Returns the length of the output of [`encode_rows`].
+pub fn get_encoded_byte_count(row_count: usize, row_width: usize, bits: u8) -> usize {
+    row_count.saturating_mul(get_row_byte_count(row_width, bits))
+}
+
+/// Encodes a row-major matrix with one scale per row. `bits` must have passed [`CodecConfig::validate`].
+pub fn encode_rows(values: &[f32], row_width: usize, bits: u8) -> Vec<u8> {
+    let mut bytes = vec![0; get_encoded_byte_count(values.len() / row_width, row_width, bits)];
+    quantize_rows(values, row_width, bits, &mut bytes);
+    bytes
+}
+
+/// Inverts [`encode_rows`]. Refuses a wrong length and non-finite values.
+pub fn decode_rows(bytes: &[u8], row_count: usize, row_width: usize, bits: u8) -> Result<Vec<f32>, ModelError> {
+    check_bits("bits", bits)?;
+    ModelError::check_config(row_width > 0, "row_width", row_width, "must be positive")?;
+    ModelError::check_length("encoded rows", bytes.len(), get_encoded_byte_count(row_count, row_width, bits))?;
+    let mut values = vec![0.0; row_count * row_width];
+    dequantize_rows(bytes, row_width, bits, &mut values)?;
+    Ok(values)
+}

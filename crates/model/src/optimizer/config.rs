@@ -1,0 +1,93 @@
+//! Optimizer hyperparameters and the learning-rate schedule.
+
+use serde::{Deserialize, Serialize};
+
+use super::newton_schulz::MAX_ITERATION_COUNT;
+use crate::ModelError;
+
+/// Muon for block and boundary matrices, and Adam with one second moment per row for the embedding and the head.
+/// `journal/optimizer.md` records how the defaults were chosen.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OptimizerConfig {
+    /// The peak rate of block matrices, relative to an entry size of `1 / sqrt(fan-in)`.
+    pub muon_learning_rate: f32,
+    /// The peak rate of a narrow boundary's exit and entry, as the spectral norm of one update.
+    pub boundary_learning_rate: f32,
+    /// The peak rate of the embedding, whose entries start with deviation 1.
+    pub embedding_learning_rate: f32,
+    /// The peak rate of the head, relative to its initial deviation of `1 / width`.
+    pub head_learning_rate: f32,
+    /// Muon's Nesterov momentum.
+    pub muon_momentum: f32,
+    /// The number of Newton-Schulz iterations in each Muon update.
+    pub newton_schulz_iteration_count: usize,
+    /// Decoupled weight decay of block matrices.
+    pub weight_decay: f32,
+    /// The decay rate of Adam's first moment.
+    pub adam_beta1: f32,
+    /// The decay rate of Adam's second moment.
+    pub adam_beta2: f32,
+    /// The norm to which each stage's gradient is clipped.
+    pub max_gradient_norm: f32,
+    /// The fraction of the run over which rates rise linearly to their peak.
+    pub warmup_fraction: f32,
+    /// The final fraction of the run over which rates fall linearly to 0.
+    pub decay_fraction: f32,
+}
+
+impl Default for OptimizerConfig {
+    fn default() -> Self {
+        Self {
+            muon_learning_rate: 0.04,
+            boundary_learning_rate: 0.01,
+            embedding_learning_rate: 0.15,
+            head_learning_rate: 1.0,
+            muon_momentum: 0.8,
+            newton_schulz_iteration_count: 5,
+            weight_decay: 0.05,
+            adam_beta1: 0.9,
+            adam_beta2: 0.95,
+            max_gradient_norm: 1.0,
+            warmup_fraction: 0.05,
+            decay_fraction: 0.6,
+        }
+    }
+}
+
+impl OptimizerConfig {
+    /// Checks every parameter.
+    pub fn validate(&self) -> Result<(), ModelError> {
+        let below_one = 0.9999;
+        for (parameter, value, range) in [
+            ("optimizer.muon_learning_rate", self.muon_learning_rate, 0.0..=1.0),
+            ("optimizer.boundary_learning_rate", self.boundary_learning_rate, 0.0..=1.0),
+            ("optimizer.embedding_learning_rate", self.embedding_learning_rate, 0.0..=100.0),
+            ("optimizer.head_learning_rate", self.head_learning_rate, 0.0..=100.0),
+            ("optimizer.muon_momentum", self.muon_momentum, 0.0..=below_one),
+            ("optimizer.weight_decay", self.weight_decay, 0.0..=1.0),
+            ("optimizer.adam_beta1", self.adam_beta1, 0.0..=below_one),
+            ("optimizer.adam_beta2", self.adam_beta2, 0.0..=below_one),
+            ("optimizer.max_gradient_norm", self.max_gradient_norm, 1e-6..=1e6),
+            ("optimizer.warmup_fraction", self.warmup_fraction, 0.0..=1.0),
+            ("optimizer.decay_fraction", self.decay_fraction, 0.0..=1.0),
+        ] {
+            let requirement = format!("must be between {} and {}", range.start(), range.end());
+            ModelError::check_config(range.contains(&value), parameter, value, requirement)?;
+        }
+        ModelError::check_config(
+            (1..=MAX_ITERATION_COUNT).contains(&self.newton_schulz_iteration_count),
+            "optimizer.newton_schulz_iteration_count",
+            self.newton_schulz_iteration_count,
+            format!("must be between 1 and {MAX_ITERATION_COUNT}"),
+        )
+    }
+
+    /// Returns the factor in `0..=1` on all peak rates at the 1-based `step` of a run of `total_steps`.
+    pub fn get_learning_rate_scale(&self, step: u64, total_steps: u64) -> f32 {
+        let get_ramp =
+            |step_count: u64, fraction: f32| step_count as f64 / (f64::from(fraction) * total_steps as f64).max(1.0);
+        let remaining_step_count = total_steps.saturating_add(1).saturating_sub(step);
+        get_ramp(step, self.warmup_fraction).min(get_ramp(remaining_step_count, self.decay_fraction)).min(1.0) as f32
+    }
+}

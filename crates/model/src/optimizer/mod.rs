@@ -1,0 +1,153 @@
+//! Muon and row-wise Adam. Both commute with orthogonal changes of basis, so their state can be folded.
+
+mod config;
+mod newton_schulz;
+
+use crate::numeric::run_vectorized;
+use rayon::prelude::*;
+use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_add_matrices};
+
+use crate::numeric::{Bf16, compute_squared_norm, get_min_task_length, scale_values, split_buffer};
+use crate::{Layout, MatrixLayout, MatrixRole};
+pub use config::OptimizerConfig;
+
+const ADAM_EPSILON: f32 = 1e-10;
+/// The Frobenius norm below which a Muon direction counts as zero; its reciprocal must fit in f32.
+const MIN_DIRECTION_NORM: f64 = 1e-30;
+
+/// The moments of one stage. Both buffers are empty until the first update.
+#[derive(Clone, Default)]
+pub(crate) struct OptimizerState {
+    pub(crate) update_count: u64,
+    /// Muon's momentum or Adam's first moment, in the layout of the trainable matrices.
+    pub(crate) momentum: Vec<Bf16>,
+    /// Adam's second moment for each row of the embedding, then of the head.
+    pub(crate) second_moments: Vec<f32>,
+}
+
+/// Returns the number of second moments that `matrix` has: 0 unless Adam trains it.
+pub(crate) fn get_second_moment_count(matrix: &MatrixLayout) -> usize {
+    if matches!(matrix.role, MatrixRole::Embedding | MatrixRole::Head) { matrix.row_count } else { 0 }
+}
+
+impl OptimizerState {
+    /// Applies one step to `weights` and to this state, using the finite `gradient` as scratch space.
+    pub(crate) fn apply_gradient(
+        &mut self,
+        config: &OptimizerConfig,
+        learning_rate_scale: f32,
+        layout: &Layout,
+        weights: &mut [f32],
+        gradient: &mut [f32],
+    ) {
+        let matrices = layout.get_trainable_matrices();
+        self.update_count = self.update_count.saturating_add(1);
+        self.momentum.resize(gradient.len(), Bf16::default());
+        self.second_moments.resize(matrices.iter().map(get_second_moment_count).sum(), 0.0);
+        let clip_factor = (f64::from(config.max_gradient_norm) / compute_squared_norm(gradient).sqrt()).min(1.0) as f32;
+        let step = Step { config, learning_rate_scale, update_count: self.update_count };
+        let min_task_length = get_min_task_length(gradient.len() / matrices.len().max(1));
+        let get_lengths = || matrices.iter().map(|matrix| matrix.get_range().len());
+        (
+            matrices,
+            split_buffer(weights, get_lengths()),
+            split_buffer(gradient, get_lengths()),
+            split_buffer(&mut self.momentum, get_lengths()),
+            split_buffer(&mut self.second_moments, matrices.iter().map(get_second_moment_count)),
+        )
+            .into_par_iter()
+            .with_min_len(min_task_length)
+            .for_each(|(matrix, weights, gradient, momentum, second_moments)| {
+                scale_values(gradient, clip_factor);
+                if second_moments.is_empty() {
+                    step.apply_muon(matrix, weights, gradient, momentum);
+                } else {
+                    step.apply_adam(matrix, weights, gradient, momentum, second_moments);
+                }
+            });
+    }
+}
+
+/// The parameters shared by all matrices in one update.
+struct Step<'a> {
+    config: &'a OptimizerConfig,
+    learning_rate_scale: f32,
+    update_count: u64,
+}
+
+impl Step<'_> {
+    fn apply_muon(&self, matrix: &MatrixLayout, weights: &mut [f32], gradient: &mut [f32], momentum: &mut [Bf16]) {
+        let decay_rate = self.config.muon_momentum;
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for (value, stored) in gradient.iter_mut().zip(momentum) {
+                    let updated = decay_rate * stored.to_f32() + *value;
+                    *stored = Bf16::from_f32(updated);
+                    *value += decay_rate * updated;
+                }
+            },
+        );
+        let (row_count, column_count) = (matrix.row_count, matrix.column_count);
+        let step_size = if matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {
+            self.config.boundary_learning_rate * self.learning_rate_scale
+        } else {
+            let learning_rate = self.config.muon_learning_rate * self.learning_rate_scale;
+            scale_values(weights, 1.0 - learning_rate * self.config.weight_decay);
+            learning_rate * (column_count as f32 / row_count as f32).max(1.0).sqrt()
+        };
+        let norm = compute_squared_norm(gradient).sqrt();
+        if norm < MIN_DIRECTION_NORM {
+            return;
+        }
+        scale_values(gradient, (1.0 / norm) as f32);
+        let direction = MatrixView::new(gradient, row_count, column_count);
+        let is_wide = row_count <= column_count;
+        let mut preconditioner = newton_schulz::compute_preconditioner(
+            if is_wide { direction } else { direction.transpose() },
+            self.config.newton_schulz_iteration_count,
+        );
+        scale_values(&mut preconditioner, -step_size);
+        let size = row_count.min(column_count);
+        let preconditioner = MatrixView::new(&preconditioner, size, size);
+        let (left, right) = if is_wide { (preconditioner, direction) } else { (direction, preconditioner) };
+        multiply_add_matrices(MatrixViewMut::new(weights, row_count, column_count), left, right);
+    }
+
+    fn apply_adam(
+        &self,
+        matrix: &MatrixLayout,
+        weights: &mut [f32],
+        gradient: &[f32],
+        momentum: &mut [Bf16],
+        second_moments: &mut [f32],
+    ) {
+        let width = matrix.column_count;
+        let peak_rate = match matrix.role {
+            MatrixRole::Head => self.config.head_learning_rate / width as f32,
+            _ => self.config.embedding_learning_rate,
+        };
+        let (beta1, beta2) = (self.config.adam_beta1, self.config.adam_beta2);
+        let [first_correction, second_correction] =
+            [beta1, beta2].map(|beta| (1.0 - libm::pow(f64::from(beta), self.update_count as f64)) as f32);
+        let learning_rate = peak_rate * self.learning_rate_scale / first_correction;
+        let rows = weights.chunks_exact_mut(width).zip(gradient.chunks_exact(width));
+        for ((weights, gradient), (momentum, second_moment)) in
+            rows.zip(momentum.chunks_exact_mut(width).zip(second_moments))
+        {
+            let mean_square = (compute_squared_norm(gradient) / width as f64) as f32;
+            *second_moment = beta2 * *second_moment + (1.0 - beta2) * mean_square;
+            let step_size = learning_rate / ((*second_moment / second_correction).sqrt() + ADAM_EPSILON);
+            run_vectorized(
+                #[inline(always)]
+                || {
+                    for ((weight, value), stored) in weights.iter_mut().zip(gradient).zip(momentum) {
+                        let updated = beta1 * stored.to_f32() + (1.0 - beta1) * value;
+                        *stored = Bf16::from_f32(updated);
+                        *weight -= step_size * updated;
+                    }
+                },
+            );
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A stage state as a safetensors file.
+//!
+//! Each weight matrix is stored under its layout name, in F32, or in F64 if the state has a master copy. After the
+//! first update the file also has `optimizer.momentum` (BF16, in buffer order) and `optimizer.second_moments`.
+
+use safetensors::{Dtype, SafeTensors};
+use serde_json::{Map, json};
+
+use crate::numeric::{Element, are_all_finite};
+use crate::optimizer::{OptimizerState, get_second_moment_count};
+use crate::state::convert_values;
+use crate::{Layout, ModelConfig, ModelError, StageState, StageWeights};
+
+const FORMAT_VERSION: u64 = 1;
+const MOMENTUM_NAME: &str = "optimizer.momentum";
+const SECOND_MOMENTS_NAME: &str = "optimizer.second_moments";
+const DATA_SEED_NAME: &str = "data_seed";
+
+impl StageState {
+    /// Serializes the state with `step` and `epoch` as metadata. Equal states give equal bytes.
+    pub fn to_safetensors(&self, step: u64, epoch: u64) -> Vec<u8> {
+        let (weights, optimizer, data_seed) = (self.get_weights(), &self.optimizer, self.get_data_seed());
+        let mut tensors: Vec<(&str, Dtype, Vec<usize>, &[u8])> = Vec::new();
+        for matrix in weights.get_layout().get_matrices() {
+            let (dtype, bytes) = match &self.master_copy {
+                Some(values) => (Dtype::F64, bytemuck::cast_slice(&values[matrix.get_range()])),
+                None => (Dtype::F32, bytemuck::cast_slice(&weights.as_slice()[matrix.get_range()])),
+            };
+            tensors.push((&matrix.name, dtype, vec![matrix.row_count, matrix.column_count], bytes));
+        }
+        for (name, dtype, bytes) in [
+            (SECOND_MOMENTS_NAME, Dtype::F32, bytemuck::cast_slice(&optimizer.second_moments)),
+            (MOMENTUM_NAME, Dtype::BF16, bytemuck::cast_slice(&optimizer.momentum)),
+            (DATA_SEED_NAME, Dtype::U8, &data_seed[..]),
+        ] {
+            if !bytes.is_empty() {
+                tensors.push((name, dtype, vec![bytes.len() * 8 / dtype.bitsize()], bytes));
+            }
+        }
+
+        // `safetensors::serialize` writes metadata in hash order, which differs between processes.
+        let metadata = json!({
+            "format_version": FORMAT_VERSION.to_string(),
+            "stage_index": weights.get_stage_index().to_string(),
+            "update_count": optimizer.update_count.to_string(),
+            "step": step.to_string(),
+            "epoch": epoch.to_string(),
+        });
+        let mut header = Map::from_iter([("__metadata__".to_owned(), metadata)]);
+        let mut offset = 0;
+        for (name, dtype, shape, bytes) in &tensors {
+            let entry = json!({ "dtype": dtype, "shape": shape, "data_offsets": [offset, offset + bytes.len()] });
+            header.insert((*name).to_owned(), entry);
+            offset += bytes.len();
+        }
+        let mut header = serde_json::Value::Object(header).to_string().into_bytes();
+        header.resize(header.len().next_multiple_of(8), b' ');
+        let header_length = (header.len() as u64).to_le_bytes();
+        let parts = [&header_length[..], &header].into_iter().chain(tensors.iter().map(|tensor| tensor.3));
+        parts.collect::<Vec<_>>().concat()
+    }
+
+    /// Inverts [`Self::to_safetensors`]. Refuses another stage, another shape and non-finite values. The digest is
+    /// computed from the contents, so the caller detects corruption by comparing it with the expected one.
+    pub fn from_safetensors(config: &ModelConfig, stage_index: usize, bytes: &[u8]) -> Result<Self, ModelError> {
+        let tensors = SafeTensors::deserialize(bytes).map_err(create_error)?;
+        let (_, header) = SafeTensors::read_metadata(bytes).map_err(create_error)?;
+        let read_integer = |key: &str| {
+            let value = header.metadata().as_ref().and_then(|metadata| metadata.get(key)?.parse::<u64>().ok());
+            value.ok_or_else(|| create_error(format!("metadata {key} is missing or not an integer")))
+        };
+        for (key, expected) in [("format_version", FORMAT_VERSION), ("stage_index", stage_index as u64)] {
+            let actual = read_integer(key)?;
+            if actual != expected {
+                return Err(create_error(format!("{key} is {actual}, expected {expected}")));
+            }
+        }
+
+        let layout = Layout::new(config, stage_index);
+        let first_tensor = tensors.tensor(&layout.get_matrices()[0].name).map_err(create_error)?;
+        let has_master_copy = first_tensor.dtype() == Dtype::F64;
+        let master_copy = has_master_copy.then(|| read_weights::<f64>(&tensors, &layout, Dtype::F64)).transpose()?;
+        let values = match &master_copy {
+            Some(master_copy) => convert_values(master_copy),
+            None => read_weights::<f32>(&tensors, &layout, Dtype::F32)?,
+        };
+        let mut optimizer = OptimizerState { update_count: read_integer("update_count")?, ..Default::default() };
+        if optimizer.update_count > 0 {
+            let second_moment_count = layout.get_matrices().iter().map(get_second_moment_count).sum();
+            optimizer.momentum = read_vector(&tensors, MOMENTUM_NAME, Dtype::BF16, layout.get_trainable_value_count())?;
+            optimizer.second_moments = read_vector(&tensors, SECOND_MOMENTS_NAME, Dtype::F32, second_moment_count)?;
+        }
+        let used_count = layout.get_matrices().len()
+            + usize::from(!optimizer.momentum.is_empty())
+            + usize::from(!optimizer.second_moments.is_empty());
+        ModelError::check_length("the stage file's tensor list", tensors.len(), used_count + 1)?;
+        check_finite("weights", &values)?;
+        let data_seed = bytemuck::pod_read_unaligned(read_tensor(&tensors, DATA_SEED_NAME, Dtype::U8, &[32])?);
+        Ok(Self::from_parts(StageWeights::new(config, stage_index, values)?, master_copy, optimizer, data_seed))
+    }
+}
+
+fn create_error(reason: impl ToString) -> ModelError {
+    ModelError::InvalidSnapshot { reason: reason.to_string() }
+}
+
+fn check_finite<T: Element>(name: &str, values: &[T]) -> Result<(), ModelError> {
+    if are_all_finite(values) { Ok(()) } else { Err(ModelError::NonFinite { name: name.to_owned() }) }
+}
+
+fn read_tensor<'a>(file: &SafeTensors<'a>, name: &str, dtype: Dtype, shape: &[usize]) -> Result<&'a [u8], ModelError> {
+    let tensor = file.tensor(name).map_err(create_error)?;
+    if (tensor.dtype(), tensor.shape()) != (dtype, shape) {
+        let (actual_dtype, actual_shape) = (tensor.dtype(), tensor.shape());
+        return Err(create_error(format!("{name} is {actual_dtype} {actual_shape:?}, expected {dtype} {shape:?}")));
+    }
+    Ok(tensor.data())
+}
+
+fn read_weights<T: Element>(file: &SafeTensors, layout: &Layout, dtype: Dtype) -> Result<Vec<T>, ModelError> {
+    let mut values = vec![T::zeroed(); layout.get_value_count()];
+    for matrix in layout.get_matrices() {
+        let bytes = read_tensor(file, &matrix.name, dtype, &[matrix.row_count, matrix.column_count])?;
+        bytemuck::cast_slice_mut(&mut values[matrix.get_range()]).copy_from_slice(bytes);
+    }
+    Ok(values)
+}
+
+/// Reads a one-dimensional tensor, which the file omits if `length` is 0.
+fn read_vector<T: Element>(file: &SafeTensors, name: &str, dtype: Dtype, length: usize) -> Result<Vec<T>, ModelError> {
+    if length == 0 {
+        return Ok(Vec::new());
+    }
+    let values = bytemuck::pod_collect_to_vec(read_tensor(file, name, dtype, &[length])?);
+    check_finite(name, &values)?;
+    Ok(values)
+}

@@ -1,0 +1,185 @@
+//! A stage's replicated state and its two operations, update and fold.
+
+use rayon::prelude::*;
+
+use crate::initialization::create_initial_weights;
+use crate::numeric::{Element, get_min_task_length, split_buffer};
+use crate::optimizer::OptimizerState;
+use crate::transform::Transform;
+use crate::{
+    Basis, CodecConfig, GradientCodec, Layout, MatrixLayout, ModelConfig, ModelError, OptimizerConfig, Seed,
+    StageWeights,
+};
+
+const _: () = assert!(cfg!(target_endian = "little"), "digests and wire formats use the in-memory byte order");
+
+/// The size above which hashing on several threads pays.
+const PARALLEL_HASH_BYTE_COUNT: usize = 1 << 22;
+
+/// One immutable version of a stage: weights and optimizer state.
+///
+/// [`Self::apply_update`] and [`Self::fold`] give the same bits on every CPU and for every thread count, so the digest
+/// identifies a version across replicas.
+pub struct StageState {
+    weights: StageWeights,
+    /// The unrounded weights of a frozen model, which keep repeated folds from accumulating rounding errors.
+    pub(crate) master_copy: Option<Vec<f64>>,
+    pub(crate) optimizer: OptimizerState,
+    data_seed: [u8; 32],
+    digest: [u8; 32],
+}
+
+impl StageState {
+    /// Draws the initial weights of a stage from `seed`. Panics unless `stage_index < config.stage_count`.
+    pub fn initialize(config: &ModelConfig, stage_index: usize, seed: &Seed) -> Self {
+        let values = create_initial_weights(config, &Layout::new(config, stage_index), seed);
+        Self::from_weights(StageWeights::new(config, stage_index, values).expect("stage_index is in range"), seed)
+    }
+
+    /// Starts from given `weights` with an empty optimizer state. `seed` determines only the data seed.
+    pub fn from_weights(weights: StageWeights, seed: &Seed) -> Self {
+        Self::from_parts(weights, None, OptimizerState::default(), *seed.derive_child("data order", 0).as_bytes())
+    }
+
+    pub(crate) fn from_parts(
+        weights: StageWeights,
+        master_copy: Option<Vec<f64>>,
+        optimizer: OptimizerState,
+        data_seed: [u8; 32],
+    ) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("shapeshift v1 stage state");
+        let buffers: [&[u8]; 5] = [
+            &[weights.get_stage_index() as u64, optimizer.update_count].map(u64::to_le_bytes).concat(),
+            &data_seed,
+            master_copy.as_deref().map_or(bytemuck::cast_slice(weights.as_slice()), bytemuck::cast_slice),
+            bytemuck::cast_slice(&optimizer.momentum),
+            bytemuck::cast_slice(&optimizer.second_moments),
+        ];
+        for buffer in buffers {
+            // Hashing each buffer from offset 0 keeps BLAKE3's widest SIMD path available.
+            let mut buffer_hasher = blake3::Hasher::new();
+            if buffer.len() < PARALLEL_HASH_BYTE_COUNT {
+                buffer_hasher.update(buffer);
+            } else {
+                buffer_hasher.update_rayon(buffer);
+            }
+            hasher.update(buffer_hasher.finalize().as_bytes());
+        }
+        Self { digest: hasher.finalize().into(), weights, master_copy, optimizer, data_seed }
+    }
+
+    /// Returns the weights.
+    pub fn get_weights(&self) -> &StageWeights {
+        &self.weights
+    }
+
+    /// Returns the hash of everything that this state holds.
+    pub fn get_digest(&self) -> [u8; 32] {
+        self.digest
+    }
+
+    /// Returns the seed of the data order. It is constant for the run and secret to the stage; only stage 0 uses it.
+    pub fn get_data_seed(&self) -> [u8; 32] {
+        self.data_seed
+    }
+
+    /// Returns the state after one optimizer step. `encoded_gradient` holds all blocks of the stage's
+    /// [`GradientCodec`]. The result has no master copy.
+    pub fn apply_update(
+        &self,
+        optimizer_config: &OptimizerConfig,
+        codec_config: &CodecConfig,
+        learning_rate_scale: f32,
+        encoded_gradient: &[u8],
+    ) -> Result<Self, ModelError> {
+        let is_valid = (0.0..=1.0).contains(&learning_rate_scale);
+        ModelError::check_config(is_valid, "learning_rate_scale", learning_rate_scale, "must be between 0 and 1")?;
+        let codec = GradientCodec::new(self.weights.get_config(), self.weights.get_stage_index(), codec_config);
+        let mut gradient = codec.decode(encoded_gradient)?;
+        let (mut values, mut optimizer) = (self.weights.as_slice().to_vec(), self.optimizer.clone());
+        let layout = self.weights.get_layout();
+        optimizer.apply_gradient(optimizer_config, learning_rate_scale, layout, &mut values, &mut gradient);
+        Ok(self.create_successor(values, None, optimizer))
+    }
+
+    /// Returns the same function in new bases. `incoming` is the seed shared with the previous stage, or stage 0's
+    /// private seed; `outgoing` is the seed shared with the next stage, and `None` at the last stage.
+    ///
+    /// Set `keep_master_copy` when training is stopped: the result then also holds its weights in f64.
+    pub fn fold(&self, incoming: &Seed, outgoing: Option<&Seed>, keep_master_copy: bool) -> Self {
+        let transforms = StageTransforms::new(self.weights.get_config(), incoming, outgoing);
+        let layout = self.weights.get_layout();
+        let mut optimizer = self.optimizer.clone();
+        if !optimizer.momentum.is_empty() {
+            transforms.fold_matrices(layout.get_trainable_matrices(), &mut optimizer.momentum);
+        }
+        if !keep_master_copy {
+            let mut values = self.weights.as_slice().to_vec();
+            transforms.fold_matrices(layout.get_matrices(), &mut values);
+            return self.create_successor(values, None, optimizer);
+        }
+        let mut master_copy = self.master_copy.clone().unwrap_or_else(|| convert_values(self.weights.as_slice()));
+        transforms.fold_matrices(layout.get_matrices(), &mut master_copy);
+        self.create_successor(convert_values(&master_copy), Some(master_copy), optimizer)
+    }
+
+    fn create_successor(&self, values: Vec<f32>, master_copy: Option<Vec<f64>>, optimizer: OptimizerState) -> Self {
+        let weights = StageWeights::new(self.weights.get_config(), self.weights.get_stage_index(), values);
+        Self::from_parts(weights.expect("the layout is unchanged"), master_copy, optimizer, self.data_seed)
+    }
+}
+
+/// Omits the values, which are secret.
+impl std::fmt::Debug for StageState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter
+            .debug_struct("StageState")
+            .field("stage_index", &self.weights.get_stage_index())
+            .field("digest", &blake3::Hash::from(self.digest).to_hex())
+            .finish_non_exhaustive()
+    }
+}
+
+pub(crate) fn convert_values<S: Element, D: Element>(values: &[S]) -> Vec<D> {
+    values.iter().map(|value| D::from_f64(value.to_f64())).collect()
+}
+
+/// The transform of each [`Basis`] in one fold.
+struct StageTransforms {
+    residual: Transform,
+    incoming: Option<Transform>,
+    outgoing: Option<Transform>,
+}
+
+impl StageTransforms {
+    fn new(config: &ModelConfig, incoming: &Seed, outgoing: Option<&Seed>) -> Self {
+        let create_transform = |seed, width| Transform::new(seed, width, config.max_haar_width);
+        Self {
+            residual: create_transform(incoming, config.width),
+            incoming: config.boundary_width.map(|width| create_transform(incoming, width)),
+            outgoing: outgoing.map(|seed| create_transform(seed, config.get_boundary_width())),
+        }
+    }
+
+    fn get_transform(&self, basis: Basis) -> Option<&Transform> {
+        match basis {
+            Basis::Fixed => None,
+            Basis::Residual => Some(&self.residual),
+            Basis::Incoming => self.incoming.as_ref(),
+            Basis::Outgoing => self.outgoing.as_ref(),
+        }
+    }
+
+    fn fold_matrices<T: Element>(&self, matrices: &[MatrixLayout], buffer: &mut [T]) {
+        let min_task_length = get_min_task_length(buffer.len() / matrices.len());
+        let slices = split_buffer(buffer, matrices.iter().map(|matrix| matrix.get_range().len()));
+        matrices.par_iter().zip(slices).with_min_len(min_task_length).for_each(|(matrix, values)| {
+            if let Some(transform) = self.get_transform(matrix.row_basis) {
+                transform.multiply_left_transposed(values);
+            }
+            if let Some(transform) = self.get_transform(matrix.column_basis) {
+                transform.multiply_right(values);
+            }
+        });
+    }
+}
