@@ -1,0 +1,168 @@
+//! The manifest, which names every file of a prepared dataset by its hash.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{DataError, WithPath};
+use crate::shard;
+use crate::tokenizer::TokenizerConfig;
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const TOKENIZER_FILE_NAME: &str = "tokenizer.json";
+
+/// The contents of a prepared dataset. Its digest identifies the tokens and the tokenizer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatasetManifest {
+    /// The version of the manifest and shard formats.
+    pub format_version: u32,
+    /// Every token is below this value.
+    pub vocabulary_size: usize,
+    /// The tokenizer, or `None` for byte tokens.
+    pub tokenizer: Option<HuggingFaceTokenizer>,
+    /// The training shards, in corpus order.
+    pub training: Vec<Shard>,
+    /// The validation shards, in corpus order.
+    pub validation: Vec<Shard>,
+}
+
+/// One file of tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// The file's BLAKE3 hash, which is also its name.
+    #[serde(with = "hex")]
+    pub hash: [u8; 32],
+    /// The number of tokens in the file.
+    pub token_count: u64,
+}
+
+/// The identity of a Hugging Face tokenizer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HuggingFaceTokenizer {
+    /// The BLAKE3 hash of `tokenizer.json`.
+    #[serde(with = "hex")]
+    pub hash: [u8; 32],
+    /// The size of `tokenizer.json`.
+    pub byte_count: u64,
+    /// Special tokens and the chat template.
+    pub config: TokenizerConfig,
+}
+
+/// A file that a manifest requires.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DatasetFile {
+    /// The name within the dataset directory.
+    pub name: String,
+    /// The BLAKE3 hash of the contents.
+    pub hash: [u8; 32],
+    /// The size of the contents.
+    pub byte_count: u64,
+}
+
+impl Shard {
+    pub(crate) fn get_file_name(&self) -> String {
+        format!("{}.tokens", hex::encode(self.hash))
+    }
+}
+
+impl DatasetManifest {
+    /// The manifest's name within a dataset directory.
+    pub const FILE_NAME: &str = "manifest.json";
+
+    /// Reads the manifest of the dataset in `directory`.
+    pub fn read(directory: &Path) -> Result<Self, DataError> {
+        let path = directory.join(Self::FILE_NAME);
+        let manifest: Self = serde_json::from_slice(&fs::read(&path).with_path(&path)?)
+            .map_err(|error| DataError::from_invalid_file(&path, error))?;
+        if manifest.format_version != FORMAT_VERSION {
+            let reason = format!("format_version is {}, expected {FORMAT_VERSION}", manifest.format_version);
+            return Err(DataError::from_invalid_file(&path, reason));
+        }
+        Ok(manifest)
+    }
+
+    /// Writes the manifest into `directory` atomically.
+    pub fn write(&self, directory: &Path) -> Result<(), DataError> {
+        let contents = serde_json::to_vec_pretty(self).expect("a manifest has only string keys");
+        write_atomically(directory, Self::FILE_NAME, &contents)
+    }
+
+    /// Returns the digest that a genesis records.
+    pub fn get_digest(&self) -> [u8; 32] {
+        let encoded = postcard::to_stdvec(self).expect("every sequence in a manifest has a known length");
+        blake3::derive_key("shapeshift dataset manifest", &encoded)
+    }
+
+    /// Returns the number of training tokens.
+    pub fn get_training_token_count(&self) -> u64 {
+        self.training.iter().map(|shard| shard.token_count).sum()
+    }
+
+    /// Returns the number of validation tokens.
+    pub fn get_validation_token_count(&self) -> u64 {
+        self.validation.iter().map(|shard| shard.token_count).sum()
+    }
+
+    /// Lists the distinct files of the dataset, other than the manifest.
+    pub fn list_files(&self) -> Vec<DatasetFile> {
+        let token_width = shard::get_token_width(self.vocabulary_size);
+        let shards = self.training.iter().chain(&self.validation).map(|shard| DatasetFile {
+            name: shard.get_file_name(),
+            hash: shard.hash,
+            byte_count: shard::get_byte_offset(shard.token_count, token_width),
+        });
+        let tokenizer = self.tokenizer.iter().map(|tokenizer| DatasetFile {
+            name: TOKENIZER_FILE_NAME.to_owned(),
+            hash: tokenizer.hash,
+            byte_count: tokenizer.byte_count,
+        });
+        shards.chain(tokenizer).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Lists the files that are absent from `directory` or corrupt.
+    pub fn find_missing_files(&self, directory: &Path) -> Vec<DatasetFile> {
+        self.list_files().into_par_iter().filter(|file| file.verify(directory).is_err()).collect()
+    }
+}
+
+impl DatasetFile {
+    /// Checks the size and hash of the copy in `directory`.
+    pub fn verify(&self, directory: &Path) -> Result<(), DataError> {
+        let path = directory.join(&self.name);
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(File::open(&path).with_path(&path)?).with_path(&path)?;
+        self.check_hash(&path, &hasher)
+    }
+
+    /// Verifies `contents`, then writes them into `directory` atomically.
+    pub fn store(&self, directory: &Path, contents: &[u8]) -> Result<(), DataError> {
+        self.check_hash(&directory.join(&self.name), blake3::Hasher::new().update(contents))?;
+        write_atomically(directory, &self.name, contents)
+    }
+
+    fn check_hash(&self, path: &Path, hasher: &blake3::Hasher) -> Result<(), DataError> {
+        let (hash, byte_count) = (hasher.finalize(), hasher.count());
+        if hash == self.hash && byte_count == self.byte_count {
+            return Ok(());
+        }
+        let expected = format!("{} bytes with hash {}", self.byte_count, hex::encode(self.hash));
+        Err(DataError::from_invalid_file(
+            path,
+            format!("found {byte_count} bytes with hash {hash}, expected {expected}"),
+        ))
+    }
+}
+
+/// Writes and syncs a temporary file, then renames it to `name`.
+pub(crate) fn write_atomically(directory: &Path, name: &str, contents: &[u8]) -> Result<(), DataError> {
+    let path = directory.join(name);
+    fs::create_dir_all(directory).with_path(directory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory).with_path(directory)?;
+    file.write_all(contents).and_then(|()| file.as_file().sync_data()).with_path(&path)?;
+    file.persist(&path).map_err(|error| error.error).with_path(&path)?;
+    File::open(directory).and_then(|handle| handle.sync_all()).with_path(directory)
+}

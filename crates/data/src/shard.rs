@@ -1,0 +1,117 @@
+//! The shard file format: a header, then little-endian tokens of 1, 2 or 4 bytes.
+
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::path::Path;
+
+use crate::error::{DataError, WithPath};
+use crate::manifest::{FORMAT_VERSION, Shard, write_atomically};
+
+/// The magic number, the format version and the token width take four bytes each.
+const HEADER_BYTES: usize = 12;
+const MAGIC_NUMBER: [u8; 4] = *b"SSTK";
+/// The limit on a shard's token bytes. Every token width divides it.
+const MAX_PAYLOAD_BYTES: usize = 8 << 20;
+
+/// Returns the number of bytes that one token takes.
+pub(crate) fn get_token_width(vocabulary_size: usize) -> usize {
+    match vocabulary_size {
+        0..=0x100 => 1,
+        0x101..=0x1_0000 => 2,
+        _ => 4,
+    }
+}
+
+/// Returns the file offset of the token at `token_index`.
+pub(crate) fn get_byte_offset(token_index: u64, token_width: usize) -> u64 {
+    token_index.saturating_mul(token_width as u64).saturating_add(HEADER_BYTES as u64)
+}
+
+/// Appends the stored form of `tokens` to `output`.
+pub(crate) fn pack_tokens(tokens: &[u32], token_width: usize, output: &mut Vec<u8>) {
+    for token in tokens {
+        output.extend_from_slice(&token.to_le_bytes()[..token_width]);
+    }
+}
+
+/// Fills `output` with the tokens of the shard at `path`, starting at `token_index`.
+pub(crate) fn read_tokens(
+    path: &Path,
+    token_width: usize,
+    token_index: u64,
+    output: &mut [u32],
+) -> Result<(), DataError> {
+    let mut bytes = vec![0; output.len() * token_width];
+    let mut file = File::open(path).with_path(path)?;
+    file.seek(SeekFrom::Start(get_byte_offset(token_index, token_width))).with_path(path)?;
+    file.read_exact(&mut bytes).with_path(path)?;
+    for (token, stored) in output.iter_mut().zip(bytes.chunks_exact(token_width)) {
+        *token = stored.iter().rev().fold(0, |value, &byte| value << 8 | u32::from(byte));
+    }
+    Ok(())
+}
+
+/// Cuts a stream of packed tokens into shard files.
+pub(crate) struct ShardWriter<'a> {
+    directory: &'a Path,
+    token_width: usize,
+    contents: Vec<u8>,
+    shards: Vec<Shard>,
+}
+
+impl<'a> ShardWriter<'a> {
+    pub(crate) fn new(directory: &'a Path, token_width: usize) -> Self {
+        let contents = [MAGIC_NUMBER, FORMAT_VERSION.to_le_bytes(), (token_width as u32).to_le_bytes()].concat();
+        Self { directory, token_width, contents, shards: Vec::new() }
+    }
+
+    pub(crate) fn append_tokens(&mut self, mut packed: &[u8]) -> Result<(), DataError> {
+        while !packed.is_empty() {
+            let free_byte_count = HEADER_BYTES + MAX_PAYLOAD_BYTES - self.contents.len();
+            let (head, tail) = packed.split_at(packed.len().min(free_byte_count));
+            self.contents.extend_from_slice(head);
+            if head.len() == free_byte_count {
+                self.write_shard()?;
+            }
+            packed = tail;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn finish_shards(mut self) -> Result<Vec<Shard>, DataError> {
+        if self.contents.len() > HEADER_BYTES {
+            self.write_shard()?;
+        }
+        Ok(self.shards)
+    }
+
+    fn write_shard(&mut self) -> Result<(), DataError> {
+        let token_count = ((self.contents.len() - HEADER_BYTES) / self.token_width) as u64;
+        let shard = Shard { hash: blake3::hash(&self.contents).into(), token_count };
+        write_atomically(self.directory, &shard.get_file_name(), &self.contents)?;
+        self.shards.push(shard);
+        self.contents.truncate(HEADER_BYTES);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn largest_token_of_each_width_round_trips() {
+        for vocabulary_size in [256, 257, 65_536, 65_537, 200_000] {
+            let directory = tempfile::tempdir().unwrap();
+            let token_width = get_token_width(vocabulary_size);
+            let mut packed = Vec::new();
+            pack_tokens(&[7, vocabulary_size as u32 - 1, 0], token_width, &mut packed);
+            let mut writer = ShardWriter::new(directory.path(), token_width);
+            writer.append_tokens(&packed).unwrap();
+            let path = directory.path().join(writer.finish_shards().unwrap()[0].get_file_name());
+            let mut tokens = [9; 2];
+            read_tokens(&path, token_width, 1, &mut tokens).unwrap();
+            assert_eq!(tokens, [vocabulary_size as u32 - 1, 0]);
+        }
+    }
+}

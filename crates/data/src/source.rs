@@ -1,0 +1,106 @@
+//! Finds corpus files, and detects their format and compression.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
+
+use crate::error::{DataError, WithPath};
+
+const BUFFER_BYTES: usize = 256 << 10;
+/// Admits files written with `zstd --long=31`, as large public corpora are.
+const ZSTD_MAX_WINDOW_LOG: u32 = 31;
+
+/// The format of a corpus file after decompression.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// The file is one document.
+    Text,
+    /// Each line is a JSON object that holds one document.
+    JsonLines,
+    /// Each row holds one document.
+    Parquet,
+}
+
+impl FromStr for Format {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name.to_ascii_lowercase().as_str() {
+            "text" | "txt" => Ok(Self::Text),
+            "jsonl" | "ndjson" | "json" => Ok(Self::JsonLines),
+            "parquet" => Ok(Self::Parquet),
+            _ => Err(format!("format is {name:?}, expected text, jsonl or parquet")),
+        }
+    }
+}
+
+/// Infers the format from the last extension that does not name a compression.
+pub(crate) fn infer_format(path: &Path) -> Format {
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
+    let extensions = name.split_once('.').unwrap_or_default().1;
+    let extension = extensions.rsplit('.').find(|extension| !["gz", "gzip", "zst", "zstd"].contains(extension));
+    extension.and_then(|extension| extension.parse().ok()).unwrap_or(Format::Text)
+}
+
+/// Expands directories recursively, in name order. Entries whose names start with `.` or `_` are skipped.
+pub(crate) fn list_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>, DataError> {
+    let mut files = Vec::new();
+    for path in paths {
+        let previous_count = files.len();
+        path.metadata().with_path(path)?;
+        let walker = WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter();
+        for entry in walker
+            .filter_entry(|entry| entry.depth() == 0 || !entry.file_name().to_string_lossy().starts_with(['.', '_']))
+        {
+            let entry = entry.map_err(|error| DataError::from_invalid_file(path, error))?;
+            if !entry.file_type().is_dir() {
+                files.push(entry.into_path());
+            }
+        }
+        if files.len() == previous_count {
+            return Err(DataError::from_invalid_file(path, "the directory holds no corpus files"));
+        }
+    }
+    Ok(files)
+}
+
+/// Opens `path`, and decompresses it if it starts with a gzip or zstd magic number. File bytes are added to
+/// `read_byte_count` as they are read.
+pub(crate) fn open_decompressed<'a>(path: &Path, read_byte_count: &'a AtomicU64) -> io::Result<Box<dyn Read + 'a>> {
+    let mut file = BufReader::with_capacity(BUFFER_BYTES, CountingReader { file: File::open(path)?, read_byte_count });
+    Ok(match file.fill_buf()? {
+        [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(file)),
+        // `pzstd` starts a file with a skippable frame.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            let mut decoder = zstd::Decoder::with_buffer(file)?;
+            decoder.window_log_max(ZSTD_MAX_WINDOW_LOG)?;
+            Box::new(decoder)
+        }
+        _ => Box::new(file),
+    })
+}
+
+/// Removes a byte-order mark, and transcodes UTF-16 that starts with one. Other bytes pass unchanged.
+pub(crate) fn decode_text(reader: impl Read) -> impl BufRead {
+    let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(reader);
+    BufReader::with_capacity(BUFFER_BYTES, decoder)
+}
+
+struct CountingReader<'a> {
+    file: File,
+    read_byte_count: &'a AtomicU64,
+}
+
+impl Read for CountingReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.file.read(buffer)?;
+        self.read_byte_count.fetch_add(byte_count as u64, Ordering::Relaxed);
+        Ok(byte_count)
+    }
+}

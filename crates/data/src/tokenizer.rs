@@ -1,0 +1,146 @@
+//! Byte tokens and Hugging Face tokenizers behind one type.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::chat::{self, ChatMessage};
+use crate::error::{DataError, WithPath};
+use crate::manifest::TOKENIZER_FILE_NAME;
+
+/// The settings that Hugging Face stores beside `tokenizer.json`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenizerConfig {
+    /// The beginning-of-sequence token.
+    pub bos_token: Option<String>,
+    /// The end-of-sequence token. It separates documents and ends answers.
+    pub eos_token: Option<String>,
+    /// Further tokens that end an answer, from `generation_config.json`.
+    pub stop_tokens: Vec<u32>,
+    /// The Jinja chat template.
+    pub chat_template: Option<String>,
+}
+
+/// Converts between text and tokens.
+pub struct Tokenizer {
+    /// `None` selects byte tokens.
+    model: Option<tokenizers::Tokenizer>,
+    config: TokenizerConfig,
+    vocabulary_size: usize,
+}
+
+impl Tokenizer {
+    /// Creates the tokenizer whose tokens are the bytes of the text.
+    pub fn for_bytes() -> Self {
+        Self { model: None, config: TokenizerConfig::default(), vocabulary_size: 256 }
+    }
+
+    /// Loads a Hugging Face tokenizer from a `tokenizer.json` or its directory. `tokenizer_config.json`,
+    /// `generation_config.json` and `chat_template.jinja` are read from the same directory if they exist.
+    pub fn load(path: &Path) -> Result<Self, DataError> {
+        let path = resolve_tokenizer_path(path);
+        let settings = read_optional_json(&path.with_file_name("tokenizer_config.json"))?;
+        let generation = read_optional_json(&path.with_file_name("generation_config.json"))?;
+        let get_token = |name: &str| settings[name].as_str().or(settings[name]["content"].as_str()).map(str::to_owned);
+        let template = match &settings["chat_template"] {
+            Value::Array(templates) => {
+                templates.iter().find(|entry| entry["name"] == "default").and_then(|entry| entry["template"].as_str())
+            }
+            template => template.as_str(),
+        };
+        let stop_tokens = &generation["eos_token_id"];
+        let stop_tokens = stop_tokens.as_array().map_or(std::slice::from_ref(stop_tokens), Vec::as_slice);
+        let config = TokenizerConfig {
+            bos_token: get_token("bos_token"),
+            eos_token: get_token("eos_token"),
+            stop_tokens: stop_tokens.iter().filter_map(|token| token.as_u64()?.try_into().ok()).collect(),
+            chat_template: read_optional_text(&path.with_file_name("chat_template.jinja"))?
+                .or(template.map(str::to_owned)),
+        };
+        Self::load_with_config(&path, config)
+    }
+
+    pub(crate) fn load_with_config(path: &Path, config: TokenizerConfig) -> Result<Self, DataError> {
+        let describe_error = |error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}"));
+        let mut model = tokenizers::Tokenizer::from_bytes(fs::read(path).with_path(path)?).map_err(describe_error)?;
+        // Some files configure truncation or padding, which would silently change documents and prompts.
+        model.with_padding(None).with_truncation(None).map_err(describe_error)?;
+        let vocabulary_size = model.get_vocab(true).into_values().max().map_or(0, |token| token as usize + 1);
+        Ok(Self { model: Some(model), config, vocabulary_size })
+    }
+
+    /// Returns whether each token is one byte.
+    pub fn is_byte_tokenizer(&self) -> bool {
+        self.model.is_none()
+    }
+
+    /// Returns a value that is greater than every token.
+    pub fn get_vocabulary_size(&self) -> usize {
+        self.vocabulary_size
+    }
+
+    /// Returns the special tokens and the chat template.
+    pub fn get_config(&self) -> &TokenizerConfig {
+        &self.config
+    }
+
+    /// Returns the end-of-sequence token, if the tokenizer has one.
+    pub fn get_eos_token(&self) -> Option<u32> {
+        self.model.as_ref()?.token_to_id(self.config.eos_token.as_ref()?)
+    }
+
+    /// Returns the tokens that end an answer.
+    pub fn get_stop_tokens(&self) -> Vec<u32> {
+        let eos_token = self.get_eos_token().filter(|token| !self.config.stop_tokens.contains(token));
+        self.config.stop_tokens.iter().copied().chain(eos_token).collect()
+    }
+
+    /// Encodes a prompt or the start of a document, with the special tokens that the tokenizer adds.
+    pub fn encode(&self, text: &str) -> Result<Vec<u32>, DataError> {
+        self.encode_text(text, true)
+    }
+
+    pub(crate) fn encode_text(&self, text: &str, add_special_tokens: bool) -> Result<Vec<u32>, DataError> {
+        let Some(model) = &self.model else { return Ok(text.bytes().map(u32::from).collect()) };
+        let encoding = model.encode_fast(text, add_special_tokens);
+        Ok(encoding.map_err(|error| DataError::Tokenizer(error.to_string()))?.get_ids().to_vec())
+    }
+
+    /// Encodes a conversation, followed by the start of the assistant's reply.
+    pub fn encode_chat(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, DataError> {
+        // A template writes its own special tokens.
+        self.encode_text(&chat::render_chat(&self.config, messages)?, self.config.chat_template.is_none())
+    }
+
+    /// Returns the string that ends the assistant's reply, for a tokenizer without a chat template.
+    pub fn get_chat_stop_string(&self) -> Option<&'static str> {
+        self.config.chat_template.is_none().then_some(chat::PLAIN_STOP_STRING)
+    }
+
+    /// Decodes `tokens` without special tokens. Invalid UTF-8 becomes U+FFFD, and unknown tokens are skipped.
+    pub fn decode(&self, tokens: &[u32]) -> Result<String, DataError> {
+        match &self.model {
+            Some(model) => model.decode(tokens, true).map_err(|error| DataError::Tokenizer(error.to_string())),
+            None => {
+                let bytes: Vec<u8> = tokens.iter().filter_map(|&token| token.try_into().ok()).collect();
+                Ok(String::from_utf8_lossy(&bytes).into_owned())
+            }
+        }
+    }
+}
+
+/// Returns the path of the `tokenizer.json` that `path` names or contains.
+pub(crate) fn resolve_tokenizer_path(path: &Path) -> PathBuf {
+    if path.is_dir() { path.join(TOKENIZER_FILE_NAME) } else { path.to_owned() }
+}
+
+fn read_optional_text(path: &Path) -> Result<Option<String>, DataError> {
+    path.exists().then(|| fs::read_to_string(path).with_path(path)).transpose()
+}
+
+fn read_optional_json(path: &Path) -> Result<Value, DataError> {
+    let Some(text) = read_optional_text(path)? else { return Ok(Value::Null) };
+    serde_json::from_str(&text).map_err(|error| DataError::from_invalid_file(path, error))
+}

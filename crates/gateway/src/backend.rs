@@ -1,0 +1,112 @@
+//! The interface between the HTTP layer and the cluster that generates tokens.
+
+use std::sync::Arc;
+
+use shapeshift_data::Tokenizer;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+/// A source of tokens and run status. No method may block.
+pub trait Backend: Send + Sync + 'static {
+    /// Describes the served model, or says why none can be served yet.
+    fn get_model(&self) -> Result<ServedModel, Refusal>;
+
+    /// Checks that `api_key` exists. It is called before the request body is read.
+    fn authenticate(&self, api_key: &str) -> Result<(), Refusal>;
+
+    /// Starts generating. The channel carries tokens of one version until `max_token_count` tokens or a stop token
+    /// were sent, so it never holds more than `max_token_count` items. An `Err`, or closing the channel early, fails
+    /// the request.
+    fn start_generation(&self, request: GenerationRequest) -> UnboundedReceiver<Result<GeneratedToken, Refusal>>;
+
+    /// Ends a generation. It is called exactly once for each call of `start_generation`. The backend cancels any
+    /// remaining work and settles the charge.
+    fn finish_generation(&self, generation_id: u64, outcome: Outcome);
+
+    /// Returns the public run status as JSON, for the dashboard and `/metrics`. It must hold no secrets.
+    fn get_status(&self) -> serde_json::Value;
+}
+
+/// The model behind the API.
+#[derive(Clone)]
+pub struct ServedModel {
+    /// The name that `/v1/models` lists.
+    pub name: String,
+    /// The limit on prompt tokens plus generated tokens.
+    pub context_length: usize,
+    /// The run's tokenizer.
+    pub tokenizer: Arc<Tokenizer>,
+}
+
+/// A validated request. `prompt` is not empty, its tokens are in the tokenizer's vocabulary, and
+/// `1 <= max_token_count <= context_length - prompt.len()`.
+#[derive(Clone, PartialEq)]
+pub struct GenerationRequest {
+    /// Identifies this attempt within the process.
+    pub generation_id: u64,
+    /// The bearer token.
+    pub api_key: String,
+    /// The unit of charging: a hash of the API key and the `Idempotency-Key` header, or random without that header.
+    pub request_id: [u8; 32],
+    /// A hash of the endpoint and the body. A `request_id` that returns with another digest is a conflict.
+    pub request_digest: [u8; 32],
+    /// The prompt's tokens.
+    pub prompt: Vec<u32>,
+    /// The limit on generated tokens.
+    pub max_token_count: usize,
+    /// The softmax temperature, in `0..=2`. Zero selects greedy decoding.
+    pub temperature: f32,
+    /// The nucleus probability, in `0..=1`. The most likely token is always eligible.
+    pub top_p: f32,
+    /// The sampling seed: the client's, or else derived from `request_id`, so that a retry samples the same tokens.
+    pub seed: u64,
+    /// Tokens that end the answer. The backend sends the stop token too.
+    pub stop_tokens: Vec<u32>,
+}
+
+/// One token of an answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct GeneratedToken {
+    /// The token's index in the vocabulary.
+    pub token: u32,
+    /// The natural logarithm of its probability at temperature 1.
+    pub log_probability: f32,
+    /// The saved step of the version that produced it.
+    pub step: u64,
+    /// The epoch of that version.
+    pub epoch: u64,
+}
+
+/// How a generation ended. `token_count` counts the tokens that the gateway consumed, which is fewer than the backend
+/// sent when a stop string matched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The answer is complete, and `token_count` is its `usage.completion_tokens`.
+    Completed { token_count: usize },
+    /// The client disconnected or stopped reading.
+    Cancelled { token_count: usize },
+    /// The client received an error after `token_count` tokens were generated.
+    Failed { token_count: usize },
+}
+
+/// Why the backend refused or abandoned a request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Status 401.
+    #[error("the API key is unknown or revoked")]
+    InvalidApiKey,
+    /// Status 400.
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// Status 409: the `Idempotency-Key` belongs to another request, or to one that is still running.
+    #[error("{0}")]
+    IdempotencyConflict(String),
+    /// Status 429, which a retry does not fix: the balance or quota is too low.
+    #[error("{0}")]
+    InsufficientQuota(String),
+    /// Status 429 with `Retry-After`: this member has too many requests in progress.
+    #[error("{0}")]
+    RateLimited(String),
+    /// Status 503 with `Retry-After`: the cluster is overloaded, or a stage or version is missing.
+    #[error("{0}")]
+    Unavailable(String),
+}
