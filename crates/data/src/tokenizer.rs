@@ -119,6 +119,21 @@ impl Tokenizer {
         self.config.chat_template.is_none().then_some(chat::PLAIN_STOP_STRING)
     }
 
+    /// Returns the bytes that one token stands for, which need not be valid UTF-8.
+    pub fn get_token_bytes(&self, token: u32) -> Vec<u8> {
+        let Some(model) = &self.model else { return u8::try_from(token).into_iter().collect() };
+        let name = model.id_to_token(token).unwrap_or_default();
+        let decoded = if model.get_added_vocabulary().get_added_tokens_decoder().contains_key(&token) {
+            None
+        } else if matches!(model.get_decoder(), Some(tokenizers::DecoderWrapper::ByteLevel(_))) {
+            name.chars().map(decode_byte_level_character).collect()
+        } else {
+            let fallback_byte = name.strip_prefix("<0x").and_then(|rest| hex::decode(rest.strip_suffix('>')?).ok());
+            fallback_byte.or_else(|| Some(name.replace('\u{2581}', " ").into_bytes()))
+        };
+        decoded.unwrap_or(name.into_bytes())
+    }
+
     /// Decodes `tokens` without special tokens. Invalid UTF-8 becomes U+FFFD, and unknown tokens are skipped.
     pub fn decode(&self, tokens: &[u32]) -> Result<String, DataError> {
         match &self.model {
@@ -129,6 +144,12 @@ impl Tokenizer {
             }
         }
     }
+}
+
+/// Inverts byte-level BPE's alphabet, which keeps printable bytes and numbers the others from U+0100.
+fn decode_byte_level_character(character: char) -> Option<u8> {
+    let mut unprintable_bytes = (0..=0x20).chain(0x7f..=0xa0).chain([0xad]);
+    u8::try_from(character).ok().or_else(|| unprintable_bytes.nth(character as usize - 0x100))
 }
 
 /// Returns the path of the `tokenizer.json` that `path` names or contains.

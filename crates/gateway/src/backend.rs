@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use shapeshift_data::Tokenizer;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::oneshot;
 
 /// A source of tokens and run status. No method may block.
 pub trait Backend: Send + Sync + 'static {
@@ -19,8 +20,9 @@ pub trait Backend: Send + Sync + 'static {
     fn start_generation(&self, request: GenerationRequest) -> UnboundedReceiver<Result<GeneratedToken, Refusal>>;
 
     /// Ends a generation. It is called exactly once for each call of `start_generation`. The backend cancels any
-    /// remaining work and settles the charge.
-    fn finish_generation(&self, generation_id: u64, outcome: Outcome);
+    /// remaining work and settles the charge. For `Outcome::Completed` the gateway withholds the end of the answer until
+    /// the channel confirms that the charge is committed; an `Err`, or closing the channel, fails the request.
+    fn finish_generation(&self, generation_id: u64, outcome: Outcome) -> oneshot::Receiver<Result<(), Refusal>>;
 
     /// Returns the public run status as JSON, for the dashboard and `/metrics`. It must hold no secrets.
     fn get_status(&self) -> serde_json::Value;

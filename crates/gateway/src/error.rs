@@ -1,0 +1,88 @@
+//! Errors in OpenAI's format.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::{Value, json};
+
+use crate::backend::Refusal;
+
+/// An error response, or the last event of a failed stream.
+#[derive(Debug)]
+pub(crate) struct ApiError {
+    status: StatusCode,
+    code: &'static str,
+    parameter: Option<String>,
+    message: String,
+}
+
+impl ApiError {
+    pub(crate) fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
+        Self { status, code, parameter: None, message: message.to_string() }
+    }
+
+    /// Creates a 400 error about one request parameter.
+    pub(crate) fn for_parameter(code: &'static str, parameter: &str, message: impl ToString) -> Self {
+        Self { parameter: Some(parameter.to_owned()), ..Self::new(StatusCode::BAD_REQUEST, code, message) }
+    }
+
+    pub(crate) fn for_invalid_value(parameter: &str, message: impl ToString) -> Self {
+        Self::for_parameter("invalid_value", parameter, message)
+    }
+
+    pub(crate) fn from_internal(error: impl ToString) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", error)
+    }
+
+    pub(crate) fn from_unavailable(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable", message)
+    }
+
+    pub(crate) fn to_json(&self) -> Value {
+        let error_type = match self.status {
+            _ if self.code == "insufficient_quota" => self.code,
+            StatusCode::UNAUTHORIZED => "authentication_error",
+            StatusCode::TOO_MANY_REQUESTS => "rate_limit_error",
+            status if status.is_server_error() => "server_error",
+            _ => "invalid_request_error",
+        };
+        json!({"error": {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}})
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let (status, code) = match refusal {
+            Refusal::InvalidApiKey => (StatusCode::UNAUTHORIZED, "invalid_api_key"),
+            Refusal::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request"),
+            Refusal::IdempotencyConflict(_) => (StatusCode::CONFLICT, "idempotency_conflict"),
+            Refusal::InsufficientQuota(_) => (StatusCode::TOO_MANY_REQUESTS, "insufficient_quota"),
+            Refusal::RateLimited(_) => (StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded"),
+            Refusal::Unavailable(_) => return Self::from_unavailable(refusal),
+        };
+        Self::new(status, code, refusal)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(self.to_json())).into_response();
+        let headers = response.headers_mut();
+        match self.status {
+            StatusCode::UNAUTHORIZED => {
+                headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            }
+            _ if self.code == "insufficient_quota" => {
+                headers.insert(header::RETRY_AFTER, HeaderValue::from(60));
+                // OpenAI's clients retry every 429 unless this header forbids it.
+                headers.insert("x-should-retry", HeaderValue::from_static("false"));
+            }
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                // The jitter keeps clients that were refused together from returning together.
+                headers.insert(header::RETRY_AFTER, HeaderValue::from(rand::random_range(1..=3)));
+            }
+            _ => {}
+        }
+        response
+    }
+}

@@ -1,0 +1,99 @@
+//! Takes typed parameters from a JSON body, so that each error names its parameter.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use axum::http::StatusCode;
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value, json};
+
+use crate::error::ApiError;
+
+/// Parameters that describe the caller and never change an answer. A run has one model, so `model` is among them.
+const IGNORED_NAMES: [&str; 7] =
+    ["model", "user", "metadata", "safety_identifier", "prompt_cache_key", "service_tier", "parallel_tool_calls"];
+
+/// The parameters that have not been taken yet. A null parameter counts as absent.
+pub(crate) struct Parameters(Map<String, Value>);
+
+impl Parameters {
+    pub(crate) fn parse_body(body: &[u8]) -> Result<Self, ApiError> {
+        let mut parameters: Map<String, Value> = serde_json::from_slice(body).map_err(|error| {
+            ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", format!("the body is not a JSON object: {error}"))
+        })?;
+        parameters.retain(|name, value| !value.is_null() && !IGNORED_NAMES.contains(&name.as_str()));
+        parameters.sort_keys();
+        Ok(Self(parameters))
+    }
+
+    /// Hashes the parameters that determine the answer, regardless of their order and spacing.
+    pub(crate) fn compute_digest(&self) -> [u8; 32] {
+        let entries: Vec<_> = self.0.iter().filter(|(name, _)| !name.starts_with("stream")).collect();
+        blake3::derive_key("shapeshift request body", json!(entries).to_string().as_bytes())
+    }
+
+    /// Takes an optional parameter. `expected` describes its type for the error message.
+    pub(crate) fn take_optional<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        expected: &str,
+    ) -> Result<Option<T>, ApiError> {
+        let Some(value) = self.0.remove(name) else { return Ok(None) };
+        T::deserialize(&value).map(Some).map_err(|_| describe_invalid_value(name, &value, expected))
+    }
+
+    pub(crate) fn take_required<T: DeserializeOwned>(&mut self, name: &str, expected: &str) -> Result<T, ApiError> {
+        self.take_optional(name, expected)?.ok_or_else(|| {
+            ApiError::for_parameter(
+                "missing_required_parameter",
+                name,
+                format!("{name} is missing, expected {expected}"),
+            )
+        })
+    }
+
+    pub(crate) fn take_flag(&mut self, name: &str) -> Result<bool, ApiError> {
+        Ok(self.take_optional(name, "a boolean")?.unwrap_or(false))
+    }
+
+    pub(crate) fn take_number<T>(&mut self, name: &str, range: RangeInclusive<T>) -> Result<Option<T>, ApiError>
+    where
+        T: DeserializeOwned + Display + PartialOrd,
+    {
+        let expected = format!("a number from {} to {}", range.start(), range.end());
+        match self.take_optional(name, &expected)? {
+            Some(value) if !range.contains(&value) => Err(describe_invalid_value(name, &value, &expected)),
+            value => Ok(value),
+        }
+    }
+
+    /// Refuses every remaining parameter, unless its value turns the unsupported feature off.
+    pub(crate) fn refuse_remaining(self) -> Result<(), ApiError> {
+        for (name, value) in self.0 {
+            let neutral_value = match name.as_str() {
+                "n" | "best_of" => json!(1),
+                "frequency_penalty" | "presence_penalty" | "top_logprobs" => json!(0),
+                "echo" | "store" => json!(false),
+                "logit_bias" => json!({}),
+                "suffix" => json!(""),
+                "tools" | "functions" => json!([]),
+                "tool_choice" | "function_call" => json!("none"),
+                "response_format" => json!({"type": "text"}),
+                "modalities" => json!(["text"]),
+                _ => Value::Null,
+            };
+            if value != neutral_value && (!value.is_number() || value.as_f64() != neutral_value.as_f64()) {
+                let message = match neutral_value {
+                    Value::Null => format!("the parameter {name:.80} is not supported"),
+                    _ => format!("{name} is {:.80}, but only {neutral_value} is supported", value.to_string()),
+                };
+                return Err(ApiError::for_parameter("unsupported_parameter", &name, message));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe_invalid_value(name: &str, value: &dyn Display, expected: &str) -> ApiError {
+    ApiError::for_invalid_value(name, format!("{name} is {:.80}, expected {expected}", value.to_string()))
+}

@@ -1,0 +1,161 @@
+//! The routes, and the handlers of the OpenAI API.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
+
+use axum::body::{Body, Bytes};
+use axum::extract::{FromRequestParts, Path, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+use crate::answer::Answer;
+use crate::backend::{Backend, GenerationRequest, ServedModel};
+use crate::error::ApiError;
+use crate::request::{CompletionRequest, Endpoint};
+use crate::response::Responder;
+use crate::server::GatewayConfig;
+
+/// Bounds the CPU time and memory that prompts take from training.
+const MAX_CONCURRENT_TOKENIZATIONS: usize = 2;
+
+struct ApiState {
+    backend: Arc<dyn Backend>,
+    config: GatewayConfig,
+    start_time: u64,
+    next_generation_id: AtomicU64,
+    tokenization_permits: Arc<Semaphore>,
+}
+
+type SharedState = State<Arc<ApiState>>;
+
+pub(crate) fn create_router(backend: Arc<dyn Backend>, config: GatewayConfig) -> Router {
+    let state = ApiState {
+        backend,
+        config,
+        start_time: get_unix_time(),
+        next_generation_id: AtomicU64::new(0),
+        tokenization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_TOKENIZATIONS)),
+    };
+    let route_completions = |endpoint| {
+        post(move |state, api_key, headers, body| create_completion(endpoint, state, api_key, headers, body))
+    };
+    Router::new()
+        .route("/v1/completions", route_completions(Endpoint::Completion))
+        .route("/v1/chat/completions", route_completions(Endpoint::Chat))
+        .route("/v1/models", get(list_models))
+        .route("/v1/models/{*name}", get(get_model))
+        .with_state(Arc::new(state))
+        .fallback(async |uri: Uri| {
+            ApiError::new(StatusCode::NOT_FOUND, "unknown_url", format!("unknown path {}", uri.path()))
+        })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            let message = format!("method {method} is not allowed on {}", uri.path());
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+        })
+}
+
+/// A bearer token that the backend knows.
+struct ApiKey(String);
+
+impl FromRequestParts<Arc<ApiState>> for ApiKey {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ApiState>) -> Result<Self, ApiError> {
+        let credentials =
+            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let Some((_, api_key)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+            let message = "the API key is missing, expected the header \"Authorization: Bearer KEY\"";
+            return Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message));
+        };
+        state.backend.authenticate(api_key.trim())?;
+        Ok(Self(api_key.trim().to_owned()))
+    }
+}
+
+async fn list_models(State(state): SharedState, _: ApiKey) -> Result<Json<Value>, ApiError> {
+    Ok(Json(json!({"object": "list", "data": [format_model(&state.backend.get_model()?, state.start_time)]})))
+}
+
+async fn get_model(State(state): SharedState, _: ApiKey, Path(name): Path<String>) -> Result<Json<Value>, ApiError> {
+    let model = state.backend.get_model()?;
+    if name != model.name {
+        let message = format!("the model {name:?} does not exist; this run serves {:?}", model.name);
+        return Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message));
+    }
+    Ok(Json(format_model(&model, state.start_time)))
+}
+
+fn format_model(model: &ServedModel, created: u64) -> Value {
+    json!({"id": model.name, "object": "model", "created": created, "owned_by": "shapeshift", "context_length": model.context_length})
+}
+
+async fn create_completion(
+    endpoint: Endpoint,
+    State(state): SharedState,
+    ApiKey(api_key): ApiKey,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let body = read_body(body, &state.config).await?;
+    let model = state.backend.get_model()?;
+    let permit = Arc::clone(&state.tokenization_permits).acquire_owned().await.map_err(ApiError::from_internal)?;
+    let parser_model = model.clone();
+    let parser = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        CompletionRequest::parse_body(endpoint, &body, &parser_model)
+    });
+    let request = parser.await.map_err(ApiError::from_internal)??;
+    let request_id = derive_request_id(&api_key, &headers);
+    let generation = GenerationRequest {
+        generation_id: state.next_generation_id.fetch_add(1, Ordering::Relaxed),
+        api_key,
+        request_id,
+        request_digest: request.digest,
+        prompt: request.prompt.clone(),
+        max_token_count: request.max_token_count,
+        temperature: request.temperature,
+        top_p: request.top_p,
+        seed: request.seed.unwrap_or_else(|| u64::from_le_bytes(std::array::from_fn(|index| request_id[index]))),
+        stop_tokens: model.tokenizer.get_stop_tokens(),
+    };
+    let (backend, tokenizer) = (Arc::clone(&state.backend), Arc::clone(&model.tokenizer));
+    let answer = Answer::start_generation(backend, generation, &request, tokenizer, state.config.token_timeout);
+    Responder { request, request_id, model, created: get_unix_time() }.create_response(answer).await
+}
+
+async fn read_body(body: Body, config: &GatewayConfig) -> Result<Bytes, ApiError> {
+    let GatewayConfig { max_request_bytes, client_timeout, .. } = *config;
+    match tokio::time::timeout(client_timeout, Limited::new(body, max_request_bytes).collect()).await {
+        Ok(Ok(collected)) => Ok(collected.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => {
+            let message = format!("the body exceeds max_request_bytes {max_request_bytes}");
+            Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message))
+        }
+        Ok(Err(error)) => Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_body", error)),
+        Err(_) => {
+            let message = format!("the body did not arrive within client_timeout {client_timeout:?}");
+            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message))
+        }
+    }
+}
+
+/// Scopes `Idempotency-Key` to the API key, so that members cannot collide with each other.
+fn derive_request_id(api_key: &str, headers: &HeaderMap) -> [u8; 32] {
+    match headers.get("idempotency-key").filter(|key| !key.is_empty()) {
+        Some(key) => {
+            blake3::keyed_hash(&blake3::derive_key("shapeshift request ID", api_key.as_bytes()), key.as_bytes()).into()
+        }
+        None => rand::random(),
+    }
+}
+
+fn get_unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

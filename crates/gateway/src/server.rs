@@ -1,0 +1,96 @@
+//! Accepts connections, and bounds what each client can hold.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_io_timeout::TimeoutStream;
+
+use crate::backend::Backend;
+use crate::error::ApiError;
+use crate::routes;
+
+/// Connections over a limit get a 503 response. Beyond this many at once, they are closed without one.
+const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
+/// Bounds a request's headers, and the response bytes buffered for a slow client.
+const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The gateway's limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GatewayConfig {
+    /// The limit on a request body.
+    pub max_request_bytes: usize,
+    /// The limit on open connections. One IP address may hold half of them.
+    pub max_connection_count: usize,
+    /// How long a client may take to send its headers or its body, and how long it may leave a response unread.
+    pub client_timeout: Duration,
+    /// How long the backend may take for each token.
+    pub token_timeout: Duration,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        Self {
+            max_request_bytes: 512 << 10,
+            max_connection_count: 4096,
+            client_timeout: Duration::from_secs(30),
+            token_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Serves HTTP on `listener` until the future is dropped, which also closes every connection.
+pub async fn serve(listener: TcpListener, backend: Arc<dyn Backend>, config: GatewayConfig) {
+    let router = routes::create_router(backend, config);
+    let refusal_router =
+        Router::new().fallback(async || ApiError::from_unavailable("the gateway has too many connections"));
+    let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());
+    let mut addresses: HashMap<tokio::task::Id, IpAddr> = HashMap::new();
+    loop {
+        let (stream, address) = match listener.accept().await {
+            Ok((stream, address)) => (stream, address.ip()),
+            Err(error) => {
+                tracing::warn!(%error, "failed to accept an HTTP connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        while let Some(result) = connections.try_join_next_with_id() {
+            addresses.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+        }
+        while refusals.try_join_next().is_some() {}
+        let address_count = addresses.values().filter(|&&other| other == address).count();
+        if connections.len() < config.max_connection_count && address_count < config.max_connection_count.div_ceil(2) {
+            let task = connections.spawn(serve_connection(stream, router.clone(), config.client_timeout, true));
+            addresses.insert(task.id(), address);
+        } else if refusals.len() < MAX_REFUSED_CONNECTION_COUNT {
+            refusals.spawn(serve_connection(stream, refusal_router.clone(), config.client_timeout, false));
+        }
+    }
+}
+
+async fn serve_connection(stream: TcpStream, router: Router, client_timeout: Duration, keep_alive: bool) {
+    // Each token is a small write, which Nagle's algorithm would delay.
+    if let Err(error) = stream.set_nodelay(true) {
+        tracing::debug!(%error, "failed to set TCP_NODELAY");
+    }
+    let mut stream = TimeoutStream::new(stream);
+    stream.set_write_timeout(Some(client_timeout));
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(client_timeout)
+        .max_buf_size(CONNECTION_BUFFER_BYTES)
+        .keep_alive(keep_alive)
+        .serve_connection(TokioIo::new(Box::pin(stream)), TowerToHyperService::new(router));
+    if let Err(error) = connection.await {
+        tracing::debug!(%error, "an HTTP connection ended with an error");
+    }
+}
