@@ -4,11 +4,11 @@ use std::fmt;
 use std::str::FromStr;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// An Ed25519 public key. It identifies a node or a founder and is also a node's network address.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PublicKey(pub [u8; 32]);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "hex_bytes")] pub [u8; 32]);
 
 /// An Ed25519 secret key. It is zeroized on drop and redacted in `Debug` output.
 #[derive(Clone)]
@@ -100,19 +100,21 @@ impl FromStr for PublicKey {
     }
 }
 
-/// Text formats hold the hexadecimal form; binary formats hold the 32 bytes.
-impl Serialize for PublicKey {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
-    }
-}
+/// Serde adapter for 32 bytes: hexadecimal in text formats, raw in binary formats.
+pub mod hex_bytes {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-impl<'de> Deserialize<'de> for PublicKey {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+    /// Serializes `bytes`.
+    pub fn serialize<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { hex::encode(bytes).serialize(serializer) } else { bytes.serialize(serializer) }
+    }
+
+    /// Deserializes the output of [`serialize`].
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
         if deserializer.is_human_readable() {
-            String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            hex::FromHex::from_hex(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
         } else {
-            <[u8; 32]>::deserialize(deserializer).map(Self)
+            Deserialize::deserialize(deserializer)
         }
     }
 }
