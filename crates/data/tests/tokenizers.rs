@@ -1,0 +1,106 @@
+//! Hugging Face tokenizers, chat templates and streaming decoding.
+
+mod common;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use common::Fixture;
+use serde_json::{Value, json};
+use shapeshift_data::{ChatMessage, PrepareOptions, StreamDecoder, Tokenizer};
+
+const BOS_TOKEN: u32 = 256;
+const EOS_TOKEN: u32 = 257;
+const TEMPLATE: &str = "{{ bos_token }}{% for message in messages %}
+    {% if message.role == 'system' %}{{ raise_exception('no system role') }}{% endif %}
+{{ message['role'].upper() }}:{{ message.content.strip() }}{{ eos_token }}{% endfor %}
+{% if add_generation_prompt %}ASSISTANT:{% endif %}";
+
+/// Writes a tokenizer in Llama 2's style: a space marker, byte fallback and a beginning-of-sequence token.
+fn write_tokenizer(fixture: &Fixture) -> PathBuf {
+    let names =
+        (0..=255).map(|byte| format!("<0x{byte:02X}>")).chain(["<s>", "</s>", "▁", "a", "▁a"].map(String::from));
+    let vocabulary: Value = names.zip(0..).collect();
+    let describe_special = |id, content| {
+        json!({
+            "id": id, "content": content, "special": true, "single_word": false, "lstrip": false, "rstrip": false, "normalized": false
+        })
+    };
+    let pieces = json!([{"SpecialToken": {"id": "<s>", "type_id": 0}}, {"Sequence": {"id": "A", "type_id": 0}}]);
+    let tokenizer = json!({
+        "version": "1.0",
+        "truncation": {"direction": "Right", "max_length": 4, "strategy": "LongestFirst", "stride": 0},
+        "added_tokens": [describe_special(BOS_TOKEN, "<s>"), describe_special(EOS_TOKEN, "</s>")],
+        "pre_tokenizer": {"type": "Metaspace", "replacement": "▁", "prepend_scheme": "first", "split": false},
+        "post_processor": {"type": "TemplateProcessing", "single": pieces,
+            "pair": [pieces[0], pieces[1], {"Sequence": {"id": "B", "type_id": 1}}],
+            "special_tokens": {"<s>": {"id": "<s>", "ids": [BOS_TOKEN], "tokens": ["<s>"]}}},
+        "decoder": {"type": "Sequence", "decoders": [
+            {"type": "Replace", "pattern": {"String": "▁"}, "content": " "}, {"type": "ByteFallback"}, {"type": "Fuse"},
+            {"type": "Strip", "content": " ", "start": 1, "stop": 0}]},
+        "model": {"type": "BPE", "byte_fallback": true, "vocab": vocabulary, "merges": ["▁ a"]},
+    });
+    let config = json!({"bos_token": "<s>", "eos_token": {"content": "</s>"}, "chat_template": TEMPLATE});
+    fixture.write_file("model/tokenizer.json", tokenizer.to_string());
+    fixture.write_file("model/tokenizer_config.json", config.to_string());
+    fixture.write_file("model/generation_config.json", r#"{"eos_token_id": [10, 257]}"#);
+    fixture.get_path("model")
+}
+
+fn decode_stream(tokenizer: &Arc<Tokenizer>, prompt: &[u32], tokens: &[u32]) -> String {
+    let mut decoder = StreamDecoder::new(Arc::clone(tokenizer), prompt);
+    let text: String = tokens.iter().map(|&token| decoder.push_token(token).unwrap()).collect();
+    text + &decoder.flush_text().unwrap()
+}
+
+fn create_message(role: &str, content: &str) -> ChatMessage {
+    ChatMessage { role: role.into(), content: content.into() }
+}
+
+#[test]
+fn documents_are_delimited_by_special_tokens_and_never_truncated() {
+    let fixture = Fixture::new();
+    let options = PrepareOptions { tokenizer: Some(write_tokenizer(&fixture)), ..Default::default() };
+    let corpus = fixture.write_file("corpus.jsonl", "{\"text\": \"a a a a a\"}\n{\"text\": \"\"}\n{\"text\": \"ab\"}");
+    let expected = [BOS_TOKEN, 260, 260, 260, 260, 260, EOS_TOKEN, BOS_TOKEN, 260, 98, EOS_TOKEN];
+    assert_eq!(fixture.read_tokens(&corpus, options.clone()).unwrap(), expected);
+
+    let long_document = fixture.write_file("corpus.txt", ["a"; 50_000].join(" "));
+    let expected = [&[BOS_TOKEN][..], &[260; 50_000], &[10, EOS_TOKEN]].concat();
+    assert!(fixture.read_tokens(&long_document, options).unwrap() == expected);
+}
+
+#[test]
+fn dataset_carries_the_chat_template_and_stop_tokens() {
+    let fixture = Fixture::new();
+    let corpus = vec![fixture.write_file("corpus.txt", "a b ".repeat(20))];
+    let options = PrepareOptions { corpus, tokenizer: Some(write_tokenizer(&fixture)), ..Default::default() };
+    let tokenizer = fixture.open_prepared(&options).unwrap().get_tokenizer();
+    assert_eq!((tokenizer.get_vocabulary_size(), tokenizer.get_stop_tokens()), (261, vec![10, EOS_TOKEN]));
+    let tokens = tokenizer.encode_chat(&[create_message("user", " hi ")]).unwrap();
+    let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.get_token_bytes(token)).collect();
+    assert_eq!(String::from_utf8(bytes).unwrap(), "<s>USER:hi</s>ASSISTANT:");
+    let error = tokenizer.encode_chat(&[create_message("system", "x")]).unwrap_err();
+    assert!(error.to_string().contains("no system role"), "{error}");
+}
+
+#[test]
+fn stream_keeps_leading_spaces_and_fallback_characters() {
+    let fixture = Fixture::new();
+    let tokenizer = Arc::new(Tokenizer::load(&write_tokenizer(&fixture)).unwrap());
+    let text = "a a日本語🙂 é  a";
+    let tokens = tokenizer.encode(text).unwrap();
+    assert_eq!(decode_stream(&tokenizer, &[], &tokens), text);
+    assert_eq!(decode_stream(&tokenizer, &tokens[..2], &tokens[2..]), text[1..]);
+}
+
+proptest::proptest! {
+    #[test]
+    fn byte_stream_equals_lossy_decoding(text in ".{0,12}", noise: Vec<u8>, prompt in ".{0,3}") {
+        let tokenizer = Arc::new(Tokenizer::for_bytes());
+        let bytes = [text.as_bytes(), &noise, text.as_bytes()].concat();
+        let tokens: Vec<u32> = bytes.iter().map(|&byte| byte.into()).collect();
+        let streamed = decode_stream(&tokenizer, &tokenizer.encode(&prompt).unwrap(), &tokens);
+        proptest::prop_assert_eq!(streamed, String::from_utf8_lossy(&bytes));
+    }
+}
