@@ -55,14 +55,14 @@ fn validation_lines_never_appear_in_training() {
     }
 }
 
-/// Resumed runs prepare the sample again and compare its digest with their genesis, so it must never change silently.
+/// The digest is pinned because every figure measured on the sample depends on its text.
 #[test]
 fn sample_is_the_same_for_every_thread_count() {
     for thread_count in [1, 3] {
         let fixture = Fixture::new();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         let dataset = pool.install(|| fixture.open_prepared(&PrepareOptions::default())).unwrap();
-        assert_eq!(hex::encode(dataset.get_manifest().unwrap().get_digest()), "SAMPLE_DIGEST");
+        assert_eq!(hex::encode(dataset.get_manifest().unwrap().get_digest()), "da2bdc039df091bcfd26256ad7b525310f08917bc2240c130a2b822e3ad04a3e");
     }
 }
 

@@ -35,7 +35,8 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines, output, json } = arguments;
+    let Arguments { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines, output, json } =
+        arguments;
     let options = PrepareOptions { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines };
     let style = ProgressStyle::with_template("Preparing {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
     let progress_bar = ProgressBar::no_length().with_style(style);
@@ -45,7 +46,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     });
     progress_bar.finish_and_clear();
     let manifest = result?;
-    let (training_tokens, validation_tokens) = (manifest.get_training_token_count(), manifest.get_validation_token_count());
+    let (training_tokens, validation_tokens) =
+        (manifest.get_training_token_count(), manifest.get_validation_token_count());
     let (vocabulary_size, digest) = (manifest.vocabulary_size, hex::encode(manifest.get_digest()));
     if json {
         let summary = serde_json::json!({
