@@ -1,10 +1,30 @@
 //! Deterministic SIMD kernels.
 //!
-//! Every element of a product is one chain of fused multiply-adds in ascending order of the inner index, so results
-//! have the same bits on every instruction set, for every thread count and for every tiling.
+//! Every element of a product is one chain of fused multiply-adds in ascending order of the inner index, and every
+//! other reduction uses 16 lanes and a fixed tree. Results therefore have the same bits on every instruction set, for
+//! every thread count and for every tiling. The one exception is opt-in: [`Precision::select_bf16`].
 
+mod attention;
+mod buffer;
+mod dispatch;
 mod gemm;
 mod matrix;
+mod rope;
+mod rows;
+mod vector;
 
-pub use gemm::{Scalar, multiply_add_matrices, multiply_by_transpose, multiply_matrices};
+pub use attention::{
+    AttentionCache, AttentionInputs, AttentionShape, TreeMask, backpropagate_attention, compute_attention,
+};
+pub use buffer::Buffer;
+pub use dispatch::{InstructionSet, run_on_instruction_set, run_vectorized};
+pub use gemm::{
+    PackedMatrix, Precision, Scalar, WriteMode, multiply_add_matrices, multiply_by_transpose, multiply_matrices,
+    multiply_packed, multiply_symmetric, multiply_with_precision,
+};
 pub use matrix::{MatrixView, MatrixViewMut};
+pub use rope::RopeTable;
+pub use rows::{
+    add_values, apply_swiglu, backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy,
+    compute_dot_product, compute_rms_norm,
+};

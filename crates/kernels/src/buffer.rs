@@ -1,0 +1,143 @@
+//! Cache-line-aligned scratch buffers, recycled per thread so that steady-state passes cause no page faults.
+
+use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+
+use crate::Scalar;
+
+/// The most memory that one thread keeps for reuse.
+const MAX_POOLED_BYTE_COUNT: usize = 32 << 20;
+/// Size classes per power of two, which bounds a buffer's unused capacity to an eighth.
+const CLASSES_PER_OCTAVE: usize = 8;
+
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct CacheLine([u8; 64]);
+
+/// Free allocations by size class. Each list is a stack, so the allocation most likely to be cached is reused first.
+#[derive(Default)]
+struct Pool {
+    free_lists: Vec<Vec<Box<[CacheLine]>>>,
+    byte_count: usize,
+}
+
+thread_local! {
+    static POOL: RefCell<Pool> = RefCell::default();
+}
+
+/// Returns the index and the line count of the smallest size class that holds `line_count` lines.
+fn get_size_class(line_count: usize) -> (usize, usize) {
+    let shift = (line_count / CLASSES_PER_OCTAVE).max(1).ilog2() as usize;
+    let mantissa = line_count.div_ceil(1 << shift);
+    (shift * CLASSES_PER_OCTAVE + mantissa, mantissa << shift)
+}
+
+impl Pool {
+    fn take_allocation(&mut self, class_index: usize) -> Option<Box<[CacheLine]>> {
+        let lines = self.free_lists.get_mut(class_index)?.pop()?;
+        self.byte_count -= size_of_val(&*lines);
+        Some(lines)
+    }
+
+    fn store_allocation(&mut self, lines: Box<[CacheLine]>) {
+        let byte_count = size_of_val(&*lines);
+        if byte_count == 0 || byte_count > MAX_POOLED_BYTE_COUNT / 4 {
+            return;
+        }
+        if self.byte_count + byte_count > MAX_POOLED_BYTE_COUNT {
+            // Evicts from the class with the most bytes, so that sizes no longer in use cannot occupy the pool.
+            let get_class_size = |list: &[Box<[CacheLine]>]| list.first().map_or(0, |lines| lines.len() * list.len());
+            let largest = (0..self.free_lists.len()).max_by_key(|&index| get_class_size(&self.free_lists[index]));
+            if largest.and_then(|class_index| self.take_allocation(class_index)).is_some() {
+                self.store_allocation(lines);
+            }
+            return;
+        }
+        let (class_index, _) = get_size_class(lines.len());
+        if self.free_lists.len() <= class_index {
+            self.free_lists.resize_with(class_index + 1, Vec::new);
+        }
+        self.byte_count += byte_count;
+        self.free_lists[class_index].push(lines);
+    }
+}
+
+/// A fixed-length slice of floats that returns to its thread's pool when dropped.
+pub struct Buffer<T: Scalar = f32> {
+    lines: Box<[CacheLine]>,
+    length: usize,
+    element_type: PhantomData<T>,
+}
+
+impl<T: Scalar> Buffer<T> {
+    /// Returns `length` initialized but arbitrary values, which the caller must overwrite.
+    pub fn allocate(length: usize) -> Self {
+        let (class_index, line_count) = get_size_class(length.div_ceil(size_of::<CacheLine>() / size_of::<T>()));
+        let pooled = POOL.try_with(|pool| pool.borrow_mut().take_allocation(class_index)).ok().flatten();
+        let lines = pooled.unwrap_or_else(|| vec![CacheLine([0; 64]); line_count].into_boxed_slice());
+        Self { lines, length, element_type: PhantomData }
+    }
+
+    /// Returns `length` zeros.
+    pub fn allocate_zeroed(length: usize) -> Self {
+        let mut buffer = Self::allocate(length);
+        buffer.fill(T::default());
+        buffer
+    }
+
+    /// Returns a copy of `values`.
+    pub fn copy_from(values: &[T]) -> Self {
+        let mut buffer = Self::allocate(values.len());
+        buffer.copy_from_slice(values);
+        buffer
+    }
+}
+
+impl<T: Scalar> Deref for Buffer<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        // SAFETY: `lines` holds at least `length` aligned elements, and every bit pattern is a valid `Scalar`.
+        unsafe { std::slice::from_raw_parts(self.lines.as_ptr().cast(), self.length) }
+    }
+}
+
+impl<T: Scalar> DerefMut for Buffer<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`, with exclusive access through `&mut self`.
+        unsafe { std::slice::from_raw_parts_mut(self.lines.as_mut_ptr().cast(), self.length) }
+    }
+}
+
+impl<T: Scalar> Drop for Buffer<T> {
+    fn drop(&mut self) {
+        let lines = std::mem::take(&mut self.lines);
+        // During thread exit the pool is gone, and the allocation is freed instead.
+        let _ = POOL.try_with(|pool| pool.borrow_mut().store_allocation(lines));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_class_index_has_one_sufficient_size() {
+        let mut sizes = std::collections::BTreeMap::new();
+        for line_count in 0..10_000 {
+            let (class_index, size) = get_size_class(line_count);
+            assert!(size >= line_count && size <= line_count + line_count / 8);
+            assert_eq!(*sizes.entry(class_index).or_insert(size), size);
+            assert_eq!(get_size_class(size), (class_index, size));
+        }
+    }
+
+    #[test]
+    fn pool_reuses_allocations_and_stays_bounded() {
+        let address = Buffer::<f32>::allocate(1000).as_ptr();
+        assert_eq!(Buffer::<f32>::allocate(1000).as_ptr(), address);
+        drop((0..100).map(|index| Buffer::<f64>::allocate(100_000 + 1000 * index)).collect::<Vec<_>>());
+        assert!(POOL.with_borrow(|pool| pool.byte_count) <= MAX_POOLED_BYTE_COUNT);
+    }
+}
