@@ -25,6 +25,6 @@ pub use gemm::{
 pub use matrix::{MatrixView, MatrixViewMut};
 pub use rope::RopeTable;
 pub use rows::{
-    add_values, apply_swiglu, backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy,
-    compute_dot_product, compute_rms_norm,
+    add_values, apply_swiglu, backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy, compute_dot_product,
+    compute_rms_norm,
 };

@@ -165,7 +165,9 @@ fn packed_products_match_the_scalar_chain() {
 }
 
 fn check_symmetric_products<T: TestScalar>() {
-    for (size, depth, is_transposed) in [(1, 4, false), (45, 7, true), (128, 352, false), (270, 1030, true), (2070, 3, false)] {
+    for (size, depth, is_transposed) in
+        [(1, 4, false), (45, 7, true), (128, 352, false), (270, 1030, true), (2070, 3, false)]
+    {
         let matrix = TestMatrix::<T>::generate(size, depth, is_transposed, 4);
         let transposed = TestMatrix { is_transposed: !is_transposed, ..matrix.clone() };
         let output = TestMatrix::generate(size, size, false, 5);

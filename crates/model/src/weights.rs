@@ -1,5 +1,6 @@
 //! A stage's weights and the sum of their gradients.
 
+use crate::passes::PassCache;
 use crate::{Layout, ModelConfig, ModelError};
 
 /// The immutable weights of one stage.
@@ -8,6 +9,7 @@ pub struct StageWeights {
     stage_index: usize,
     layout: Layout,
     values: Vec<f32>,
+    pub(crate) pass_cache: PassCache,
 }
 
 impl StageWeights {
@@ -21,7 +23,7 @@ impl StageWeights {
         )?;
         let layout = Layout::new(config, stage_index);
         ModelError::check_length("weight buffer", values.len(), layout.get_value_count())?;
-        Ok(Self { config: config.clone(), stage_index, layout, values })
+        Ok(Self { config: config.clone(), stage_index, layout, values, pass_cache: PassCache::default() })
     }
 
     /// Returns the model's configuration.

@@ -16,7 +16,8 @@ pub struct TreeMask {
 impl TreeMask {
     /// Returns `None` unless each parent's index is below its child's. A row without a parent follows the cache.
     pub fn new(parents: &[Option<u32>]) -> Option<Self> {
-        let is_ordered = parents.iter().enumerate().all(|(row, parent)| parent.is_none_or(|index| (index as usize) < row));
+        let is_ordered =
+            parents.iter().enumerate().all(|(row, parent)| parent.is_none_or(|index| (index as usize) < row));
         is_ordered.then(|| Self { parents: parents.to_vec() })
     }
 
@@ -83,7 +84,14 @@ impl AttentionCache {
 
     /// Appends the new rows' `keys` and `values`, and writes the attention output of their `queries`.
     /// The rows form a chain unless `tree` is given. Panics if the lengths disagree.
-    pub fn attend(&mut self, output: &mut [f32], queries: &[f32], keys: &[f32], values: &[f32], tree: Option<&TreeMask>) {
+    pub fn attend(
+        &mut self,
+        output: &mut [f32],
+        queries: &[f32],
+        keys: &[f32],
+        values: &[f32],
+        tree: Option<&TreeMask>,
+    ) {
         let shape = self.shape;
         let (query_width, width) = (shape.get_query_width(), shape.get_key_value_width());
         let (prefix_length, row_count) = (self.position_count, queries.len() / query_width);
@@ -104,7 +112,9 @@ impl AttentionCache {
             let columns = shape.get_head_columns(head / shape.get_group_size());
             let context = HeadContext {
                 keys: PackedView::new(&self.keys, width, position_count).select_rows(columns.clone()),
-                values: RightOperand::View(MatrixView::new(&self.values, position_count, width).select_columns(columns)),
+                values: RightOperand::View(
+                    MatrixView::new(&self.values, position_count, width).select_columns(columns),
+                ),
                 position_count,
                 scale: shape.get_score_scale(),
                 tree,

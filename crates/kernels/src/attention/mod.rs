@@ -71,7 +71,12 @@ struct HeadContext<'a> {
 impl HeadContext<'_> {
     /// Returns the attention probabilities of `queries`, which are the rows `rows` after `prefix_length` positions, and
     /// their row stride. The columns are the positions up to the last query's.
-    fn compute_probabilities(&self, queries: MatrixView<f32>, rows: Range<usize>, prefix_length: usize) -> (Buffer, usize) {
+    fn compute_probabilities(
+        &self,
+        queries: MatrixView<f32>,
+        rows: Range<usize>,
+        prefix_length: usize,
+    ) -> (Buffer, usize) {
         let visible_count = prefix_length + rows.end;
         let row_stride = visible_count.next_multiple_of(LANE_COUNT);
         let mut scores = Buffer::allocate(rows.len() * row_stride);
@@ -109,6 +114,11 @@ fn attend_head(mut output: MatrixViewMut<f32>, queries: MatrixView<f32>, context
             context.compute_probabilities(queries.select_rows(rows.clone()), rows.clone(), prefix_length);
         let probabilities = MatrixView::with_stride(&probabilities, rows.len(), visible_count, row_stride);
         let output = output.select_block(rows, 0..queries.column_count);
-        multiply_operands(output, probabilities, context.values.select_leading_rows(visible_count), WriteMode::Overwrite);
+        multiply_operands(
+            output,
+            probabilities,
+            context.values.select_leading_rows(visible_count),
+            WriteMode::Overwrite,
+        );
     }
 }

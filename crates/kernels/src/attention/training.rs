@@ -86,7 +86,12 @@ pub fn backpropagate_attention(gradients: [&mut [f32]; 3], output_gradient: &[f3
         .enumerate()
         .collect();
     run_tasks(tasks, inputs.get_work(), |(task_index, gradients)| {
-        backpropagate_group(gradients, inputs.select_task(output_gradient, query_width, task_index), &inputs, task_index);
+        backpropagate_group(
+            gradients,
+            inputs.select_task(output_gradient, query_width, task_index),
+            &inputs,
+            task_index,
+        );
     });
 }
 
@@ -99,14 +104,15 @@ fn backpropagate_group(
 ) {
     let (shape, length) = (inputs.shape, inputs.sequence_length);
     let [queries, keys, values] = inputs.select_operands(task_index);
-    let [transposed_keys, transposed_values, packed_keys] = [keys.transpose(), values.transpose(), keys].map(pack_exactly);
+    let [transposed_keys, transposed_values, packed_keys] =
+        [keys.transpose(), values.transpose(), keys].map(pack_exactly);
     let context = inputs.create_context(&transposed_keys, RightOperand::View(values));
     // Dense sums avoid the cache-set conflicts of the outputs' row stride.
     let [mut key_sums, mut value_sums] = [(); 2].map(|()| Buffer::allocate_zeroed(length * shape.head_width));
     for columns in (0..shape.get_group_size()).map(|head| shape.get_head_columns(head)) {
         for rows in list_query_blocks(length) {
-            let [queries, output_gradient] =
-                [queries, output_gradient].map(|matrix| matrix.select_rows(rows.clone()).select_columns(columns.clone()));
+            let [queries, output_gradient] = [queries, output_gradient]
+                .map(|matrix| matrix.select_rows(rows.clone()).select_columns(columns.clone()));
             let (probabilities, row_stride) = context.compute_probabilities(queries, rows.clone(), 0);
             let mut score_gradient = Buffer::allocate(probabilities.len());
             multiply_operands(

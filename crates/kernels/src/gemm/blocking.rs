@@ -56,7 +56,8 @@ impl<T: Scalar> Panels<T> {
     fn pack_view(view: MatrixView<T>, precision: Precision, scratch: &mut Option<Buffer<T>>) -> Self {
         let panel_stride = precision.get_step_count(view.row_count) * get_panel_width::<T>();
         *scratch = None;
-        let panels = scratch.insert(Buffer::allocate(view.column_count.div_ceil(get_panel_width::<T>()) * panel_stride));
+        let panels =
+            scratch.insert(Buffer::allocate(view.column_count.div_ceil(get_panel_width::<T>()) * panel_stride));
         T::pack_panels(view, precision, panels);
         Self::from_packed(panels, panel_stride)
     }
@@ -71,7 +72,8 @@ impl<T: Scalar> Panels<T> {
 impl<T: Scalar> Product<'_, T> {
     /// Checks the shapes and computes the product.
     pub(super) fn compute(mut self) {
-        let (row_count, column_count, depth) = (self.output.row_count, self.output.column_count, self.left.column_count);
+        let (row_count, column_count, depth) =
+            (self.output.row_count, self.output.column_count, self.left.column_count);
         let right_shape = self.right.get_shape();
         assert!(
             self.left.row_count == row_count && right_shape == (depth, column_count),
@@ -151,7 +153,8 @@ impl<T: Scalar> Product<'_, T> {
                             let offset = precision.get_step_count(first_step) * get_panel_width::<T>();
                             let panels = Panels::from_packed(&values[offset..], panel_stride);
                             let next_pointer = panels.get_lane(block_column_count);
-                            next_right = (columns.end < column_count).then_some(Panels { pointer: next_pointer, ..panels });
+                            next_right =
+                                (columns.end < column_count).then_some(Panels { pointer: next_pointer, ..panels });
                             panels
                         }
                     };
@@ -162,7 +165,8 @@ impl<T: Scalar> Product<'_, T> {
                         next_right,
                         depth: precision.get_step_count(steps.len()),
                         is_accumulating: first_step > 0 || mode == WriteMode::Add,
-                        diagonal_offset: diagonal_offset.map(|offset| offset + first_row as isize - first_column as isize),
+                        diagonal_offset: diagonal_offset
+                            .map(|offset| offset + first_row as isize - first_column as isize),
                     };
                     // SAFETY: the panels cover `rows`, `columns` and `steps`, and their scratch buffers are alive.
                     unsafe { block.compute_tiles(output.select_block(rows.clone(), columns)) };
@@ -207,7 +211,8 @@ fn prepare_right_block<T: Scalar>(
     // The microkernels load whole vectors, which must not extend past the view.
     let has_whole_vectors =
         block.column_stride == 1 && block.column_count.is_multiple_of(T::get_microkernels(precision).lane_count);
-    let is_packing_slower = row_count <= MAX_TILE_ROW_COUNT || block.row_count * block.row_stride * size_of::<T>() <= MAX_UNPACKED_SPAN;
+    let is_packing_slower =
+        row_count <= MAX_TILE_ROW_COUNT || block.row_count * block.row_stride * size_of::<T>() <= MAX_UNPACKED_SPAN;
     if !precision.is_bf16() && has_whole_vectors && is_packing_slower {
         return Panels::from_view(block);
     }
@@ -234,7 +239,9 @@ impl<T: Scalar> Block<T> {
         let MicrokernelSet { lane_count, kernels } = *self.microkernels;
         let panel_width = get_panel_width::<T>();
         let prefetch_stride = match self.next_right {
-            Some(_) => (UNROLL_FACTOR * PANEL_ROW_BYTE_COUNT).div_ceil(row_count.div_ceil(kernels.len())).min(CACHE_LINE_SIZE),
+            Some(_) => {
+                (UNROLL_FACTOR * PANEL_ROW_BYTE_COUNT).div_ceil(row_count.div_ceil(kernels.len())).min(CACHE_LINE_SIZE)
+            }
             None => 0,
         };
         let (mut first_row, mut prefetch_offset) = (0, 0);
@@ -247,7 +254,11 @@ impl<T: Scalar> Block<T> {
             let mut first_column = 0;
             while first_column < column_count {
                 let columns = first_column..column_count.min(first_column + 2 * lane_count);
-                let next_tile = if columns.end < column_count { first_row * row_stride + columns.end } else { rows.end * row_stride };
+                let next_tile = if columns.end < column_count {
+                    first_row * row_stride + columns.end
+                } else {
+                    rows.end * row_stride
+                };
                 for row in 0..tile_row_count {
                     let address = output.pointer.wrapping_add(next_tile + row * row_stride).cast::<u8>();
                     prefetch_line(address);

@@ -73,13 +73,23 @@ macro_rules! dispatch_vector {
             $crate::InstructionSet::Avx512 | $crate::InstructionSet::Avx512Bf16 => {
                 type $vector = $crate::vector::Avx512Vector;
                 // SAFETY: the CPU supports the current instruction set.
-                unsafe { $crate::dispatch::run_with_avx512(#[inline(always)] || $body) }
+                unsafe {
+                    $crate::dispatch::run_with_avx512(
+                        #[inline(always)]
+                        || $body,
+                    )
+                }
             }
             #[cfg(target_arch = "x86_64")]
             $crate::InstructionSet::Avx2 => {
                 type $vector = $crate::vector::Avx2Vector;
                 // SAFETY: the CPU supports the current instruction set.
-                unsafe { $crate::dispatch::run_with_avx2(#[inline(always)] || $body) }
+                unsafe {
+                    $crate::dispatch::run_with_avx2(
+                        #[inline(always)]
+                        || $body,
+                    )
+                }
             }
             _ => {
                 type $vector = $crate::vector::PortableVector;

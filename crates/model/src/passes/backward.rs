@@ -1,0 +1,159 @@
+//! The backward pass. It computes only input gradients, which the previous stage waits for, and leaves the operands of
+//! the weight gradients on a second tape.
+
+use shapeshift_kernels::{
+    Buffer, MatrixView, WriteMode, add_values, backpropagate_attention, backpropagate_rms_norm, backpropagate_swiglu,
+    compute_cross_entropy, multiply_with_precision,
+};
+
+use super::forward::{BlockTape, NormalizedRows};
+use super::projection::{BlockIndices, Projector};
+use crate::{GradientSum, MatrixRole, ModelError, StageInput, StageWeights, Tape};
+
+/// One input, and the output gradients of the matrices that read it, by layout index.
+struct ProductRecord {
+    input: Buffer,
+    output_gradients: Vec<(usize, Buffer)>,
+}
+
+/// The operands of one microbatch's weight gradients.
+pub struct WeightTape {
+    row_count: usize,
+    products: Vec<ProductRecord>,
+    /// The tokens and the gradients of their embeddings.
+    embedding: Option<(Vec<u32>, Buffer)>,
+}
+
+/// The state of one backward pass.
+struct BackwardPass<'a> {
+    projector: Projector<'a>,
+    products: Vec<ProductRecord>,
+}
+
+impl BackwardPass<'_> {
+    /// Returns the gradient before the RMSNorm that produced `input`, which the given matrices read.
+    fn backpropagate_normalized(&mut self, input: NormalizedRows, output_gradients: Vec<(usize, Buffer)>) -> Buffer {
+        let terms: Vec<_> = output_gradients.iter().map(|(index, gradient)| (*index, &**gradient)).collect();
+        let mut gradient = self.projector.backpropagate_rows(&terms);
+        backpropagate_rms_norm(&mut gradient, &input.values, &input.scales, self.projector.weights.get_config().width);
+        self.products.push(ProductRecord { input: input.values, output_gradients });
+        gradient
+    }
+
+    fn record_product(&mut self, index: usize, input: Buffer, output_gradient: Buffer) {
+        self.products.push(ProductRecord { input, output_gradients: vec![(index, output_gradient)] });
+    }
+
+    /// Returns the gradient of the residual stream before a block, from the gradient after it.
+    fn backpropagate_block(&mut self, block: BlockIndices, tape: BlockTape, output_gradient: Buffer) -> Buffer {
+        let BlockTape { attention_input, projections, attention_output, ffn_input, mut gate, mut up } = tape;
+        let weights = self.projector.weights;
+        let mut hidden = self.projector.backpropagate_rows(&[(block.down, &output_gradient)]);
+        backpropagate_swiglu(&mut hidden, &mut gate, &mut up);
+        let mut middle_gradient = self.backpropagate_normalized(ffn_input, vec![(block.gate, gate), (block.up, up)]);
+        add_values(&mut middle_gradient, &output_gradient);
+        self.record_product(block.down, hidden, output_gradient);
+
+        let attention_gradient = self.projector.backpropagate_rows(&[(block.attention_output, &middle_gradient)]);
+        let [mut query, mut key, mut value] = projections.each_ref().map(|buffer| Buffer::allocate(buffer.len()));
+        let inputs = weights.get_attention_inputs(&projections);
+        backpropagate_attention([&mut query, &mut key, &mut value], &attention_gradient, inputs);
+        drop((projections, attention_gradient));
+        weights.get_rope_table().unrotate_rows(&mut query, weights.get_config().width);
+        weights.get_rope_table().unrotate_rows(&mut key, weights.get_config().get_key_value_width());
+        let gradients = vec![(block.query, query), (block.key, key), (block.value, value)];
+        let mut input_gradient = self.backpropagate_normalized(attention_input, gradients);
+        add_values(&mut input_gradient, &middle_gradient);
+        self.record_product(block.attention_output, attention_output, middle_gradient);
+        input_gradient
+    }
+
+    /// Backpropagates from the end of the residual stream to the stage's input.
+    fn backpropagate_stage(mut self, tape: Tape, mut gradient: Buffer) -> (Vec<f32>, WeightTape) {
+        for (block, block_tape) in self.projector.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
+            gradient = self.backpropagate_block(block, block_tape, gradient);
+        }
+        let (input_gradient, embedding) = match tape.entry_input {
+            Some(entry_input) => {
+                let input_gradient = self.projector.backpropagate_rows(&[(0, &gradient)]).to_vec();
+                self.record_product(0, entry_input, gradient);
+                (input_gradient, None)
+            }
+            None if tape.stage_index == 0 => (Vec::new(), Some((tape.tokens, gradient))),
+            None => (gradient.to_vec(), None),
+        };
+        (input_gradient, WeightTape { row_count: tape.row_count, products: self.products, embedding })
+    }
+}
+
+impl StageWeights {
+    /// Backpropagates the gradient of [`Self::forward`]'s output. Returns the input's gradient, which is empty at
+    /// stage 0, and the tape for [`Self::accumulate_gradient`].
+    pub fn backward(&self, mut tape: Tape, output_gradient: &[f32]) -> Result<(Vec<f32>, WeightTape), ModelError> {
+        self.check_input(tape.stage_index == self.get_stage_index(), || {
+            format!("the tape is from stage {}", tape.stage_index)
+        })?;
+        let expected_length = tape.row_count * self.get_config().get_boundary_width();
+        ModelError::check_length("output_gradient", output_gradient.len(), expected_length)?;
+        let projector =
+            Projector { weights: self, row_count: tape.row_count, precision: self.get_training_precision() };
+        let mut pass = BackwardPass { projector, products: Vec::new() };
+        let gradient = projector.backpropagate_rows(&[(self.get_output_index(), output_gradient)]);
+        if let Some(exit_input) = tape.exit_input.take() {
+            pass.record_product(self.get_output_index(), exit_input, Buffer::copy_from(output_gradient));
+        }
+        Ok(pass.backpropagate_stage(tape, gradient))
+    }
+
+    /// Runs the last stage's forward and backward passes. Returns the summed cross-entropy in nats, the input's
+    /// gradient and the tape for [`Self::accumulate_gradient`]. Gradients are those of `token_weight` times that sum.
+    pub fn compute_loss(
+        &self,
+        input: StageInput,
+        targets: &[u32],
+        token_weight: f32,
+    ) -> Result<(f64, Vec<f32>, WeightTape), ModelError> {
+        self.check_input(self.is_last_stage(), || "only the last stage takes compute_loss".into())?;
+        let projector = self.create_sequence_projector(input, self.get_training_precision())?;
+        ModelError::check_length("targets", targets.len(), projector.row_count)?;
+        self.check_tokens(targets)?;
+        let (residual, tape) = projector.apply_blocks(input);
+        let head_input = projector.normalize_rows(&residual);
+        let mut logits = projector.project_rows(self.get_output_index(), &head_input.values);
+        let loss = compute_cross_entropy(&mut logits, targets, self.get_config().vocabulary_size, token_weight);
+        let mut pass = BackwardPass { projector, products: Vec::new() };
+        let gradient = pass.backpropagate_normalized(head_input, vec![(self.get_output_index(), logits)]);
+        let (input_gradient, weight_tape) = pass.backpropagate_stage(tape, gradient);
+        Ok((loss, input_gradient, weight_tape))
+    }
+
+    /// Adds one microbatch's weight gradients to `gradient_sum`. Panics if either is from a stage of another shape.
+    pub fn accumulate_gradient(&self, tape: WeightTape, gradient_sum: &mut GradientSum) {
+        let (row_count, precision) = (tape.row_count, self.get_training_precision());
+        let sums = gradient_sum.as_mut_slice();
+        // The most recent records are the most likely to be cached.
+        for ProductRecord { input, output_gradients } in tape.products.into_iter().rev() {
+            for (index, output_gradient) in output_gradients {
+                let matrix = &self.get_layout().get_matrices()[index];
+                let (left, right) = if matrix.role == MatrixRole::Head {
+                    (&output_gradient, &input)
+                } else {
+                    (&input, &output_gradient)
+                };
+                multiply_with_precision(
+                    matrix.get_view_mut(sums),
+                    MatrixView::new(left, row_count, matrix.row_count).transpose(),
+                    MatrixView::new(right, row_count, matrix.column_count),
+                    WriteMode::Add,
+                    precision,
+                );
+            }
+        }
+        if let Some((tokens, gradient)) = tape.embedding {
+            let width = self.get_config().width;
+            for (&token, row) in tokens.iter().zip(gradient.chunks_exact(width)) {
+                add_values(&mut sums[token as usize * width..][..width], row);
+            }
+        }
+    }
+}

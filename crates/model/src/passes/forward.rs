@@ -1,0 +1,227 @@
+//! The forward pass, and the tape that it records for the backward pass.
+
+use shapeshift_kernels::{
+    AttentionInputs, Buffer, Precision, RopeTable, add_values, apply_swiglu, compute_attention, compute_rms_norm,
+};
+
+use super::projection::{BlockIndices, Projector};
+use crate::{ModelError, StageWeights};
+
+/// The rows that enter a stage, one per token. Training takes whole sequences.
+#[derive(Clone, Copy, Debug)]
+pub enum StageInput<'a> {
+    /// The input of stage 0.
+    Tokens(&'a [u32]),
+    /// The input of every other stage: row-major, `boundary_width` values per token.
+    Activations(&'a [f32]),
+}
+
+/// The output of an RMSNorm, and the factor that it applied to each row.
+pub(super) struct NormalizedRows {
+    pub values: Buffer,
+    pub scales: Buffer,
+}
+
+/// The activations of one block that its backward pass reads.
+pub(super) struct BlockTape {
+    pub attention_input: NormalizedRows,
+    /// The rotated queries and keys, and the values.
+    pub projections: [Buffer; 3],
+    pub attention_output: Buffer,
+    pub ffn_input: NormalizedRows,
+    pub gate: Buffer,
+    pub up: Buffer,
+}
+
+/// What one microbatch's forward pass recorded. It is valid only for the weights that produced it.
+pub struct Tape {
+    pub(super) stage_index: usize,
+    pub(super) row_count: usize,
+    /// Empty unless the stage has the embedding.
+    pub(super) tokens: Vec<u32>,
+    pub(super) entry_input: Option<Buffer>,
+    pub(super) blocks: Vec<BlockTape>,
+    /// Present if the exit is trainable.
+    pub(super) exit_input: Option<Buffer>,
+}
+
+impl Tape {
+    /// Returns the size of the recorded activations.
+    pub fn get_byte_count(&self) -> usize {
+        let block_buffers = self.blocks.iter().flat_map(|block| {
+            let norms =
+                [&block.attention_input, &block.ffn_input].into_iter().flat_map(|rows| [&rows.values, &rows.scales]);
+            norms.chain(&block.projections).chain([&block.attention_output, &block.gate, &block.up])
+        });
+        let buffers = block_buffers.chain(&self.entry_input).chain(&self.exit_input);
+        size_of_val(&*self.tokens) + buffers.map(|buffer| size_of_val(&**buffer)).sum::<usize>()
+    }
+}
+
+impl Projector<'_> {
+    pub(super) fn normalize_rows(&self, input: &[f32]) -> NormalizedRows {
+        let config = self.weights.get_config();
+        let (mut values, mut scales) = (Buffer::allocate(input.len()), Buffer::allocate(self.row_count));
+        compute_rms_norm(&mut values, &mut scales, input, config.width, config.norm_epsilon);
+        NormalizedRows { values, scales }
+    }
+
+    /// Returns the residual stream at the start of the stage, for validated `inputs` of `row_count` rows in total.
+    pub(super) fn read_inputs(&self, inputs: &[StageInput]) -> Buffer {
+        let config = self.weights.get_config();
+        let row_width = if self.weights.has_entry() { config.get_boundary_width() } else { config.width };
+        let mut rows = Buffer::allocate(self.row_count * row_width);
+        let mut offset = 0;
+        let mut append_values = |values: &[f32]| {
+            rows[offset..][..values.len()].copy_from_slice(values);
+            offset += values.len();
+        };
+        for input in inputs {
+            match *input {
+                StageInput::Activations(activations) => append_values(activations),
+                // The embedding is the first matrix of stage 0.
+                StageInput::Tokens(tokens) => tokens.iter().for_each(|&token| {
+                    append_values(&self.weights.as_slice()[token as usize * row_width..][..row_width]);
+                }),
+            }
+        }
+        if self.weights.has_entry() { self.project_rows(0, &rows) } else { rows }
+    }
+
+    /// Adds one block's output to `residual`. `attend` writes the attention output for queries, keys and values.
+    pub(super) fn apply_block(
+        &self,
+        block: BlockIndices,
+        residual: &mut [f32],
+        rope_table: &RopeTable,
+        attend: impl FnOnce(&mut [f32], &[Buffer; 3]),
+    ) -> BlockTape {
+        let config = self.weights.get_config();
+        let attention_input = self.normalize_rows(residual);
+        let mut projections =
+            [block.query, block.key, block.value].map(|index| self.project_rows(index, &attention_input.values));
+        rope_table.rotate_rows(&mut projections[0], config.width);
+        rope_table.rotate_rows(&mut projections[1], config.get_key_value_width());
+        let mut attention_output = Buffer::allocate(residual.len());
+        attend(&mut attention_output, &projections);
+        // A separate sum keeps the rounding of a large residual out of the product's chain.
+        add_values(residual, &self.project_rows(block.attention_output, &attention_output));
+
+        let ffn_input = self.normalize_rows(residual);
+        let [gate, up] = [block.gate, block.up].map(|index| self.project_rows(index, &ffn_input.values));
+        let mut hidden = Buffer::allocate(gate.len());
+        apply_swiglu(&mut hidden, &gate, &up);
+        add_values(residual, &self.project_rows(block.down, &hidden));
+        BlockTape { attention_input, projections, attention_output, ffn_input, gate, up }
+    }
+
+    /// Returns the logits at the last stage, and the outgoing activations at the others.
+    pub(super) fn compute_output(&self, residual: &[f32]) -> Buffer {
+        let index = self.weights.get_output_index();
+        if self.weights.is_last_stage() {
+            self.project_rows(index, &self.normalize_rows(residual).values)
+        } else {
+            self.project_rows(index, residual)
+        }
+    }
+
+    /// Runs the stage's blocks on whole sequences. Returns the residual stream and the tape.
+    pub(super) fn apply_blocks(&self, input: StageInput) -> (Buffer, Tape) {
+        let weights = self.weights;
+        let mut residual = self.read_inputs(&[input]);
+        let attend = |output: &mut [f32], projections: &[Buffer; 3]| {
+            compute_attention(output, weights.get_attention_inputs(projections));
+        };
+        let blocks =
+            weights.list_blocks().map(|block| self.apply_block(block, &mut residual, weights.get_rope_table(), attend));
+        let blocks = blocks.collect();
+        let (tokens, entry_input) = match input {
+            StageInput::Tokens(tokens) => (tokens.to_vec(), None),
+            StageInput::Activations(values) => (Vec::new(), weights.has_entry().then(|| Buffer::copy_from(values))),
+        };
+        let stage_index = weights.get_stage_index();
+        (residual, Tape { stage_index, row_count: self.row_count, tokens, entry_input, blocks, exit_input: None })
+    }
+}
+
+impl StageWeights {
+    /// Runs a training forward pass on any stage but the last. Returns the outgoing activations and the tape.
+    pub fn forward(&self, input: StageInput) -> Result<(Vec<f32>, Tape), ModelError> {
+        self.check_input(!self.is_last_stage(), || "the last stage takes compute_loss, not forward".into())?;
+        let projector = self.create_sequence_projector(input, self.get_training_precision())?;
+        let (residual, mut tape) = projector.apply_blocks(input);
+        let output = projector.compute_output(&residual).to_vec();
+        tape.exit_input = self.get_config().boundary_width.map(|_| residual);
+        Ok((output, tape))
+    }
+
+    /// Runs whole sequences in f32, with the same bits on every CPU and the bits of [`Self::infer`].
+    /// Returns the logits at the last stage, and the outgoing activations at the others.
+    pub fn evaluate(&self, input: StageInput) -> Result<Vec<f32>, ModelError> {
+        let projector = self.create_sequence_projector(input, Precision::EXACT)?;
+        let (residual, _) = projector.apply_blocks(input);
+        Ok(projector.compute_output(&residual).to_vec())
+    }
+
+    pub(super) fn get_attention_inputs<'a>(&self, [queries, keys, values]: &'a [Buffer; 3]) -> AttentionInputs<'a> {
+        let config = self.get_config();
+        AttentionInputs {
+            shape: config.get_attention_shape(),
+            sequence_length: config.sequence_length,
+            queries,
+            keys,
+            values,
+        }
+    }
+
+    /// Returns [`ModelError::InvalidInput`] unless `is_valid`.
+    pub(super) fn check_input(&self, is_valid: bool, get_reason: impl FnOnce() -> String) -> Result<(), ModelError> {
+        if is_valid {
+            Ok(())
+        } else {
+            Err(ModelError::InvalidInput { stage_index: self.get_stage_index(), reason: get_reason() })
+        }
+    }
+
+    pub(super) fn check_tokens(&self, tokens: &[u32]) -> Result<(), ModelError> {
+        let vocabulary_size = self.get_config().vocabulary_size;
+        match tokens.iter().find(|&&token| token as usize >= vocabulary_size) {
+            Some(&token) => Err(ModelError::TokenOutOfRange { token, vocabulary_size }),
+            None => Ok(()),
+        }
+    }
+
+    /// Validates `input` for this stage, and returns its positive number of rows.
+    pub(super) fn count_input_rows(&self, input: StageInput) -> Result<usize, ModelError> {
+        let row_count = match input {
+            StageInput::Tokens(tokens) => {
+                self.check_input(self.get_stage_index() == 0, || "received tokens, expected activations".into())?;
+                self.check_tokens(tokens)?;
+                tokens.len()
+            }
+            StageInput::Activations(values) => {
+                self.check_input(self.get_stage_index() > 0, || "received activations, expected tokens".into())?;
+                let width = self.get_config().get_boundary_width();
+                self.check_input(values.len().is_multiple_of(width), || {
+                    format!("activation length {} is not a multiple of boundary_width {width}", values.len())
+                })?;
+                values.len() / width
+            }
+        };
+        self.check_input(row_count > 0, || "row_count is 0".into())?;
+        Ok(row_count)
+    }
+
+    /// Validates that `input` holds whole sequences, and returns a projector for its rows.
+    pub(super) fn create_sequence_projector(
+        &self,
+        input: StageInput,
+        precision: Precision,
+    ) -> Result<Projector<'_>, ModelError> {
+        let (row_count, sequence_length) = (self.count_input_rows(input)?, self.get_config().sequence_length);
+        self.check_input(row_count.is_multiple_of(sequence_length), || {
+            format!("row_count {row_count} is not a multiple of sequence_length {sequence_length}")
+        })?;
+        Ok(Projector { weights: self, row_count, precision })
+    }
+}

@@ -1,0 +1,165 @@
+//! Batched incremental inference with key-value caches and draft trees.
+//!
+//! A token's output has the same bits whatever else is in the batch, however its context was divided into calls, and
+//! whether it ran in a tree or in plain decoding.
+
+use shapeshift_kernels::{AttentionCache, Buffer, Precision, RopeTable, TreeMask};
+
+use super::projection::Projector;
+use crate::{ModelConfig, ModelError, StageInput, StageWeights};
+
+/// One request's keys and values at one stage. It is valid only for the weights that filled it.
+#[derive(Clone)]
+pub struct KeyValueCache {
+    stage_index: usize,
+    blocks: Vec<AttentionCache>,
+    /// The number of positions before the latest call's rows.
+    prefix_length: usize,
+    /// The number of rows in the latest call, until [`Self::retain_path`] selects among them.
+    latest_row_count: usize,
+    /// The latest call's tree, unless its rows form a chain.
+    latest_tree: Option<TreeMask>,
+}
+
+impl ModelConfig {
+    /// Returns the bytes that each position adds to a stage's [`KeyValueCache`].
+    pub fn get_cache_bytes_per_position(&self, stage_index: usize) -> usize {
+        self.get_stage_blocks(stage_index).len() * 2 * self.get_key_value_width() * size_of::<f32>()
+    }
+}
+
+impl KeyValueCache {
+    /// Returns an empty cache for the stage of `weights`.
+    pub fn new(weights: &StageWeights) -> Self {
+        let shape = weights.get_config().get_attention_shape();
+        Self {
+            stage_index: weights.get_stage_index(),
+            blocks: weights.list_blocks().map(|_| AttentionCache::new(shape)).collect(),
+            prefix_length: 0,
+            latest_row_count: 0,
+            latest_tree: None,
+        }
+    }
+
+    /// Returns the number of cached rows, including all of the latest call's.
+    pub fn get_position_count(&self) -> usize {
+        self.prefix_length + self.latest_row_count
+    }
+
+    /// Returns the allocated size.
+    pub fn get_byte_count(&self) -> usize {
+        self.blocks.iter().map(AttentionCache::get_byte_count).sum()
+    }
+
+    /// Keeps only the given rows of the latest call, which must be a path from a root; an empty path undoes the call.
+    /// It must follow a call with a branching tree. After a chain, omitting it keeps every row.
+    pub fn retain_path(&mut self, rows: &[u32]) -> Result<(), ModelError> {
+        let mut previous_row = None;
+        for row in rows.iter().map(|&row| row as usize) {
+            let get_parent = || self.latest_tree.as_ref().map_or(row.checked_sub(1), |tree| tree.get_parent(row));
+            if row >= self.latest_row_count || get_parent() != previous_row {
+                let reason = format!(
+                    "row {row} does not follow {previous_row:?} among the latest {} rows",
+                    self.latest_row_count
+                );
+                return Err(ModelError::InvalidInput { stage_index: self.stage_index, reason });
+            }
+            previous_row = Some(row);
+        }
+        self.blocks.iter_mut().for_each(|block| block.retain_positions(self.prefix_length, rows));
+        (self.prefix_length, self.latest_row_count, self.latest_tree) = (self.prefix_length + rows.len(), 0, None);
+        Ok(())
+    }
+}
+
+/// One request's new rows in a batch.
+pub struct InferenceRequest<'a> {
+    pub cache: &'a mut KeyValueCache,
+    pub input: StageInput<'a>,
+    /// Each new row's parent: an earlier new row, or `None` to follow the cached positions. Absent for a chain.
+    pub parents: Option<&'a [Option<u32>]>,
+    /// The last stage computes logits only from this row on, which may be the row count. Other stages ignore it.
+    pub first_output_row: usize,
+}
+
+impl StageWeights {
+    /// Validates a request. Returns its row count and, unless its rows form a chain, its tree.
+    fn check_request(&self, request: &InferenceRequest) -> Result<(usize, Option<TreeMask>), ModelError> {
+        let (row_count, cache) = (self.count_input_rows(request.input)?, &*request.cache);
+        self.check_input(cache.stage_index == self.get_stage_index(), || {
+            format!("the cache is from stage {}", cache.stage_index)
+        })?;
+        self.check_input(cache.latest_tree.is_none(), || "the previous call's tree needs retain_path".into())?;
+        self.check_input(!self.is_last_stage() || request.first_output_row <= row_count, || {
+            format!("first_output_row {} exceeds row_count {row_count}", request.first_output_row)
+        })?;
+        let Some(parents) = request.parents else { return Ok((row_count, None)) };
+        ModelError::check_length("parents", parents.len(), row_count)?;
+        let tree = TreeMask::new(parents);
+        self.check_input(tree.is_some(), || "each index in parents must be below its own row".into())?;
+        Ok((row_count, tree.filter(|tree| (0..row_count).any(|row| tree.get_parent(row) != row.checked_sub(1)))))
+    }
+
+    /// Runs the new rows of a batch of requests in f32, and appends them to their caches. Returns each request's logits
+    /// at the last stage, and its outgoing activations at the others. On an error no cache has changed.
+    pub fn infer(&self, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, ModelError> {
+        let config = self.get_config();
+        let shapes = requests.iter().map(|request| self.check_request(request)).collect::<Result<Vec<_>, _>>()?;
+        let mut positions = Vec::new();
+        for (InferenceRequest { cache, .. }, (row_count, tree)) in requests.iter_mut().zip(shapes) {
+            let depths = tree.as_ref().map_or_else(|| (0..row_count).collect(), TreeMask::compute_depths);
+            (cache.prefix_length, cache.latest_row_count, cache.latest_tree) =
+                (cache.get_position_count(), row_count, tree);
+            positions.extend(depths.into_iter().map(|depth| cache.prefix_length + depth));
+        }
+        let projector = Projector { weights: self, row_count: positions.len(), precision: Precision::EXACT };
+        let rope_table = RopeTable::new(positions, config.get_head_width(), config.rope_theta);
+        let mut residual = projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
+        for (block_index, block) in self.list_blocks().enumerate() {
+            projector.apply_block(
+                block,
+                &mut residual,
+                &rope_table,
+                |output, [queries, keys, values]: &[Buffer; 3]| {
+                    let mut first_row = 0;
+                    for InferenceRequest { cache, .. } in requests.iter_mut() {
+                        let rows = first_row..first_row + cache.latest_row_count;
+                        let [wide, narrow] = [config.width, config.get_key_value_width()]
+                            .map(|width| rows.start * width..rows.end * width);
+                        let (output, tree) = (&mut output[wide.clone()], cache.latest_tree.as_ref());
+                        cache.blocks[block_index].attend(
+                            output,
+                            &queries[wide],
+                            &keys[narrow.clone()],
+                            &values[narrow],
+                            tree,
+                        );
+                        first_row = rows.end;
+                    }
+                },
+            );
+        }
+        Ok(self.compute_request_outputs(requests, &mut residual))
+    }
+
+    /// Applies the head or the exit to the rows that each request asks for.
+    fn compute_request_outputs(&self, requests: &[InferenceRequest], residual: &mut [f32]) -> Vec<Vec<f32>> {
+        let config = self.get_config();
+        let (mut row_end, mut output_row_count) = (0, 0);
+        let mut output_rows = Vec::with_capacity(requests.len());
+        for request in requests {
+            let first_row = row_end + if self.is_last_stage() { request.first_output_row } else { 0 };
+            row_end += request.cache.latest_row_count;
+            residual.copy_within(first_row * config.width..row_end * config.width, output_row_count * config.width);
+            output_rows.push(output_row_count..output_row_count + row_end - first_row);
+            output_row_count += row_end - first_row;
+        }
+        let projector = Projector { weights: self, row_count: output_row_count, precision: Precision::EXACT };
+        let output = projector.compute_output(&residual[..output_row_count * config.width]);
+        let output_width = if self.is_last_stage() { config.vocabulary_size } else { config.get_boundary_width() };
+        output_rows
+            .into_iter()
+            .map(|rows| output[rows.start * output_width..rows.end * output_width].to_vec())
+            .collect()
+    }
+}

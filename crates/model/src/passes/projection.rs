@@ -1,0 +1,146 @@
+//! Products of activations with weight matrices, through packed copies that are made on first use.
+
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+use shapeshift_kernels::{
+    AttentionShape, Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, RopeTable, WriteMode, multiply_packed,
+};
+
+use crate::{MatrixRole, ModelConfig, StageWeights, TrainingPrecision};
+
+/// One matrix's packed copies, indexed by `[is_bf16][is_transposed]`.
+type PackedCopies = [[Option<Arc<PackedMatrix>>; 2]; 2];
+
+/// Data that the passes derive from a stage's weights and configuration.
+#[derive(Default)]
+pub(crate) struct PassCache {
+    packed_matrices: Mutex<Vec<PackedCopies>>,
+    rope_table: OnceLock<RopeTable>,
+}
+
+impl PassCache {
+    fn lock_packed_matrices(&self) -> MutexGuard<'_, Vec<PackedCopies>> {
+        self.packed_matrices.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The layout indices of one block's matrices.
+#[derive(Clone, Copy)]
+pub(super) struct BlockIndices {
+    pub query: usize,
+    pub key: usize,
+    pub value: usize,
+    pub attention_output: usize,
+    pub gate: usize,
+    pub up: usize,
+    pub down: usize,
+}
+
+impl ModelConfig {
+    pub(super) fn get_attention_shape(&self) -> AttentionShape {
+        AttentionShape {
+            head_count: self.head_count,
+            key_value_head_count: self.get_key_value_head_count(),
+            head_width: self.get_head_width(),
+        }
+    }
+}
+
+impl StageWeights {
+    /// Frees the packed copies, which take up to twice the weights' memory. A later pass makes them again.
+    /// Call it on a version that is retained after training has moved on to the next.
+    pub fn release_packed_matrices(&self) {
+        self.pass_cache.lock_packed_matrices().clear();
+    }
+
+    /// Returns the rotations for the positions of a training sequence.
+    pub(super) fn get_rope_table(&self) -> &RopeTable {
+        let config = self.get_config();
+        let create_table = || RopeTable::new(0..config.sequence_length, config.get_head_width(), config.rope_theta);
+        self.pass_cache.rope_table.get_or_init(create_table)
+    }
+
+    pub(super) fn get_training_precision(&self) -> Precision {
+        match self.get_config().training_precision {
+            TrainingPrecision::F32 => Precision::EXACT,
+            TrainingPrecision::Bf16 => Precision::select_bf16(),
+        }
+    }
+
+    /// Returns the layout index of the head or the exit.
+    pub(super) fn get_output_index(&self) -> usize {
+        self.get_layout().get_matrices().len() - 1
+    }
+
+    /// Returns whether the matrix at layout index 0 is a narrow boundary's entry.
+    pub(super) fn has_entry(&self) -> bool {
+        self.get_layout().get_matrices()[0].role == MatrixRole::Entry
+    }
+
+    /// Lists the stage's blocks in order. A block's matrices are consecutive, in the order of [`MatrixRole`].
+    pub(super) fn list_blocks(&self) -> impl DoubleEndedIterator<Item = BlockIndices> {
+        let matrices = self.get_layout().get_matrices().iter().enumerate();
+        matrices.filter(|(_, matrix)| matrix.role == MatrixRole::Query).map(|(query, _)| {
+            let [query, key, value, attention_output, gate, up, down] = std::array::from_fn(|offset| query + offset);
+            BlockIndices { query, key, value, attention_output, gate, up, down }
+        })
+    }
+}
+
+/// Multiplies a fixed number of rows with a stage's matrices, in one precision.
+#[derive(Clone, Copy)]
+pub(super) struct Projector<'a> {
+    pub weights: &'a StageWeights,
+    pub row_count: usize,
+    pub precision: Precision,
+}
+
+impl Projector<'_> {
+    /// Returns the matrix at `index` as it maps a layer's input to its output, or the transpose if `is_backward`.
+    fn get_matrix(&self, index: usize, is_backward: bool) -> MatrixView<'_, f32> {
+        let matrix = &self.weights.get_layout().get_matrices()[index];
+        let view = matrix.get_view(self.weights.as_slice());
+        if is_backward == (matrix.role == MatrixRole::Head) { view } else { view.transpose() }
+    }
+
+    fn get_packed_matrix(&self, index: usize, is_backward: bool) -> Arc<PackedMatrix> {
+        let cache = &self.weights.pass_cache;
+        let (precision_index, direction_index) = (usize::from(self.precision.is_bf16()), usize::from(is_backward));
+        let cached =
+            cache.lock_packed_matrices().get(index).and_then(|copies| copies[precision_index][direction_index].clone());
+        cached.unwrap_or_else(|| {
+            // Packing may run other rayon tasks on this thread, so it must not hold the lock. A race packs twice.
+            let packed = Arc::new(PackedMatrix::new(self.get_matrix(index, is_backward), self.precision));
+            let mut packed_matrices = cache.lock_packed_matrices();
+            packed_matrices.resize_with(self.weights.get_layout().get_matrices().len(), PackedCopies::default);
+            packed_matrices[index][precision_index][direction_index].get_or_insert(packed).clone()
+        })
+    }
+
+    /// Returns the sum of the products of each input with the matrix at its index. All must have one output width.
+    fn sum_products(&self, terms: &[(usize, &[f32])], is_backward: bool) -> Buffer {
+        let output_width = self.get_matrix(terms[0].0, is_backward).get_column_count();
+        let mut output = Buffer::allocate(self.row_count * output_width);
+        let mut mode = WriteMode::Overwrite;
+        for &(index, input) in terms {
+            multiply_packed(
+                MatrixViewMut::new(&mut output, self.row_count, output_width),
+                MatrixView::new(input, self.row_count, self.get_matrix(index, is_backward).get_row_count()),
+                &self.get_packed_matrix(index, is_backward),
+                mode,
+            );
+            mode = WriteMode::Add;
+        }
+        output
+    }
+
+    /// Applies the matrix at `index` to `input`.
+    pub fn project_rows(&self, index: usize, input: &[f32]) -> Buffer {
+        self.sum_products(&[(index, input)], false)
+    }
+
+    /// Returns the gradient of an input that the matrices at the given indices share, from their outputs' gradients.
+    pub fn backpropagate_rows(&self, output_gradients: &[(usize, &[f32])]) -> Buffer {
+        self.sum_products(output_gradients, true)
+    }
+}
