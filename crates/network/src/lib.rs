@@ -1,1 +1,32 @@
-//! Authenticated QUIC transport and a datagram-level link emulator.
+//! Authenticated, prioritized messaging between peers over QUIC.
+//!
+//! A [`Network`] addresses peers by public key and contacts only the addresses it is given. Messages are ordered and
+//! reliable per peer and [`Priority`] while a connection lasts; the caller retries across connections.
+//! `docs/network.md` describes the design.
+
+mod address;
+mod config;
+mod congestion;
+mod dialer;
+mod emulator;
+mod endpoint;
+mod error;
+mod hello;
+mod message;
+mod network;
+mod peer;
+mod queue;
+mod relay;
+mod scheduler;
+mod session;
+mod statistics;
+mod stream;
+
+pub use address::validate_address;
+pub use config::{CongestionControl, NetworkConfig};
+pub use emulator::LinkConditions;
+pub use error::{Incompatibility, NetworkError};
+pub use message::{Incoming, MAX_MESSAGE_BYTES, PeerId, Priority};
+pub use network::Network;
+pub use relay::{Relay, RelayConfig};
+pub use statistics::{LinkStatistics, Traffic};

@@ -1,0 +1,87 @@
+//! Textual peer addresses: `HOST:PORT` for UDP and `http://HOST:PORT` for a relay.
+
+use std::{net::SocketAddr, time::Duration};
+
+use iroh::{RelayUrl, TransportAddr};
+
+use crate::{NetworkError, emulator};
+
+/// The number of addresses retained per peer.
+pub(crate) const MAX_ADDRESS_COUNT: usize = 16;
+const MAX_ADDRESS_BYTES: usize = 300;
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Checks the syntax of a peer address without resolving it.
+pub fn validate_address(address: &str) -> Result<(), NetworkError> {
+    if address.len() > MAX_ADDRESS_BYTES {
+        return Err(build_error(address, format!("longer than {MAX_ADDRESS_BYTES} bytes")));
+    }
+    if is_relay_url(address) {
+        return parse_relay_url(address).map(drop);
+    }
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => Ok(()),
+        _ => Err(build_error(address, "expected HOST:PORT with a port from 1 to 65535")),
+    }
+}
+
+pub(crate) fn is_relay_url(address: &str) -> bool {
+    address.contains("://")
+}
+
+pub(crate) fn parse_relay_url(address: &str) -> Result<RelayUrl, NetworkError> {
+    match address.parse::<RelayUrl>() {
+        Ok(url) if url.scheme() == "http" && url.has_host() => Ok(url),
+        _ => Err(build_error(address, "expected a relay URL of the form http://HOST:PORT")),
+    }
+}
+
+/// Resolves `HOST:PORT`. Only a host name, not an IP address, causes a query to the system's resolver.
+pub(crate) async fn resolve_socket_addresses(address: &str) -> Result<Vec<SocketAddr>, NetworkError> {
+    match tokio::time::timeout(RESOLUTION_TIMEOUT, tokio::net::lookup_host(address)).await {
+        Ok(Ok(resolved)) => Ok(resolved.take(MAX_ADDRESS_COUNT).collect()),
+        Ok(Err(error)) => Err(build_error(address, error)),
+        Err(_) => Err(build_error(address, format!("name resolution exceeded {RESOLUTION_TIMEOUT:?}"))),
+    }
+}
+
+/// Converts `addresses` for dialing, and skips those that do not resolve.
+pub(crate) async fn resolve_transport_addresses(addresses: &[String], is_emulated: bool) -> Vec<TransportAddr> {
+    let convert = |address| {
+        if is_emulated { TransportAddr::Custom(emulator::encode_address(address)) } else { TransportAddr::Ip(address) }
+    };
+    let mut resolved = Vec::new();
+    for address in addresses {
+        let result = if is_relay_url(address) {
+            parse_relay_url(address).map(|url| resolved.push(TransportAddr::Relay(url)))
+        } else {
+            resolve_socket_addresses(address).await.map(|sockets| resolved.extend(sockets.into_iter().map(convert)))
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "skipping a peer address");
+        }
+    }
+    resolved
+}
+
+fn build_error(address: &str, reason: impl ToString) -> NetworkError {
+    NetworkError::InvalidAddress {
+        address: address.chars().take(MAX_ADDRESS_BYTES).collect(),
+        reason: reason.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validates_address_syntax() {
+        for address in ["127.0.0.1:4000", "[::1]:4000", "node.example:1", "http://relay.example:3340"] {
+            assert!(validate_address(address).is_ok(), "{address}");
+        }
+        for address in ["", "127.0.0.1", ":4000", "host:0", "host:65536", "https://relay.example", "http://"] {
+            assert!(validate_address(address).is_err(), "{address}");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Measures delivery rates from the dispersion of packet trains, over all connections.
+//!
+//! Packets are grouped into bins by send time. A packet leaves the bottleneck at its send time plus its queueing
+//! delay, so the mean departure times of consecutive bins give the delivery rate, even for a burst that is shorter
+//! than a round trip or is spread over paths with different round-trip times.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+const MAX_BIN_DURATION: Duration = Duration::from_millis(5);
+const MAX_BIN_BYTES: f64 = 32_000.0;
+const MAX_BIN_COUNT: usize = 4096;
+/// A bin with missing acknowledgements is evaluated this long after its last acknowledgement.
+const PARTIAL_BIN_TIMEOUT: Duration = Duration::from_millis(150);
+/// A bin without any acknowledgement is discarded at this age.
+const EMPTY_BIN_TIMEOUT: Duration = Duration::from_millis(600);
+/// Smaller bins hold only control traffic, whose delay varies with delayed acknowledgements.
+const MIN_BIN_BYTES: f64 = 2000.0;
+/// A longer pause between bins ends a train.
+const MAX_SEND_GAP: Duration = Duration::from_millis(50);
+const MIN_SAMPLE_INTERVALS: u32 = 4;
+const MIN_SAMPLE_SECONDS: f64 = 0.02;
+/// A sample of this size is complete regardless of its duration.
+const SUFFICIENT_SAMPLE_BYTES: f64 = 512_000.0;
+
+/// The delivery rate of one train.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RateSample {
+    /// Bytes per second.
+    pub rate: f64,
+    /// The queueing delay grew in every interval. A descheduled process lengthens only one interval.
+    pub has_growing_delay: bool,
+    /// The fraction of the sent bytes without an acknowledgement.
+    pub unacknowledged_fraction: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Bin {
+    start_time: Instant,
+    last_ack_time: Option<Instant>,
+    sent_bytes: f64,
+    acked_bytes: f64,
+    /// The sum over acknowledged bytes of the send time since `start_time`, in seconds.
+    offset_sum: f64,
+    /// The sum over acknowledged bytes of the queueing delay, in seconds.
+    delay_sum: f64,
+}
+
+impl Bin {
+    fn is_resolved(&self, now: Instant) -> bool {
+        match self.last_ack_time {
+            Some(time) => self.acked_bytes >= 0.95 * self.sent_bytes || now - time > PARTIAL_BIN_TIMEOUT,
+            None => self.sent_bytes < MIN_BIN_BYTES || now - self.start_time > EMPTY_BIN_TIMEOUT,
+        }
+    }
+}
+
+/// Sums over the intervals between the centroids of consecutive bins.
+#[derive(Debug, Default)]
+struct Train {
+    interval_count: u32,
+    growing_interval_count: u32,
+    sent_bytes: f64,
+    acked_bytes: f64,
+    send_seconds: f64,
+    delay_growth_seconds: f64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RateSampler {
+    bins: VecDeque<Bin>,
+    previous_bin: Option<Bin>,
+    train: Train,
+}
+
+impl RateSampler {
+    pub fn record_sent(&mut self, now: Instant, byte_count: u64) {
+        let has_open_bin = self.bins.back().is_some_and(|bin| {
+            now <= bin.start_time || (now - bin.start_time < MAX_BIN_DURATION && bin.sent_bytes < MAX_BIN_BYTES)
+        });
+        if !has_open_bin {
+            if self.bins.len() == MAX_BIN_COUNT {
+                self.bins.pop_front();
+            }
+            self.bins.push_back(Bin {
+                start_time: now,
+                last_ack_time: None,
+                sent_bytes: 0.0,
+                acked_bytes: 0.0,
+                offset_sum: 0.0,
+                delay_sum: 0.0,
+            });
+        }
+        if let Some(bin) = self.bins.back_mut() {
+            bin.sent_bytes += byte_count as f64;
+        }
+    }
+
+    pub fn record_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, queueing_delay: Duration) {
+        let Some(index) = self.bins.partition_point(|bin| bin.start_time <= send_time).checked_sub(1) else { return };
+        let bin = &mut self.bins[index];
+        let byte_count = byte_count as f64;
+        bin.last_ack_time = Some(now);
+        bin.acked_bytes += byte_count;
+        bin.offset_sum += byte_count * (send_time - bin.start_time).as_secs_f64();
+        bin.delay_sum += byte_count * queueing_delay.as_secs_f64();
+    }
+
+    /// Consumes resolved bins until they complete a sample. The newest bin may still grow, so it stays.
+    pub fn take_sample(&mut self, now: Instant) -> Option<RateSample> {
+        while self.bins.len() > 1 {
+            let bin = self.bins.pop_front_if(|bin| bin.is_resolved(now))?;
+            if bin.acked_bytes >= MIN_BIN_BYTES
+                && let Some(previous) = self.previous_bin.replace(bin)
+                && let Some(sample) = self.add_interval(&previous, &bin)
+            {
+                return Some(sample);
+            }
+        }
+        None
+    }
+
+    fn add_interval(&mut self, previous: &Bin, bin: &Bin) -> Option<RateSample> {
+        let gap = bin.start_time - previous.start_time;
+        if gap > MAX_SEND_GAP {
+            self.train = Train::default();
+            return None;
+        }
+        let send_seconds =
+            gap.as_secs_f64() + bin.offset_sum / bin.acked_bytes - previous.offset_sum / previous.acked_bytes;
+        let delay_growth = bin.delay_sum / bin.acked_bytes - previous.delay_sum / previous.acked_bytes;
+        let train = &mut self.train;
+        train.interval_count += 1;
+        train.growing_interval_count += u32::from(delay_growth > 0.2 * send_seconds);
+        train.sent_bytes += (previous.sent_bytes + bin.sent_bytes) / 2.0;
+        train.acked_bytes += (previous.acked_bytes + bin.acked_bytes) / 2.0;
+        train.send_seconds += send_seconds;
+        train.delay_growth_seconds += delay_growth;
+
+        // A shrinking delay may be compressed acknowledgements, so it does not shorten the sample.
+        let seconds = train.send_seconds + train.delay_growth_seconds.max(0.0);
+        let is_long_enough = seconds >= MIN_SAMPLE_SECONDS || train.acked_bytes >= SUFFICIENT_SAMPLE_BYTES;
+        if train.interval_count < MIN_SAMPLE_INTERVALS || !is_long_enough || seconds <= 0.0 {
+            return None;
+        }
+        let train = std::mem::take(train);
+        Some(RateSample {
+            rate: train.acked_bytes / seconds,
+            has_growing_delay: train.growing_interval_count == train.interval_count,
+            unacknowledged_fraction: 1.0 - train.acked_bytes / train.sent_bytes,
+        })
+    }
+}

@@ -1,0 +1,154 @@
+//! Estimates the capacity of the node's uplink and derives the pacing rate.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use super::sampler::{RateSample, RateSampler};
+
+/// The assumed capacity before the first measurement, in bytes per second: 100 Mbit/s.
+const INITIAL_RATE: f64 = 12.5e6;
+const MIN_RATE: f64 = 32e3;
+const MAX_SAMPLE_COUNT: usize = 16;
+/// Pacing slightly above the estimate keeps the link busy and reveals spare capacity.
+const STEADY_GAIN: f64 = 1.15;
+/// The gain while samples exceed the estimate by `GROWTH_THRESHOLD`.
+const GROWTH_GAIN: f64 = 1.5;
+const GROWTH_THRESHOLD: f64 = 1.08;
+const MIN_GAIN: f64 = 0.2;
+/// The queueing delay above which the gain falls, by `DELAY_SLOPE` per second of delay.
+const DELAY_THRESHOLD: Duration = Duration::from_millis(10);
+const DELAY_SLOPE: f64 = 4.0;
+/// The queueing delay is the minimum over one or two windows of this length.
+const DELAY_WINDOW: Duration = Duration::from_millis(40);
+/// Loss up to this fraction is treated as random. Above it the gain falls by `LOSS_SLOPE` times the excess.
+const LOSS_THRESHOLD: f64 = 0.02;
+const LOSS_SLOPE: f64 = 5.0;
+const MAX_LOSS_PENALTY: f64 = 0.4;
+const LOSS_TIME_CONSTANT_SECONDS: f64 = 0.2;
+/// Added to the delivered bytes, so that a few losses in light traffic do not count as a high loss fraction.
+const LOSS_PRIOR_BYTES: f64 = 64e3;
+
+/// Receives the packet events of all connections. The estimate does not decay while the node is idle.
+#[derive(Debug)]
+pub(crate) struct UplinkEstimator {
+    sampler: RateSampler,
+    /// The latest delivery rates that were limited by the network, oldest first.
+    rates: VecDeque<f64>,
+    capacity: f64,
+    gain: f64,
+    /// The minimum queueing delays of the previous and the current window. A queue on the uplink delays every path.
+    min_delays: [Option<Duration>; 2],
+    window_start_time: Instant,
+    recent_acked_bytes: f64,
+    recent_lost_bytes: f64,
+    /// Lost bytes whose retransmission the scheduler has not accounted for.
+    uncharged_lost_bytes: u64,
+}
+
+impl UplinkEstimator {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            sampler: RateSampler::default(),
+            rates: VecDeque::new(),
+            capacity: INITIAL_RATE,
+            gain: STEADY_GAIN,
+            min_delays: [None; 2],
+            window_start_time: now,
+            recent_acked_bytes: 0.0,
+            recent_lost_bytes: 0.0,
+            uncharged_lost_bytes: 0,
+        }
+    }
+
+    pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) {
+        self.sampler.record_sent(now, byte_count);
+    }
+
+    pub(super) fn record_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, queueing_delay: Duration) {
+        self.advance_window(now);
+        self.min_delays[1] = Some(self.min_delays[1].map_or(queueing_delay, |delay| delay.min(queueing_delay)));
+        self.recent_acked_bytes += byte_count as f64;
+        self.sampler.record_ack(now, send_time, byte_count, queueing_delay);
+    }
+
+    pub(super) fn record_loss(&mut self, now: Instant, byte_count: u64) {
+        self.advance_window(now);
+        self.recent_lost_bytes += byte_count as f64;
+        self.uncharged_lost_bytes += byte_count;
+    }
+
+    /// Applies the samples that recent acknowledgements completed.
+    pub(super) fn update_capacity(&mut self, now: Instant) {
+        while let Some(sample) = self.sampler.take_sample(now) {
+            self.apply_sample(sample);
+        }
+    }
+
+    /// Returns the capacity that pacing is based on, in bytes per second.
+    pub(super) fn get_capacity(&self) -> f64 {
+        self.capacity
+    }
+
+    /// Returns the median of the retained samples in bytes per second.
+    pub fn get_measured_rate(&self) -> Option<f64> {
+        self.get_rate_quantile(0.5)
+    }
+
+    /// Returns the rate at which the node should send, in bytes per second.
+    pub fn get_pacing_rate(&mut self, now: Instant) -> f64 {
+        self.advance_window(now);
+        let delay = self.min_delays.into_iter().flatten().min().unwrap_or_default();
+        let delay_penalty = DELAY_SLOPE * delay.saturating_sub(DELAY_THRESHOLD).as_secs_f64();
+        let loss_penalty = (LOSS_SLOPE * (self.get_loss_fraction() - LOSS_THRESHOLD)).clamp(0.0, MAX_LOSS_PENALTY);
+        (self.capacity * (self.gain - delay_penalty - loss_penalty).max(MIN_GAIN)).max(MIN_RATE)
+    }
+
+    pub fn take_lost_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.uncharged_lost_bytes)
+    }
+
+    fn get_loss_fraction(&self) -> f64 {
+        self.recent_lost_bytes / (self.recent_lost_bytes + self.recent_acked_bytes + LOSS_PRIOR_BYTES)
+    }
+
+    fn get_rate_quantile(&self, quantile: f64) -> Option<f64> {
+        let mut rates = Vec::from_iter(self.rates.iter().copied());
+        rates.sort_by(f64::total_cmp);
+        rates.get((rates.len() as f64 * quantile) as usize).copied()
+    }
+
+    fn advance_window(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.window_start_time);
+        if elapsed < DELAY_WINDOW {
+            return;
+        }
+        let is_consecutive = elapsed < 2 * DELAY_WINDOW;
+        self.min_delays = [self.min_delays[1].filter(|_| is_consecutive), None];
+        self.window_start_time = now;
+        let decay = (-elapsed.as_secs_f64() / LOSS_TIME_CONSTANT_SECONDS).exp();
+        self.recent_acked_bytes *= decay;
+        self.recent_lost_bytes *= decay;
+        if !is_consecutive {
+            self.uncharged_lost_bytes = 0;
+        }
+    }
+
+    fn apply_sample(&mut self, sample: RateSample) {
+        let has_overflow = sample.unacknowledged_fraction > 0.1 && self.get_loss_fraction() > 0.1;
+        // Any other low sample only shows that the application had little to send.
+        if !(sample.has_growing_delay || has_overflow || sample.rate > 0.9 * self.capacity) {
+            return;
+        }
+        let sustained_rate = self.rates.back().map_or(0.0, |previous| previous.min(sample.rate));
+        if self.rates.len() == MAX_SAMPLE_COUNT {
+            self.rates.pop_front();
+        }
+        self.rates.push_back(sample.rate);
+        let upper_quartile = self.get_rate_quantile(0.75).unwrap_or(INITIAL_RATE);
+        let is_growing = sustained_rate > GROWTH_THRESHOLD * upper_quartile;
+        self.capacity = upper_quartile.max(sustained_rate);
+        self.gain = if is_growing { GROWTH_GAIN } else { STEADY_GAIN };
+    }
+}

@@ -1,0 +1,237 @@
+//! A datagram-level link emulator under QUIC. It tunnels through a real UDP socket, so it works across processes.
+
+mod conditions;
+mod link;
+mod timer;
+
+use std::{
+    fmt,
+    io::{self, IoSlice, IoSliceMut},
+    net::{SocketAddr, UdpSocket},
+    num::NonZeroUsize,
+    sync::Arc,
+    task::{Context, Poll},
+    time::{Duration, Instant, SystemTime},
+};
+
+use bytes::Bytes;
+pub use conditions::LinkConditions;
+use iroh::endpoint::transports::{CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit};
+use iroh_base::CustomAddr;
+use link::{Batch, Downlink, Uplink};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use socket2::SockRef;
+use timer::Timer;
+use tokio::io::ReadBuf;
+
+const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"shapeshf");
+const FORMAT_VERSION: u8 = 1;
+const MAX_SEGMENT_COUNT: NonZeroUsize = NonZeroUsize::new(10).unwrap();
+const MAX_TUNNEL_DATAGRAM_BYTES: usize = 16 << 10;
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// The number of socket reads per poll, so that a flood cannot starve other tasks.
+const MAX_READ_COUNT: usize = 256;
+
+/// Precedes the QUIC datagrams in a tunnel datagram.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    version: u8,
+    region: u8,
+    partition: u32,
+    segment_size: u16,
+    /// The Unix time of sending, in microseconds.
+    send_time: u64,
+    /// Microseconds from sending until the last datagram leaves the uplink.
+    queueing_delay: u32,
+    /// Microseconds between the departures of the first and the last datagram.
+    duration: u16,
+}
+
+pub(crate) fn encode_address(address: SocketAddr) -> CustomAddr {
+    let mut buffer = [0; 32];
+    let bytes = postcard::to_slice(&address, &mut buffer).expect("a socket address takes at most 20 bytes");
+    CustomAddr::from_parts(TRANSPORT_ID, bytes)
+}
+
+fn get_unix_microseconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+/// The sending half of an emulated link, and its conditions.
+pub(crate) struct Emulator {
+    socket: UdpSocket,
+    local_address: SocketAddr,
+    conditions: RwLock<LinkConditions>,
+    uplink: Mutex<Uplink>,
+}
+
+impl fmt::Debug for Emulator {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Emulator({})", self.local_address)
+    }
+}
+
+impl Emulator {
+    pub fn bind(address: SocketAddr, conditions: LinkConditions) -> io::Result<Arc<Self>> {
+        let socket = UdpSocket::bind(address)?;
+        socket.set_nonblocking(true)?;
+        SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let uplink = Mutex::new(Uplink::new(Instant::now(), rand::random()));
+        Ok(Arc::new(Self { local_address: socket.local_addr()?, socket, conditions: RwLock::new(conditions), uplink }))
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    pub fn set_conditions(&self, conditions: LinkConditions) {
+        *self.conditions.write() = conditions;
+    }
+}
+
+impl CustomSender for Emulator {
+    fn is_valid_send_addr(&self, address: &CustomAddr) -> bool {
+        address.id() == TRANSPORT_ID
+    }
+
+    fn poll_send(
+        &self,
+        _: &mut Context,
+        destination: &CustomAddr,
+        _: Option<&CustomAddr>,
+        transmit: &Transmit,
+    ) -> Poll<io::Result<()>> {
+        let destination: SocketAddr = postcard::from_bytes(destination.data()).map_err(io::Error::other)?;
+        let segment_size = transmit.segment_size.unwrap_or(transmit.contents.len()).max(1);
+        let conditions = self.conditions.read();
+        let mut uplink = self.uplink.lock();
+        let (now, send_time) = (Instant::now(), get_unix_microseconds());
+        for departure in uplink.transmit(&conditions, now, transmit.contents.len(), segment_size) {
+            let header = Header {
+                version: FORMAT_VERSION,
+                region: conditions.region,
+                partition: conditions.partition,
+                segment_size: segment_size as u16,
+                send_time,
+                queueing_delay: (departure.last_time - now).as_micros() as u32,
+                duration: (departure.last_time - departure.first_time).as_micros() as u16,
+            };
+            let mut buffer = [0; 32];
+            let header = postcard::to_slice(&header, &mut buffer).map_err(io::Error::other)?;
+            let parts = [IoSlice::new(header), IoSlice::new(&transmit.contents[departure.byte_range])];
+            SockRef::from(&self.socket).send_to_vectored(&parts, &destination.into())?;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Registers an [`Emulator`] with iroh.
+#[derive(Debug)]
+pub(crate) struct EmulatedTransport(pub Arc<Emulator>);
+
+impl CustomTransport for EmulatedTransport {
+    fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
+        Ok(Box::new(Receiver {
+            emulator: self.0.clone(),
+            socket: tokio::net::UdpSocket::from_std(self.0.socket.try_clone()?)?,
+            local_addresses: n0_watcher::Watchable::new(vec![encode_address(self.0.local_address)]),
+            downlink: Downlink::new(Instant::now(), rand::random()),
+            timer: Timer::new()?,
+            buffer: vec![0; MAX_TUNNEL_DATAGRAM_BYTES],
+        }))
+    }
+}
+
+/// The receiving half of an emulated link. QUIC's endpoint task polls it, so it needs no task or thread.
+struct Receiver {
+    emulator: Arc<Emulator>,
+    socket: tokio::net::UdpSocket,
+    local_addresses: n0_watcher::Watchable<Vec<CustomAddr>>,
+    downlink: Downlink,
+    timer: Timer,
+    buffer: Vec<u8>,
+}
+
+impl fmt::Debug for Receiver {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.emulator.fmt(formatter)
+    }
+}
+
+impl Receiver {
+    fn read_socket(&mut self, context: &mut Context, conditions: &LinkConditions) -> io::Result<()> {
+        for _ in 0..MAX_READ_COUNT {
+            let mut buffer = ReadBuf::new(&mut self.buffer);
+            let Poll::Ready(source) = self.socket.poll_recv_from(context, &mut buffer)? else { return Ok(()) };
+            let Ok((header, payload)) = postcard::take_from_bytes::<Header>(buffer.filled()) else { continue };
+            if header.version != FORMAT_VERSION || header.partition != conditions.partition || header.segment_size == 0
+            {
+                continue;
+            }
+            // On one host the clock is shared, so the time that the datagram spent in the socket can be subtracted.
+            let is_same_host = source.ip().is_loopback() || source.ip() == self.emulator.local_address.ip();
+            let age = if is_same_host { get_unix_microseconds().saturating_sub(header.send_time) } else { 0 };
+            let remaining_delay = Duration::from_micros(header.queueing_delay.into());
+            let Some(departure_time) = (Instant::now() + remaining_delay).checked_sub(Duration::from_micros(age))
+            else {
+                continue;
+            };
+            let batch = Batch {
+                source,
+                payload: Bytes::copy_from_slice(payload),
+                segment_size: header.segment_size.into(),
+                duration: Duration::from_micros(header.duration.into()),
+            };
+            self.downlink.push(conditions, header.region, departure_time, batch);
+        }
+        context.waker().wake_by_ref();
+        Ok(())
+    }
+}
+
+impl CustomEndpoint for Receiver {
+    fn watch_local_addrs(&self) -> n0_watcher::Direct<Vec<CustomAddr>> {
+        self.local_addresses.watch()
+    }
+
+    fn create_sender(&self) -> Arc<dyn CustomSender> {
+        self.emulator.clone()
+    }
+
+    fn poll_recv(
+        &mut self,
+        context: &mut Context,
+        buffers: &mut [IoSliceMut<'_>],
+        metadata: &mut [noq_udp::RecvMeta],
+        sources: &mut [RecvInfo],
+    ) -> Poll<io::Result<usize>> {
+        let emulator = self.emulator.clone();
+        let conditions = emulator.conditions.read();
+        self.read_socket(context, &conditions)?;
+        let now = Instant::now();
+        let mut count = 0;
+        while count < buffers.len()
+            && let Some((source, datagram)) = self.downlink.pop(&conditions, now)
+        {
+            let Some(buffer) = buffers[count].get_mut(..datagram.len()) else { continue };
+            buffer.copy_from_slice(&datagram);
+            metadata[count].len = datagram.len();
+            metadata[count].stride = datagram.len();
+            sources[count] = RecvInfo::new(encode_address(source), None);
+            count += 1;
+        }
+        if count > 0 {
+            return Poll::Ready(Ok(count));
+        }
+        if let Some(deadline) = self.downlink.get_next_deadline(&conditions) {
+            self.timer.schedule_wakeup(context, deadline)?;
+        }
+        Poll::Pending
+    }
+
+    fn max_transmit_segments(&self) -> NonZeroUsize {
+        MAX_SEGMENT_COUNT
+    }
+}

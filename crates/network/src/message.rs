@@ -1,0 +1,42 @@
+//! Message types shared by the sending and receiving sides.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
+
+/// A peer's Ed25519 public key.
+pub type PeerId = [u8; 32];
+
+/// The largest message that is sent or accepted.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+/// The traffic class of a message. Earlier variants are sent first, across all peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// Heartbeats, consensus and ledger entries.
+    Control,
+    /// Inference traffic.
+    Serving,
+    /// Activations and gradients.
+    Tensor,
+    /// State transfer. It keeps a reserved share of a saturated uplink.
+    Bulk,
+}
+
+impl Priority {
+    /// Every priority, in the order that indexes the per-priority arrays of [`crate::Traffic`].
+    pub const ALL: [Self; 4] = [Self::Control, Self::Serving, Self::Tensor, Self::Bulk];
+}
+
+/// A message from an authenticated peer.
+#[derive(Debug)]
+pub struct Incoming {
+    /// The sender.
+    pub peer: PeerId,
+    /// The priority that the sender chose.
+    pub priority: Priority,
+    /// The payload.
+    pub bytes: Bytes,
+    /// Counts a large message against the receive budget until the caller has taken it from the channel.
+    pub(crate) _reservation: Option<OwnedSemaphorePermit>,
+}

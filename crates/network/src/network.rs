@@ -1,0 +1,189 @@
+//! The public handle.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use iroh::Endpoint;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time,
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{
+    CongestionControl, Incoming, LinkConditions, LinkStatistics, NetworkConfig, NetworkError, PeerId, Priority,
+    Traffic,
+    address::{self, MAX_ADDRESS_COUNT},
+    congestion::{self, UplinkEstimator},
+    dialer,
+    emulator::Emulator,
+    endpoint,
+    hello::Hello,
+    peer::PeerTable,
+    scheduler::Scheduler,
+};
+
+const INCOMING_CHANNEL_CAPACITY: usize = 1024;
+/// The memory for large messages of one priority that are being received or wait in the channel.
+const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The limit for each phase of [`Network::close`].
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The state that the handle and the background tasks share.
+pub(crate) struct Shared {
+    pub endpoint: Endpoint,
+    pub emulator: Option<Arc<Emulator>>,
+    pub hello: Hello,
+    pub peers: PeerTable,
+    pub scheduler: Scheduler,
+    pub incoming: mpsc::Sender<Incoming>,
+    pub receive_budgets: [Arc<Semaphore>; 4],
+    pub sent_bytes: [AtomicU64; 4],
+    pub received_bytes: [AtomicU64; 4],
+    advertised_addresses: Vec<String>,
+    relay_url: Option<String>,
+    runtime: tokio::runtime::Handle,
+    cancellation: CancellationToken,
+}
+
+impl Shared {
+    /// Runs `task` until it finishes or the network stops.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.cancellation.clone().run_until_cancelled_owned(task));
+    }
+}
+
+/// A node's connections to its peers. Clones share them, and may be used from any thread. Dropping the last clone
+/// stops the network.
+#[derive(Clone)]
+pub struct Network {
+    shared: Arc<Shared>,
+    _cancel_on_drop: Arc<DropGuard>,
+}
+
+impl Network {
+    /// Starts listening on the current Tokio runtime, and returns the handle and the channel of incoming messages.
+    pub async fn bind(config: NetworkConfig) -> Result<(Self, mpsc::Receiver<Incoming>), NetworkError> {
+        config.validate()?;
+        let emulator = config.emulated_link.clone().map(|conditions| Emulator::bind(config.listen, conditions));
+        let emulator = emulator.transpose().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
+        let estimator = Arc::new(Mutex::new(UplinkEstimator::new(Instant::now())));
+        let controller_factory = congestion::build_controller_factory(config.congestion_control, estimator.clone());
+        let endpoint = endpoint::bind_endpoint(&config, emulator.clone(), controller_factory).await?;
+        let estimator = (config.congestion_control == CongestionControl::SharedUplink).then_some(estimator);
+        let (incoming, receiver) = mpsc::channel(INCOMING_CHANNEL_CAPACITY);
+        let shared = Arc::new(Shared {
+            peers: PeerTable::new(*endpoint.id().as_bytes()),
+            endpoint,
+            emulator,
+            hello: Hello::new(&config),
+            scheduler: Scheduler::new(estimator, config.upload_limit_bits_per_second),
+            incoming,
+            receive_budgets: Priority::ALL.map(|_| Arc::new(Semaphore::new(RECEIVE_BUDGET_BYTES))),
+            sent_bytes: Default::default(),
+            received_bytes: Default::default(),
+            advertised_addresses: config.advertise,
+            relay_url: config.relay,
+            runtime: tokio::runtime::Handle::current(),
+            cancellation: CancellationToken::new(),
+        });
+        shared.spawn_task(dialer::accept_connections(shared.clone()));
+        tokio::spawn(run_maintenance(shared.clone()));
+        let cancel_on_drop = Arc::new(shared.cancellation.clone().drop_guard());
+        Ok((Self { shared, _cancel_on_drop: cancel_on_drop }, receiver))
+    }
+
+    /// Returns this node's public key.
+    pub fn get_local_id(&self) -> PeerId {
+        *self.shared.endpoint.id().as_bytes()
+    }
+
+    /// Returns the addresses at which peers can reach this node: the advertised or else the detected UDP addresses,
+    /// then the relay. Detected addresses change when the machine moves to another network.
+    pub fn get_local_addresses(&self) -> Vec<String> {
+        let shared = &self.shared;
+        let mut addresses = shared.advertised_addresses.clone();
+        if addresses.is_empty() {
+            match &shared.emulator {
+                Some(emulator) => addresses.push(emulator.get_local_address().to_string()),
+                None => addresses.extend(shared.endpoint.addr().ip_addrs().map(ToString::to_string)),
+            }
+        }
+        addresses.truncate(MAX_ADDRESS_COUNT - 1);
+        addresses.extend(shared.relay_url.clone());
+        addresses
+    }
+
+    /// Replaces the addresses at which `peer` is dialed. Malformed addresses are ignored.
+    pub fn set_peer_addresses(&self, peer: PeerId, mut addresses: Vec<String>) {
+        addresses.retain(|address| address::validate_address(address).is_ok());
+        addresses.truncate(MAX_ADDRESS_COUNT);
+        self.shared.peers.set_addresses(peer, addresses);
+    }
+
+    /// Connects to `peer` ahead of the first message, or keeps the existing connection from closing as unused.
+    pub fn connect(&self, peer: PeerId) {
+        self.shared.peers.request_connection(&self.shared, peer);
+    }
+
+    /// Queues a message without blocking, and dials `peer` if necessary. The message is dropped if the queue is full,
+    /// the peer stays unreachable for 10 s, or the connection fails.
+    pub fn send(&self, peer: PeerId, priority: Priority, bytes: Bytes) {
+        self.shared.peers.push_message(&self.shared, peer, priority, bytes);
+    }
+
+    /// Returns the state of the link to every peer that is connected or being dialed.
+    pub fn get_link_statistics(&self) -> Vec<(PeerId, LinkStatistics)> {
+        self.shared.peers.get_link_statistics()
+    }
+
+    /// Returns the traffic totals and the estimated uplink rate.
+    pub fn get_traffic(&self) -> Traffic {
+        let load = |counters: &[AtomicU64; 4]| counters.each_ref().map(|counter| counter.load(Ordering::Relaxed));
+        Traffic {
+            sent_bytes: load(&self.shared.sent_bytes),
+            received_bytes: load(&self.shared.received_bytes),
+            uplink_bits_per_second: self.shared.scheduler.get_uplink_bits_per_second(),
+            ..self.shared.peers.get_traffic()
+        }
+    }
+
+    /// Changes the emulated link, including its partition. Fails if the network was bound without `emulated_link`.
+    pub fn set_link_conditions(&self, conditions: LinkConditions) -> Result<(), NetworkError> {
+        conditions.validate()?;
+        let error = || NetworkError::InvalidConfig("link conditions require emulated_link".into());
+        self.shared.emulator.as_ref().ok_or_else(error)?.set_conditions(conditions);
+        Ok(())
+    }
+
+    /// Gives queued messages up to a second to arrive, then tells all peers that the connections are closed.
+    pub async fn close(&self) {
+        let flush_messages = async {
+            while self.shared.peers.has_unsent_messages() {
+                time::sleep(Duration::from_millis(10)).await;
+            }
+            let links = self.get_link_statistics();
+            let round_trip_time = links.iter().filter_map(|(_, link)| link.round_trip_time).max();
+            time::sleep(round_trip_time.map_or(Duration::ZERO, |time| 2 * time + Duration::from_millis(20))).await;
+        };
+        let _ = time::timeout(CLOSE_TIMEOUT, flush_messages).await;
+        self.shared.cancellation.cancel();
+        let _ = time::timeout(CLOSE_TIMEOUT, self.shared.endpoint.close()).await;
+    }
+}
+
+async fn run_maintenance(shared: Arc<Shared>) {
+    while shared.cancellation.run_until_cancelled(time::sleep(MAINTENANCE_INTERVAL)).await.is_some() {
+        shared.peers.check_peers(&shared);
+    }
+    shared.peers.clear();
+    shared.endpoint.close().await;
+}

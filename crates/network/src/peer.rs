@@ -1,0 +1,334 @@
+//! The peer table: addresses, send queues, and the choice of the connection that carries each peer's messages.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::{Arc, atomic::AtomicUsize},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use iroh::endpoint::Connection;
+use parking_lot::Mutex;
+
+use crate::{
+    Incompatibility, LinkStatistics, MAX_MESSAGE_BYTES, PeerId, Priority, Traffic, dialer,
+    network::Shared,
+    queue::{Outgoing, SendQueue},
+    session::Session,
+};
+
+const MAX_PEER_COUNT: usize = 16_384;
+const MAX_CONNECTION_COUNT: usize = 2048;
+const MAX_SESSIONS_PER_PEER: usize = 4;
+/// A connection without messages for this long is closed.
+const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
+/// Without a responsive connection, queued messages and requests to connect expire after this long.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// iroh dials only the path of an existing connection. An unresponsive connection to a peer that has other addresses
+/// is therefore closed after this long.
+const ALTERNATIVE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+struct Peer {
+    addresses: Vec<String>,
+    /// The addresses changed after the current session was established.
+    has_new_addresses: bool,
+    queues: [SendQueue; 4],
+    /// All sessions deliver incoming messages. Only the first, the current session, carries outgoing ones.
+    sessions: Vec<Arc<Session>>,
+    last_request_time: Option<Instant>,
+    is_dialing: bool,
+    unreachable_since: Option<Instant>,
+    incompatibility: Option<Incompatibility>,
+}
+
+impl Peer {
+    fn needs_connection(&self) -> bool {
+        self.last_request_time.is_some_and(|time| time.elapsed() < QUEUE_TIMEOUT)
+            && self.sessions.first().is_none_or(|session| session.get_unresponsive_since().is_some())
+    }
+
+    fn start_dialing(&mut self, shared: &Arc<Shared>, id: PeerId) {
+        if !self.is_dialing && self.needs_connection() {
+            self.is_dialing = true;
+            shared.spawn_task(dialer::dial_peer(shared.clone(), id));
+        }
+    }
+
+    fn select_session(&mut self, index: usize) {
+        if index < self.sessions.len() {
+            self.sessions[..=index].rotate_right(1);
+            self.has_new_addresses = false;
+            Priority::ALL.into_iter().for_each(|priority| self.sessions[0].wake_writer(priority));
+        }
+    }
+
+    /// Closes unused and unresponsive sessions. A paused peer keeps its session, and so loses no messages.
+    fn check_sessions(&mut self, now: Instant) {
+        for session in &self.sessions {
+            if now - session.get_last_use_time() > UNUSED_CONNECTION_TIMEOUT {
+                session.close("unused");
+            }
+        }
+        let Some(current) = self.sessions.first() else { return };
+        current.update_responsiveness(now);
+        let Some(unresponsive_since) = current.get_unresponsive_since() else {
+            if current.remote_start_time.get().is_some() {
+                self.unreachable_since = None;
+            }
+            return;
+        };
+        self.unreachable_since.get_or_insert(unresponsive_since);
+        if self.has_new_addresses
+            || (self.addresses.len() > 1 && now - unresponsive_since > ALTERNATIVE_ADDRESS_TIMEOUT)
+        {
+            self.sessions.iter().for_each(|session| session.close("unresponsive"));
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    peers: HashMap<PeerId, Peer>,
+    /// The peers that `check_peers` visits: those with a session or a recent request.
+    active_peers: HashSet<PeerId>,
+    connection_count: usize,
+    /// The counters of closed connections, and the dropped messages.
+    past_traffic: Traffic,
+}
+
+impl State {
+    /// Returns the entry of `id`, for which a full table evicts its least recently used inactive entry.
+    fn get_or_insert_peer(&mut self, id: PeerId) -> Option<&mut Peer> {
+        if self.peers.len() >= MAX_PEER_COUNT && !self.peers.contains_key(&id) {
+            let inactive_peers = self.peers.iter().filter(|(id, _)| !self.active_peers.contains(*id));
+            let evicted = *inactive_peers.min_by_key(|(_, peer)| peer.last_request_time)?.0;
+            self.peers.remove(&evicted);
+        }
+        Some(self.peers.entry(id).or_default())
+    }
+
+    fn activate_peer(&mut self, id: PeerId) -> Option<&mut Peer> {
+        self.get_or_insert_peer(id)?;
+        self.active_peers.insert(id);
+        self.peers.get_mut(&id)
+    }
+
+    fn request_connection(&mut self, shared: &Arc<Shared>, id: PeerId) -> Option<&mut Peer> {
+        let peer = self.activate_peer(id)?;
+        peer.last_request_time = Some(Instant::now());
+        peer.start_dialing(shared, id);
+        Some(peer)
+    }
+}
+
+pub(crate) struct PeerTable {
+    local_id: PeerId,
+    state: Mutex<State>,
+    queued_bytes: [Arc<AtomicUsize>; 4],
+}
+
+impl PeerTable {
+    pub fn new(local_id: PeerId) -> Self {
+        Self { local_id, state: Mutex::default(), queued_bytes: Default::default() }
+    }
+
+    pub fn set_addresses(&self, id: PeerId, addresses: Vec<String>) {
+        if let Some(peer) = self.state.lock().get_or_insert_peer(id)
+            && peer.addresses != addresses
+        {
+            peer.has_new_addresses = !peer.addresses.is_empty();
+            peer.addresses = addresses;
+        }
+    }
+
+    pub fn request_connection(&self, shared: &Arc<Shared>, id: PeerId) {
+        if let Some(session) = self.state.lock().request_connection(shared, id).and_then(|peer| peer.sessions.first()) {
+            session.record_use();
+        }
+    }
+
+    pub fn push_message(&self, shared: &Arc<Shared>, id: PeerId, priority: Priority, bytes: Bytes) {
+        let mut state = self.state.lock();
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            tracing::error!(byte_count = bytes.len(), limit = MAX_MESSAGE_BYTES, "dropping an oversized message");
+        } else if let Some(peer) = state.request_connection(shared, id)
+            && peer.queues[priority as usize].push(bytes, &self.queued_bytes[priority as usize])
+        {
+            peer.sessions.first().inspect(|session| session.wake_writer(priority));
+            return;
+        }
+        state.past_traffic.dropped_message_count += 1;
+    }
+
+    /// Returns the next message if `session` is current. Messages wait while it is unresponsive, so that they are
+    /// not lost with it if the peer has restarted.
+    pub fn pop_message(&self, session: &Session, priority: Priority) -> Option<Outgoing> {
+        let mut state = self.state.lock();
+        let peer = state.peers.get_mut(&session.peer)?;
+        if !std::ptr::eq(&**peer.sessions.first()?, session) || session.get_unresponsive_since().is_some() {
+            return None;
+        }
+        let message = peer.queues[priority as usize].pop()?;
+        session.record_write(priority, message.bytes.len());
+        Some(message)
+    }
+
+    /// Returns the addresses for the next dial, or `None` if the dialer should exit.
+    pub fn begin_dial(&self, id: PeerId) -> Option<Vec<String>> {
+        let mut state = self.state.lock();
+        let peer = state.peers.get_mut(&id)?;
+        peer.is_dialing = peer.needs_connection();
+        peer.is_dialing.then(|| peer.addresses.clone())
+    }
+
+    /// Returns whether a dial to `addresses` is still useful, and marks the peer as unreachable since `start_time`.
+    pub fn continue_dial(&self, id: PeerId, addresses: &[String], start_time: Instant) -> bool {
+        let mut state = self.state.lock();
+        let Some(peer) = state.peers.get_mut(&id) else { return false };
+        if peer.needs_connection() && start_time.elapsed() > dialer::EXPECTED_DIAL_DURATION {
+            peer.unreachable_since.get_or_insert(start_time);
+        }
+        peer.addresses == addresses
+    }
+
+    /// Starts a session on an inbound or outbound connection.
+    pub fn add_session(&self, shared: &Arc<Shared>, connection: Connection) {
+        let session = Session::new(connection);
+        let mut state = self.state.lock();
+        // Outbound connections are exempt, so that inbound ones cannot isolate this node.
+        if state.connection_count >= MAX_CONNECTION_COUNT && session.connection.side().is_server() {
+            return session.close("too many connections");
+        }
+        let Some(peer) = state.activate_peer(session.peer) else { return session.close("too many peers") };
+        if peer.sessions.len() >= MAX_SESSIONS_PER_PEER {
+            let evicted = peer.sessions[1..].iter().min_by_key(|session| session.get_last_use_time());
+            evicted.inspect(|session| session.close("too many connections from one peer"));
+        }
+        peer.sessions.push(session.clone());
+        if peer.sessions.len() == 1 {
+            peer.select_session(0);
+        }
+        state.connection_count += 1;
+        shared.spawn_task(session.run(shared.clone()));
+    }
+
+    /// Decides between `session`, which has just proved to be alive, and the peer's other sessions.
+    pub fn record_hello(&self, session: &Arc<Session>, start_time: u64) {
+        session.remote_start_time.get_or_init(|| start_time);
+        let mut state = self.state.lock();
+        let Some(peer) = state.peers.get_mut(&session.peer) else { return };
+        let Some(index) = peer.sessions.iter().position(|other| Arc::ptr_eq(other, session)) else { return };
+        peer.incompatibility = None;
+        peer.unreachable_since = None;
+        // The process that started last wins. An older process that reconnects is not closed again.
+        let is_superseded = |other: &Session| other.remote_start_time.get().is_some_and(|time| *time < start_time);
+        peer.sessions.iter().filter(|other| is_superseded(other)).for_each(|other| other.close("superseded"));
+        let current = peer.sessions[0].clone();
+        current.update_responsiveness(Instant::now());
+        if index == 0 {
+            return;
+        }
+        // After simultaneous dials both sides prefer the connection that the lower key dialed.
+        let is_preferred = session.connection.side().is_server() == (session.peer < self.local_id);
+        let is_same_process = current.remote_start_time.get().is_none_or(|time| *time == start_time);
+        if is_superseded(&current) || current.get_unresponsive_since().is_some() {
+            current.close("replaced");
+            peer.select_session(index);
+        } else if is_preferred && is_same_process && !current.has_written() {
+            peer.select_session(index);
+        }
+    }
+
+    pub fn record_incompatibility(&self, id: PeerId, incompatibility: Incompatibility) {
+        if let Some(peer) = self.state.lock().peers.get_mut(&id)
+            && peer.incompatibility.as_ref() != Some(&incompatibility)
+        {
+            tracing::warn!(peer = hex::encode(id), "{incompatibility}");
+            peer.incompatibility = Some(incompatibility);
+            peer.unreachable_since.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub fn remove_session(&self, shared: &Arc<Shared>, session: &Arc<Session>) {
+        let mut state = self.state.lock();
+        state.connection_count -= 1;
+        state.past_traffic.add_connection(&session.connection);
+        let Some(peer) = state.peers.get_mut(&session.peer) else { return };
+        let was_current = peer.sessions.first().is_some_and(|current| Arc::ptr_eq(current, session));
+        peer.sessions.retain(|other| !Arc::ptr_eq(other, session));
+        if was_current {
+            peer.select_session(peer.sessions.len().saturating_sub(1));
+            peer.start_dialing(shared, session.peer);
+        }
+    }
+
+    /// Applies all timeouts. Called periodically.
+    pub fn check_peers(&self, shared: &Arc<Shared>) {
+        let now = Instant::now();
+        let State { peers, active_peers, past_traffic, .. } = &mut *self.state.lock();
+        active_peers.retain(|id| {
+            let Some(peer) = peers.get_mut(id) else { return false };
+            peer.check_sessions(now);
+            peer.start_dialing(shared, *id);
+            let current = peer.sessions.first().filter(|session| session.get_unresponsive_since().is_none());
+            for (priority, queue) in
+                Priority::ALL.into_iter().zip(&mut peer.queues).filter(|(_, queue)| !queue.is_empty())
+            {
+                match current {
+                    Some(session) => session.wake_writer(priority),
+                    None => past_traffic.dropped_message_count += queue.drop_expired(|time| now - time > QUEUE_TIMEOUT),
+                }
+            }
+            let is_active =
+                peer.is_dialing || !peer.sessions.is_empty() || peer.queues.iter().any(|queue| !queue.is_empty());
+            if !is_active {
+                peer.unreachable_since = None;
+                peer.queues = Default::default();
+            }
+            is_active
+        });
+    }
+
+    /// Returns whether any message for a connected peer has not been passed to QUIC yet.
+    pub fn has_unsent_messages(&self) -> bool {
+        let state = self.state.lock();
+        let mut reachable_peers = state.peers.values().filter(|peer| peer.unreachable_since.is_none());
+        reachable_peers.any(|peer| peer.queues.iter().any(|queue| !queue.is_empty()))
+    }
+
+    pub fn get_link_statistics(&self) -> Vec<(PeerId, LinkStatistics)> {
+        let state = self.state.lock();
+        let describe_link = |peer: &Peer| {
+            let current = peer.sessions.first();
+            let path_state = current.and_then(|session| session.get_path_state());
+            let queued_tensor_bytes = peer.queues[Priority::Tensor as usize].get_payload_bytes()
+                + current.map_or(0, |session| session.get_unwritten_tensor_bytes());
+            LinkStatistics {
+                round_trip_time: path_state.map(|(round_trip_time, _)| round_trip_time),
+                queued_tensor_bytes: queued_tensor_bytes as u64,
+                unreachable_duration: peer.unreachable_since.map_or(Duration::ZERO, |time| time.elapsed()),
+                is_relayed: path_state.is_some_and(|(_, is_relayed)| is_relayed),
+                incompatibility: peer.incompatibility.clone(),
+            }
+        };
+        state.active_peers.iter().filter_map(|id| Some((*id, describe_link(state.peers.get(id)?)))).collect()
+    }
+
+    /// Returns the connection-level fields of [`Traffic`].
+    pub fn get_traffic(&self) -> Traffic {
+        let state = self.state.lock();
+        let mut traffic = Traffic { connection_count: state.connection_count, ..state.past_traffic.clone() };
+        for peer in state.active_peers.iter().filter_map(|id| state.peers.get(id)) {
+            peer.sessions.iter().for_each(|session| traffic.add_connection(&session.connection));
+        }
+        traffic
+    }
+
+    /// Releases every connection and queued message.
+    pub fn clear(&self) {
+        let mut state = self.state.lock();
+        state.peers.drain().flat_map(|(_, peer)| peer.sessions).for_each(|session| session.close("shutdown"));
+        state.active_peers.clear();
+    }
+}

@@ -1,0 +1,193 @@
+//! Orders and paces the writes of all connections, so that queueing happens here, by priority, and not in the
+//! uplink's first-in first-out buffer.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{Priority, congestion::UplinkEstimator};
+
+/// How far writes may run ahead of the rate. It keeps the link busy while the process waits for a core.
+const BURST_DURATION: Duration = Duration::from_millis(15);
+/// The same for `Control` and `Serving`, which therefore rarely wait at all.
+const URGENT_BURST_DURATION: Duration = Duration::from_millis(40);
+/// The link time of one write, and the interval between timer wakeups on a saturated link.
+const SLICE_DURATION: Duration = Duration::from_millis(5);
+const MIN_SLICE_BYTES: usize = 4 << 10;
+const MAX_SLICE_BYTES: usize = 256 << 10;
+/// Retransmissions delay new data by at most this long.
+const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(100);
+/// `Bulk` may write one byte for this many bytes of higher priorities, which is a fifth of the link.
+const BULK_SHARE_DIVISOR: i64 = 4;
+/// Wire bytes per payload byte in full packets.
+const WIRE_OVERHEAD_FACTOR: f64 = 1.045;
+
+/// The position of a writer: by priority, then by the age of its message, then by arrival.
+type WaiterKey = (Priority, Instant, u64);
+
+pub(crate) struct Scheduler {
+    /// `None` with a per-connection congestion controller.
+    estimator: Option<Arc<Mutex<UplinkEstimator>>>,
+    /// The upload limit in bytes per second, or infinity.
+    rate_limit: f64,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// When the link will have sent everything that was granted.
+    link_idle_time: Instant,
+    waiters: BTreeMap<WaiterKey, Arc<Notify>>,
+    next_waiter_index: u64,
+    /// `Bulk` precedes `Serving` and `Tensor` while this is positive.
+    bulk_credit: i64,
+}
+
+impl State {
+    fn find_bulk_waiter(&self) -> Option<(&WaiterKey, &Arc<Notify>)> {
+        self.waiters.iter().rev().take_while(|(key, _)| key.0 == Priority::Bulk).last()
+    }
+
+    fn find_next_waiter(&self) -> Option<(&WaiterKey, &Arc<Notify>)> {
+        let first = self.waiters.first_key_value()?;
+        let is_bulk_due = self.bulk_credit > 0 && first.0.0 != Priority::Control;
+        is_bulk_due.then(|| self.find_bulk_waiter()).flatten().or(Some(first))
+    }
+}
+
+/// Removes a waiter when it is granted or cancelled, and wakes its successor.
+struct Registration<'a> {
+    scheduler: &'a Scheduler,
+    key: WaiterKey,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        let mut state = self.scheduler.state.lock();
+        state.waiters.remove(&self.key);
+        if let Some((_, notify)) = state.find_next_waiter() {
+            notify.notify_one();
+        }
+    }
+}
+
+impl Scheduler {
+    pub fn new(estimator: Option<Arc<Mutex<UplinkEstimator>>>, limit_bits_per_second: Option<u64>) -> Self {
+        let state =
+            State { link_idle_time: Instant::now(), waiters: BTreeMap::new(), next_waiter_index: 0, bulk_credit: 0 };
+        let rate_limit = limit_bits_per_second.map_or(f64::INFINITY, |rate| rate as f64 / 8.0);
+        Self { estimator, rate_limit, state: Mutex::new(state) }
+    }
+
+    /// Returns the measured uplink rate, capped by the upload limit.
+    pub fn get_uplink_bits_per_second(&self) -> Option<u64> {
+        let measured = self.estimator.as_ref().and_then(|estimator| estimator.lock().get_measured_rate());
+        let rate = measured.unwrap_or(f64::INFINITY).min(self.rate_limit);
+        rate.is_finite().then_some((rate * 8.0) as u64)
+    }
+
+    /// Waits for the caller's turn and returns how many of `byte_count` bytes it may write.
+    pub async fn acquire_bytes(&self, priority: Priority, enqueue_time: Instant, byte_count: usize) -> usize {
+        let notify = Arc::new(Notify::new());
+        let registration = {
+            let mut state = self.state.lock();
+            let key = (priority, enqueue_time, state.next_waiter_index);
+            state.next_waiter_index += 1;
+            state.waiters.insert(key, notify.clone());
+            Registration { scheduler: self, key }
+        };
+        loop {
+            match self.try_acquire_bytes(&registration.key, byte_count) {
+                Ok(granted_bytes) => return granted_bytes,
+                Err(Some(retry_time)) => tokio::time::sleep_until(retry_time).await,
+                Err(None) => notify.notified().await,
+            }
+        }
+    }
+
+    /// Fails with the time of the next attempt, or with `None` if another waiter is first.
+    fn try_acquire_bytes(&self, key: &WaiterKey, byte_count: usize) -> Result<usize, Option<Instant>> {
+        let mut state = self.state.lock();
+        if state.find_next_waiter().is_some_and(|(next_key, _)| next_key != key) {
+            return Err(None);
+        }
+        let now = Instant::now();
+        let (rate, lost_bytes) = self.estimator.as_ref().map_or((f64::INFINITY, 0), |estimator| {
+            let mut estimator = estimator.lock();
+            (estimator.get_pacing_rate(now.into_std()), estimator.take_lost_bytes())
+        });
+        let rate = rate.min(self.rate_limit);
+        let retransmission_delay = Duration::from_secs_f64(lost_bytes as f64 / rate).min(MAX_RETRANSMISSION_DELAY);
+        state.link_idle_time = state.link_idle_time.max(now) + retransmission_delay;
+
+        let burst_duration = if key.0 <= Priority::Serving { URGENT_BURST_DURATION } else { BURST_DURATION };
+        let backlog = state.link_idle_time - now;
+        if backlog > burst_duration {
+            return Err(Some(now + (backlog - burst_duration) + SLICE_DURATION));
+        }
+        let slice_bytes = ((rate * SLICE_DURATION.as_secs_f64()) as usize).clamp(MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+        let granted_bytes = byte_count.min(slice_bytes);
+        state.link_idle_time += Duration::from_secs_f64(granted_bytes as f64 * WIRE_OVERHEAD_FACTOR / rate);
+        if key.0 == Priority::Bulk {
+            state.bulk_credit = (state.bulk_credit - granted_bytes as i64).max(-(slice_bytes as i64));
+        } else if state.find_bulk_waiter().is_some() {
+            state.bulk_credit = (state.bulk_credit + granted_bytes as i64 / BULK_SHARE_DIVISOR).min(slice_bytes as i64);
+        }
+        Ok(granted_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs one saturating writer per priority for 10 s at 10 Mbit/s, and each returns its granted bytes.
+    fn saturate_scheduler<const COUNT: usize>(
+        priorities: [Priority; COUNT],
+    ) -> (Arc<Scheduler>, Vec<tokio::task::JoinHandle<usize>>) {
+        let scheduler = Arc::new(Scheduler::new(None, Some(10_000_000)));
+        let deadline = Instant::now() + Duration::from_secs(10);
+        let writers = priorities.map(|priority| {
+            let scheduler = scheduler.clone();
+            tokio::spawn(async move {
+                let mut granted_bytes = 0;
+                while Instant::now() < deadline {
+                    granted_bytes += scheduler.acquire_bytes(priority, Instant::now(), 1 << 20).await;
+                }
+                granted_bytes
+            })
+        });
+        (scheduler, writers.into())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_keeps_a_fifth_of_the_upload_limit() {
+        let (_, mut writers) = saturate_scheduler([Priority::Tensor, Priority::Bulk]);
+        let bulk_bytes = writers.remove(1).await.unwrap() as f64;
+        let total_bytes = writers.remove(0).await.unwrap() as f64 + bulk_bytes;
+        assert!((11.8e6..12.1e6).contains(&total_bytes), "total_bytes = {total_bytes}");
+        assert!((0.19..0.21).contains(&(bulk_bytes / total_bytes)), "bulk_bytes = {bulk_bytes}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn control_does_not_wait_for_tensors() {
+        let (scheduler, _writers) = saturate_scheduler([Priority::Tensor; 20]);
+        for _ in 0..50 {
+            tokio::time::sleep(Duration::from_millis(101)).await;
+            let start_time = Instant::now();
+            assert_eq!(scheduler.acquire_bytes(Priority::Control, start_time, 200).await, 200);
+            assert_eq!(start_time.elapsed(), Duration::ZERO);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_waiter_does_not_block_its_successor() {
+        let (scheduler, writers) = saturate_scheduler([Priority::Serving]);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let successor =
+            tokio::spawn(async move { scheduler.acquire_bytes(Priority::Tensor, Instant::now(), 100).await });
+        tokio::task::yield_now().await;
+        writers[0].abort();
+        assert_eq!(tokio::time::timeout(Duration::from_secs(1), successor).await.unwrap().unwrap(), 100);
+    }
+}

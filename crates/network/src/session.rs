@@ -1,0 +1,212 @@
+//! One QUIC connection: its hello exchange, its stream tasks and its liveness.
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use iroh::endpoint::{Connection, ConnectionError, VarInt};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, task::JoinSet};
+
+use crate::{
+    PeerId, Priority,
+    hello::{Hello, MAX_HELLO_BYTES},
+    network::Shared,
+    stream::{self, StreamError},
+};
+
+const NORMAL_CLOSE_CODE: VarInt = VarInt::from_u32(0);
+/// The reason of a close with this code is the sender's hello message.
+const INCOMPATIBLE_CLOSE_CODE: VarInt = VarInt::from_u32(1);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
+/// A session is unresponsive after this long plus two round trips without a packet in reply.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Responsiveness is tracked for this long after a write.
+const MONITORING_DURATION: Duration = Duration::from_secs(20);
+/// How long received messages may still be delivered after the connection has closed.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Session {
+    pub peer: PeerId,
+    pub connection: Connection,
+    /// The start time of the remote process, once its hello message has arrived.
+    pub remote_start_time: OnceLock<u64>,
+    wakeups: [Notify; 4],
+    /// The unwritten part of the `Tensor` message that has left the queue.
+    unwritten_tensor_bytes: AtomicUsize,
+    activity: Mutex<Activity>,
+}
+
+struct Activity {
+    last_use_time: Instant,
+    last_write_time: Option<Instant>,
+    received_datagram_count: u64,
+    sent_frame_count: u64,
+    /// When sent frames were first observed without a later received datagram.
+    unanswered_since: Option<Instant>,
+    is_unresponsive: bool,
+}
+
+impl Session {
+    pub fn new(connection: Connection) -> Arc<Self> {
+        let activity = Activity {
+            last_use_time: Instant::now(),
+            last_write_time: None,
+            received_datagram_count: 0,
+            sent_frame_count: 0,
+            unanswered_since: None,
+            is_unresponsive: false,
+        };
+        Arc::new(Self {
+            peer: *connection.remote_id().as_bytes(),
+            connection,
+            remote_start_time: OnceLock::new(),
+            wakeups: Default::default(),
+            unwritten_tensor_bytes: AtomicUsize::new(0),
+            activity: Mutex::new(activity),
+        })
+    }
+
+    pub fn close(&self, reason: &str) {
+        self.connection.close(NORMAL_CLOSE_CODE, reason.as_bytes());
+    }
+
+    pub fn wake_writer(&self, priority: Priority) {
+        self.wakeups[priority as usize].notify_one();
+    }
+
+    pub async fn wait_for_message(&self, priority: Priority) {
+        self.wakeups[priority as usize].notified().await;
+    }
+
+    pub fn record_use(&self) {
+        self.activity.lock().last_use_time = Instant::now();
+    }
+
+    pub fn record_write(&self, priority: Priority, unwritten_bytes: usize) {
+        if priority == Priority::Tensor {
+            self.unwritten_tensor_bytes.store(unwritten_bytes, Ordering::Relaxed);
+        }
+        let mut activity = self.activity.lock();
+        activity.last_use_time = Instant::now();
+        activity.last_write_time = Some(activity.last_use_time);
+    }
+
+    pub fn get_unwritten_tensor_bytes(&self) -> usize {
+        self.unwritten_tensor_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_last_use_time(&self) -> Instant {
+        self.activity.lock().last_use_time
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.activity.lock().last_write_time.is_some()
+    }
+
+    /// Returns the round-trip time of the path in use, and whether that path is relayed.
+    pub fn get_path_state(&self) -> Option<(Duration, bool)> {
+        let paths = self.connection.paths();
+        let path = paths.iter().min_by_key(|path| (!path.is_selected(), path.is_relay()))?;
+        Some((path.rtt(), path.is_relay()))
+    }
+
+    /// Returns since when the peer has not replied, as of the last `update_responsiveness`.
+    pub fn get_unresponsive_since(&self) -> Option<Instant> {
+        let activity = self.activity.lock();
+        activity.unanswered_since.filter(|_| activity.is_unresponsive)
+    }
+
+    /// Compares QUIC's counters with their previous values. A restarted peer does not know the old connection and
+    /// cannot reset it, so missing acknowledgements are the only signal.
+    pub fn update_responsiveness(&self, now: Instant) {
+        let mut activity = self.activity.lock();
+        let has_recent_write = activity.last_write_time.is_some_and(|time| now - time < MONITORING_DURATION);
+        if !has_recent_write && activity.unanswered_since.is_none() {
+            return;
+        }
+        let statistics = self.connection.stats();
+        // Loss probes are made of these frames too.
+        let sent_frame_count =
+            statistics.frame_tx.stream + statistics.frame_tx.ping + statistics.frame_tx.immediate_ack;
+        if statistics.udp_rx.datagrams != activity.received_datagram_count {
+            activity.unanswered_since = None;
+        } else if sent_frame_count != activity.sent_frame_count {
+            activity.unanswered_since.get_or_insert(now);
+        }
+        activity.received_datagram_count = statistics.udp_rx.datagrams;
+        activity.sent_frame_count = sent_frame_count;
+        activity.is_unresponsive = activity
+            .unanswered_since
+            .is_some_and(|time| now - time >= RESPONSE_TIMEOUT + 2 * self.get_path_state().unwrap_or_default().0);
+    }
+
+    /// Runs the session until its connection closes, then removes it from the peer table.
+    pub async fn run(self: Arc<Self>, shared: Arc<Shared>) {
+        let (mut writers, mut readers) = (JoinSet::new(), JoinSet::new());
+        if let Err(error) = self.serve_streams(&shared, &mut writers, &mut readers).await {
+            tracing::debug!(peer = hex::encode(self.peer), %error, "connection ended");
+            if self.connection.close_reason().is_none() {
+                self.close(&error.to_string());
+            }
+        }
+        drop(writers);
+        if let Some(ConnectionError::ApplicationClosed(close)) = self.connection.close_reason()
+            && close.error_code == INCOMPATIBLE_CLOSE_CODE
+            && let Some(incompatibility) =
+                Hello::decode(&close.reason).and_then(|hello| shared.hello.find_incompatibility(&hello))
+        {
+            shared.peers.record_incompatibility(self.peer, incompatibility);
+        }
+        shared.peers.remove_session(&shared, &self);
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, async { while readers.join_next().await.is_some() {} }).await;
+    }
+
+    async fn serve_streams(
+        self: &Arc<Self>,
+        shared: &Arc<Shared>,
+        writers: &mut JoinSet<Result<(), StreamError>>,
+        readers: &mut JoinSet<Result<(), StreamError>>,
+    ) -> Result<(), StreamError> {
+        let mut hello_stream = self.connection.open_uni().await?;
+        hello_stream.write_all(&shared.hello.encode()).await?;
+        // Dropping a stream finishes it.
+        drop(hello_stream);
+        // Messages follow without waiting for the reply; the peer reads them only after it has checked the hello.
+        for priority in Priority::ALL {
+            let (shared, session) = (shared.clone(), self.clone());
+            writers.spawn(async move { stream::write_messages(&shared, &session, priority).await });
+        }
+        let hello = tokio::time::timeout(HELLO_TIMEOUT, self.read_hello())
+            .await
+            .ok()
+            .flatten()
+            .ok_or(StreamError::InvalidHello)?;
+        if let Some(incompatibility) = shared.hello.find_incompatibility(&hello) {
+            self.connection.close(INCOMPATIBLE_CLOSE_CODE, &shared.hello.encode());
+            shared.peers.record_incompatibility(self.peer, incompatibility);
+            return Ok(());
+        }
+        shared.peers.record_hello(self, hello.start_time);
+        loop {
+            tokio::select! {
+                biased;
+                stream = self.connection.accept_uni() => {
+                    let (shared, session, stream) = (shared.clone(), self.clone(), stream?);
+                    readers.spawn(async move { stream::read_messages(&shared, &session, stream).await });
+                }
+                Some(Ok(result)) = readers.join_next() => result?,
+                Some(Ok(result)) = writers.join_next() => result?,
+            }
+        }
+    }
+
+    async fn read_hello(&self) -> Option<Hello> {
+        let mut stream = self.connection.accept_uni().await.ok()?;
+        Hello::decode(&stream.read_to_end(MAX_HELLO_BYTES).await.ok()?)
+    }
+}

@@ -1,0 +1,139 @@
+//! Restarts, pauses, partitions and incompatible peers.
+
+use std::time::Duration;
+
+use shapeshift_network::{Incompatibility, LinkConditions, NetworkConfig, Priority};
+
+use crate::support::*;
+
+/// The configurations of a plain and an emulated node.
+const CONFIG_BUILDERS: [fn(u8) -> NetworkConfig; 2] = [build_config, |key| build_emulated_config(key, build_link())];
+
+#[tokio::test]
+async fn replies_use_the_inbound_connection() {
+    let (mut client, mut server) = tokio::join!(Node::start(build_config(1)), Node::start(build_config(2)));
+    client.add_peer(&server);
+    client.deliver_text(&mut server, "request").await;
+    server.deliver_text(&mut client, "reply").await;
+    assert_eq!(server.network.get_traffic().connection_count, 1);
+}
+
+#[tokio::test]
+async fn simultaneous_dials_lose_and_reorder_nothing() {
+    let (mut first, mut second) = Node::start_pair(CONFIG_BUILDERS[1](1), CONFIG_BUILDERS[1](2)).await;
+    for index in 0..100 {
+        first.network.send(second.id, Priority::Tensor, vec![index].into());
+        second.network.send(first.id, Priority::Tensor, vec![index].into());
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    for index in 0..100 {
+        assert_eq!(first.receive_message().await.bytes, vec![index]);
+        assert_eq!(second.receive_message().await.bytes, vec![index]);
+    }
+}
+
+#[tokio::test]
+async fn reaches_a_restarted_peer_that_does_not_dial() {
+    for build_config in CONFIG_BUILDERS {
+        for has_same_address in [true, false] {
+            let (sender, mut receiver) = Node::start_pair(build_config(1), build_config(2)).await;
+            sender.deliver_text(&mut receiver, "before").await;
+            let mut config = build_config(2);
+            if has_same_address {
+                config.listen = receiver.network.get_local_addresses()[0].parse().unwrap();
+            }
+            let id = receiver.id;
+            drop(receiver);
+            sender.send_text(id, "lost");
+            sender.wait_until_unreachable(id).await;
+            let mut receiver = Node::start(config).await;
+            sender.add_peer(&receiver);
+            // The message expires before the idle timeout of the old connection.
+            sender.deliver_text(&mut receiver, "after").await;
+            wait_until(|| sender.get_link(id).unreachable_duration.is_zero()).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn replies_go_to_the_newest_process_of_a_key() {
+    for build_config in CONFIG_BUILDERS {
+        let (mut server, mut old_process) = Node::start_pair(build_config(1), build_config(2)).await;
+        old_process.deliver_text(&mut server, "old").await;
+        let mut new_process = Node::start(build_config(2)).await;
+        new_process.add_peer(&server);
+        new_process.deliver_text(&mut server, "new").await;
+        server.deliver_text(&mut new_process, "first reply").await;
+        // The old process was disconnected, and reconnects without displacing the new one.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        wait_until(|| {
+            old_process.send_text(server.id, "old");
+            server.receiver.try_recv().is_ok()
+        })
+        .await;
+        server.deliver_text(&mut new_process, "second reply").await;
+        assert!(old_process.receiver.try_recv().is_err());
+    }
+}
+
+#[tokio::test]
+async fn paused_peer_loses_no_messages() {
+    let (sender, mut receiver) = Node::start_pair(build_config(1), build_config(2)).await;
+    sender.deliver_text(&mut receiver, "before").await;
+    let pause = receiver.pause().await;
+    sender.send_text(receiver.id, "in flight");
+    sender.wait_until_unreachable(receiver.id).await;
+    sender.send_text(receiver.id, "queued");
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(pause);
+    assert_eq!(receiver.receive_message().await.bytes, "in flight");
+    assert_eq!(receiver.receive_message().await.bytes, "queued");
+}
+
+#[tokio::test]
+async fn partition_blocks_messages_until_it_heals() {
+    let (sender, mut receiver) = Node::start_pair(CONFIG_BUILDERS[1](1), CONFIG_BUILDERS[1](2)).await;
+    sender.deliver_text(&mut receiver, "before").await;
+    receiver.network.set_link_conditions(LinkConditions { partition: 1, ..build_link() }).unwrap();
+    sender.network.send(receiver.id, Priority::Tensor, "during".into());
+    sender.wait_until_unreachable(receiver.id).await;
+    assert!(receiver.receiver.try_recv().is_err());
+    sender.send_text(receiver.id, "queued");
+    receiver.network.set_link_conditions(build_link()).unwrap();
+    while receiver.receive_message().await.bytes != "queued" {}
+}
+
+#[tokio::test]
+async fn both_sides_learn_why_they_are_incompatible() {
+    let cases = [
+        (
+            NetworkConfig { protocol_version: 2, ..build_config(2) },
+            Incompatibility::ProtocolVersion { required: 2, local: 1 },
+            Incompatibility::ProtocolVersion { required: 1, local: 2 },
+        ),
+        (
+            NetworkConfig { run_id: [8; 32], ..build_config(2) },
+            Incompatibility::Run { remote: [8; 32], local: [7; 32] },
+            Incompatibility::Run { remote: [7; 32], local: [8; 32] },
+        ),
+    ];
+    for (config, expected_at_client, expected_at_server) in cases {
+        let (client, mut server) = Node::start_pair(build_config(1), config).await;
+        client.send_text(server.id, "refused");
+        wait_until(|| client.get_link(server.id).incompatibility.as_ref() == Some(&expected_at_client)).await;
+        wait_until(|| server.get_link(client.id).incompatibility.as_ref() == Some(&expected_at_server)).await;
+        assert!(server.receiver.try_recv().is_err());
+    }
+}
+
+#[tokio::test]
+async fn unknown_and_invalid_peers_are_unreachable() {
+    let node = Node::start(build_config(1)).await;
+    for peer in [[2; 32], [3; 32], node.id] {
+        node.send_text(peer, "undeliverable");
+    }
+    for peer in [[2; 32], [3; 32], node.id] {
+        node.wait_until_unreachable(peer).await;
+    }
+    wait_until(|| node.network.get_traffic().dropped_message_count == 3).await;
+}
