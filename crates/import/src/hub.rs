@@ -1,0 +1,54 @@
+//! Download of a model by name into the Hugging Face cache.
+
+use std::path::{Path, PathBuf};
+
+use hf_hub::api::sync::{ApiBuilder, ApiError};
+
+use crate::ImportError;
+use crate::checkpoint::{INDEX_FILE_NAME, SINGLE_FILE_NAME, list_weight_files};
+use crate::llama_config::{CONFIG_FILE_NAME, read_llama_config};
+
+const OPTIONAL_FILE_NAMES: [&str; 3] = ["tokenizer_config.json", "generation_config.json", "chat_template.jinja"];
+
+/// Returns `source` if it is a directory. Otherwise downloads the model of that name, with its tokenizer, and returns
+/// its directory in the cache. `HF_HOME` and `HF_ENDPOINT` apply. Blocks until the download ends.
+pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
+    if Path::new(source).is_dir() {
+        return Ok(source.into());
+    }
+    let is_valid_part = |part: &str| {
+        part.starts_with(|character: char| character.is_ascii_alphanumeric())
+            && part.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character))
+    };
+    if !source.split_once('/').is_some_and(|(owner, model)| is_valid_part(owner) && is_valid_part(model)) {
+        return Err(ImportError::InvalidSource { name: source.to_owned() });
+    }
+    let create_error = |file_name: &str, error: ApiError| ImportError::Download {
+        name: source.to_owned(),
+        file_name: file_name.to_owned(),
+        reason: error.to_string(),
+    };
+    let api = ApiBuilder::from_env().with_retries(3).build().map_err(|error| create_error(CONFIG_FILE_NAME, error))?;
+    let repository = api.model(source.to_owned());
+    let fetch_file = |file_name: &str| repository.get(file_name).map_err(|error| create_error(file_name, error));
+
+    let mut directory = fetch_file(CONFIG_FILE_NAME)?;
+    directory.pop();
+    // Refuse an unsupported variant before downloading its weights.
+    read_llama_config(&directory)?;
+    fetch_file("tokenizer.json")?;
+    for file_name in OPTIONAL_FILE_NAMES {
+        match repository.get(file_name) {
+            Ok(_) => {}
+            Err(ApiError::RequestError(error)) if matches!(*error, ureq::Error::StatusCode(403 | 404)) => {}
+            Err(error) => return Err(create_error(file_name, error)),
+        }
+    }
+    if let Err(error) = fetch_file(SINGLE_FILE_NAME) {
+        fetch_file(INDEX_FILE_NAME).map_err(|_| error)?;
+        for file_name in list_weight_files(&directory)? {
+            fetch_file(&file_name)?;
+        }
+    }
+    Ok(directory)
+}

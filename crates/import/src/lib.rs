@@ -1,0 +1,13 @@
+//! Import of Hugging Face Llama-architecture models as pipeline stages.
+//!
+//! The importing process sees every stage, so it is outside the secrecy guarantee, as is any public base model.
+
+mod checkpoint;
+mod error;
+mod hub;
+mod llama_config;
+mod model;
+
+pub use error::ImportError;
+pub use hub::resolve_model_directory;
+pub use model::ImportedModel;

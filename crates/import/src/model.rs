@@ -1,0 +1,119 @@
+//! Conversion of Llama tensors to stage states.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use shapeshift_model::{Layout, MatrixLayout, MatrixRole, ModelConfig, Seed, StageState, StageWeights};
+
+use crate::checkpoint::Checkpoint;
+use crate::llama_config::read_llama_config;
+use crate::{ImportError, resolve_model_directory};
+
+const EMBEDDING_NAME: &str = "model.embed_tokens.weight";
+const HEAD_NAME: &str = "lm_head.weight";
+
+/// A Llama-architecture model on disk, divided into stages.
+pub struct ImportedModel {
+    directory: PathBuf,
+    config: ModelConfig,
+    checkpoint: Checkpoint,
+    has_tied_embeddings: bool,
+}
+
+/// The checkpoint tensors from which one matrix is built.
+struct MatrixSource {
+    weight_name: String,
+    /// The gain of the RMSNorm that precedes the matrix.
+    gain_name: Option<String>,
+}
+
+impl ImportedModel {
+    /// Opens the directory or Hugging Face model named by `source` (see [`resolve_model_directory`]).
+    pub fn open(source: &str, stage_count: usize) -> Result<Self, ImportError> {
+        let directory = resolve_model_directory(source)?;
+        let llama = read_llama_config(&directory)?;
+        let config = ModelConfig { stage_count, ..llama.model };
+        config.validate()?;
+        let checkpoint = Checkpoint::open(&directory)?;
+        // Like transformers, prefer a stored head even if the configuration ties it.
+        let has_tied_embeddings = llama.has_tied_embeddings && checkpoint.list_names().all(|name| name != HEAD_NAME);
+        let model = Self { directory, config, checkpoint, has_tied_embeddings };
+        model.check_tensor_names()?;
+        Ok(model)
+    }
+
+    /// Returns the directory that holds the weights and the tokenizer.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the shape. A run may change `sequence_length`, `max_haar_width` and `training_precision`.
+    pub fn get_config(&self) -> &ModelConfig {
+        &self.config
+    }
+
+    /// Reads one stage in the checkpoint's own basis, with RMSNorm gains multiplied into the following matrices and an
+    /// identity exit. `seed` determines only the data order of continued training.
+    pub fn load_stage(&self, stage_index: usize, seed: &Seed) -> Result<StageState, ImportError> {
+        let mut values = Vec::new();
+        for matrix in Layout::new(&self.config, stage_index).get_matrices() {
+            values.extend(self.read_matrix(matrix)?);
+        }
+        Ok(StageState::from_weights(StageWeights::new(&self.config, stage_index, values)?, seed))
+    }
+
+    fn get_source(&self, matrix: &MatrixLayout) -> Option<MatrixSource> {
+        let create_block_source = |weight: &str, gain: Option<&str>| {
+            let get_name = |module| format!("model.layers.{}.{module}.weight", matrix.block_index.unwrap_or_default());
+            MatrixSource { weight_name: get_name(weight), gain_name: gain.map(get_name) }
+        };
+        let (attention_gain, ffn_gain) = (Some("input_layernorm"), Some("post_attention_layernorm"));
+        Some(match matrix.role {
+            MatrixRole::Embedding => MatrixSource { weight_name: EMBEDDING_NAME.into(), gain_name: None },
+            MatrixRole::Query => create_block_source("self_attn.q_proj", attention_gain),
+            MatrixRole::Key => create_block_source("self_attn.k_proj", attention_gain),
+            MatrixRole::Value => create_block_source("self_attn.v_proj", attention_gain),
+            MatrixRole::AttentionOutput => create_block_source("self_attn.o_proj", None),
+            MatrixRole::Gate => create_block_source("mlp.gate_proj", ffn_gain),
+            MatrixRole::Up => create_block_source("mlp.up_proj", ffn_gain),
+            MatrixRole::Down => create_block_source("mlp.down_proj", None),
+            MatrixRole::Head => MatrixSource {
+                weight_name: if self.has_tied_embeddings { EMBEDDING_NAME } else { HEAD_NAME }.into(),
+                gain_name: Some("model.norm.weight".into()),
+            },
+            MatrixRole::Entry | MatrixRole::Exit => return None,
+        })
+    }
+
+    /// Refuses missing tensors, and extra ones such as biases, without which the outputs would silently differ.
+    fn check_tensor_names(&self) -> Result<(), ImportError> {
+        let whole_model = Layout::new(&ModelConfig { stage_count: 1, ..self.config.clone() }, 0);
+        let sources = whole_model.get_matrices().iter().filter_map(|matrix| self.get_source(matrix));
+        let expected: BTreeSet<String> =
+            sources.flat_map(|source| [Some(source.weight_name), source.gain_name]).flatten().collect();
+        // Old checkpoints store the rotary frequencies, which `rope_theta` determines.
+        let names = self.checkpoint.list_names().filter(|name| !name.ends_with("rotary_emb.inv_freq"));
+        match expected.symmetric_difference(&names.map(str::to_owned).collect()).next() {
+            None => Ok(()),
+            Some(name) if expected.contains(name) => Err(ImportError::from_tensor(name, "missing from the weight files")),
+            Some(name) => Err(ImportError::from_tensor(name, "not part of the Llama architecture")),
+        }
+    }
+
+    fn read_matrix(&self, matrix: &MatrixLayout) -> Result<Vec<f32>, ImportError> {
+        let (row_count, column_count) = (matrix.row_count, matrix.column_count);
+        let indices = (0..row_count).flat_map(|row| (0..column_count).map(move |column| (row, column)));
+        let Some(source) = self.get_source(matrix) else {
+            return Ok(indices.map(|(row, column)| f32::from(row == column)).collect());
+        };
+        // PyTorch stores a linear layer as output x input; only the embedding and the head keep that order here.
+        let is_transposed = matrix.block_index.is_some();
+        let shape = if is_transposed { [column_count, row_count] } else { [row_count, column_count] };
+        let mut stored = self.checkpoint.read_tensor(&source.weight_name, &shape)?;
+        if let Some(gain_name) = source.gain_name {
+            let gains = self.checkpoint.read_tensor(&gain_name, &shape[1..])?;
+            stored.iter_mut().zip(gains.iter().cycle()).for_each(|(value, gain)| *value *= gain);
+        }
+        Ok(if is_transposed { indices.map(|(row, column)| stored[column * row_count + row]).collect() } else { stored })
+    }
+}

@@ -1,0 +1,62 @@
+//! Times the codecs, the update and the fold of one middle stage.
+//!
+//! `state_benchmark [CONFIG]`, where `CONFIG` is a list of `ModelConfig` assignments separated by spaces, such as
+//! `"width=2048 ffn_width=6912 head_count=16"`. `RAYON_NUM_THREADS` limits the cores.
+
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use rand::{Rng, SeedableRng};
+use shapeshift_model::{
+    CodecConfig, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, Seed, StageState, decode_rows, encode_rows,
+};
+
+/// Prints the fastest and the median of at least three runs.
+fn measure_operation<T>(name: &str, operation: impl Fn() -> T) {
+    let mut durations: Vec<Duration> = Vec::new();
+    let start_time = Instant::now();
+    while durations.len() < 3 || start_time.elapsed() < Duration::from_millis(200) {
+        let run_start_time = Instant::now();
+        black_box(operation());
+        durations.push(run_start_time.elapsed());
+    }
+    durations.sort();
+    println!("{name:<36} fastest {:>9.2?}  median {:>9.2?}", durations[0], durations[durations.len() / 2]);
+}
+
+fn run_benchmark(model: &ModelConfig) -> anyhow::Result<()> {
+    let (seed, optimizer, codec_config) = (Seed::from_bytes([1; 32]), OptimizerConfig::default(), CodecConfig::default());
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let rows: Vec<f32> = (0..512 * model.width).map(|_| random.random_range(-1.0..1.0)).collect();
+    for bits in [8, 6, 4] {
+        let bytes = encode_rows(&rows, model.width, bits);
+        measure_operation(&format!("encode 512 rows, {bits} bits"), || encode_rows(&rows, model.width, bits));
+        measure_operation(&format!("decode 512 rows, {bits} bits"), || decode_rows(&bytes, 512, model.width, bits));
+    }
+
+    measure_operation("initialize", || StageState::initialize(model, 1, &seed));
+    let state = StageState::initialize(model, 1, &seed);
+    let mut gradient = GradientSum::new(state.get_weights());
+    gradient.as_mut_slice().fill_with(|| random.random_range(-1.0..1.0));
+    let codec = GradientCodec::new(model, 1, &codec_config);
+    let (blocks, shard) = (0..codec.get_block_count(), 0..codec.get_block_count() / 4);
+    let bytes = codec.encode(&gradient, blocks.clone());
+    let contributions = [&bytes[..codec.get_byte_count(shard.clone())]; 4];
+    measure_operation("encode gradient", || codec.encode(&gradient, blocks.clone()));
+    measure_operation("validate gradient", || codec.validate(&bytes, blocks.clone()));
+    measure_operation("reduce a quarter from 4 replicas", || codec.reduce(&contributions, shard.clone()));
+
+    let state = state.apply_update(&optimizer, &codec_config, 1.0, &bytes)?;
+    measure_operation("update", || state.apply_update(&optimizer, &codec_config, 1.0, &bytes));
+    measure_operation("fold", || state.fold(&seed, Some(&seed), false));
+    measure_operation("serialize", || state.to_safetensors(1, 1));
+    println!("gradient: {} bytes; stage file: {} bytes", bytes.len(), state.to_safetensors(1, 1).len());
+    Ok(())
+}
+
+fn main() -> anyhow::Result<()> {
+    let model: ModelConfig = toml::from_str(&std::env::args().nth(1).unwrap_or_default().replace(' ', "\n"))?;
+    model.validate()?;
+    anyhow::ensure!(model.stage_count > 1, "stage_count is 1, expected at least 2");
+    rayon::scope(|_| run_benchmark(&model))
+}

@@ -1,0 +1,211 @@
+//! Training of a whole model in one process: the reference against which a cluster's loss is judged.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use serde::Deserialize;
+
+use crate::{
+    CodecConfig, GradientCodec, GradientSum, ModelConfig, ModelError, OptimizerConfig, Seed, StageInput, StageState,
+    StageWeights, WeightTape, decode_rows, encode_rows,
+};
+
+/// The approximate number of tokens in a microbatch.
+const MICROBATCH_TOKEN_COUNT: usize = 512;
+/// The approximate bound on the tapes of the microbatches that run at the same time.
+const MAX_TAPE_BYTE_COUNT: usize = 4 << 30;
+
+/// The numerical effects of a cluster, for convergence experiments. The default has none.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterEmulation {
+    /// The quantization of every link.
+    pub codec: CodecConfig,
+    /// The number of separately quantized contributions to each stage's reduction.
+    pub replica_count: usize,
+    /// The number of steps between rotations; 0 disables them.
+    pub rotation_step_count: u64,
+    /// The number of steps by which stage 0's weights lag when it computes gradients. The lag falls linearly to 0 at
+    /// the last stage, and a rotation drains the pipeline.
+    pub max_staleness: usize,
+}
+
+impl Default for ClusterEmulation {
+    fn default() -> Self {
+        Self { codec: CodecConfig::UNCOMPRESSED, replica_count: 1, rotation_step_count: 0, max_staleness: 0 }
+    }
+}
+
+/// Trains all stages on the current rayon pool. Results do not depend on the number of threads.
+pub struct ReferenceTrainer {
+    /// The pipeline after each of the last `max_staleness + 1` steps, newest first.
+    versions: VecDeque<Vec<Arc<StageState>>>,
+    optimizer: OptimizerConfig,
+    emulation: ClusterEmulation,
+    step: u64,
+    total_steps: u64,
+}
+
+impl ReferenceTrainer {
+    /// Starts from the weights and data seed that a cluster has with `--seed user_seed`.
+    pub fn new(
+        model: &ModelConfig,
+        optimizer: &OptimizerConfig,
+        user_seed: u64,
+        total_steps: u64,
+    ) -> Result<Self, ModelError> {
+        model.validate()?;
+        let stages = (0..model.stage_count)
+            .into_par_iter()
+            .map(|index| StageState::initialize(model, index, &Seed::derive_stage_seed(user_seed, index)));
+        Self::from_stages(stages.collect(), optimizer, total_steps)
+    }
+
+    /// Starts from the given pipeline, such as an imported model.
+    pub fn from_stages(
+        stages: Vec<StageState>,
+        optimizer: &OptimizerConfig,
+        total_steps: u64,
+    ) -> Result<Self, ModelError> {
+        optimizer.validate()?;
+        let stage_count = stages.first().map_or(1, |stage| stage.get_weights().get_config().stage_count);
+        ModelError::check_length("stages", stages.len(), stage_count)?;
+        let versions = VecDeque::from([stages.into_iter().map(Arc::new).collect()]);
+        Ok(Self { versions, optimizer: optimizer.clone(), emulation: ClusterEmulation::default(), step: 0, total_steps })
+    }
+
+    /// Applies `emulation` to all later steps.
+    pub fn with_emulation(self, emulation: ClusterEmulation) -> Result<Self, ModelError> {
+        emulation.codec.validate()?;
+        ModelError::check_config(emulation.replica_count > 0, "emulation.replica_count", 0, "must be positive")?;
+        Ok(Self { emulation, ..self })
+    }
+
+    /// Returns the current pipeline, for [`crate::compute_mean_loss`] and [`crate::compute_log_probabilities`].
+    pub fn get_stages(&self) -> &[Arc<StageState>] {
+        &self.versions[0]
+    }
+
+    /// Returns the seed with which a cluster orders its training sequences.
+    pub fn get_data_seed(&self) -> [u8; 32] {
+        self.get_stages()[0].get_data_seed()
+    }
+
+    /// Runs the next step on a batch of whole sequences, and returns its mean loss in nats per token.
+    pub fn train_step(&mut self, inputs: &[u32], targets: &[u32]) -> Result<f64, ModelError> {
+        ModelError::check_config(!inputs.is_empty(), "batch_tokens", 0, "must be positive")?;
+        ModelError::check_length("targets", targets.len(), inputs.len())?;
+        let (loss, contributions) = self.compute_contributions(inputs, targets)?;
+        let learning_rate_scale = self.optimizer.get_learning_rate_scale(self.step + 1, self.total_steps);
+        let stages = self.get_stages().par_iter().zip(contributions).map(|(stage, mut contributions)| {
+            let gradient = if contributions.len() == 1 {
+                contributions.remove(0)
+            } else {
+                let codec = self.create_codec(stage.get_weights());
+                codec.reduce(&Vec::from_iter(contributions.iter().map(Vec::as_slice)), 0..codec.get_block_count())?
+            };
+            stage.apply_update(&self.optimizer, &self.emulation.codec, learning_rate_scale, &gradient).map(Arc::new)
+        });
+        let stages = stages.collect::<Result<_, _>>()?;
+        self.versions.push_front(stages);
+        self.versions.truncate(self.emulation.max_staleness.saturating_add(1));
+        self.step += 1;
+        if self.step.is_multiple_of(self.emulation.rotation_step_count) {
+            let stages = rotate_stages(self.get_stages(), &Seed::derive_stage_seed(self.step, usize::MAX), false);
+            self.versions = VecDeque::from([stages]);
+        }
+        Ok(loss / inputs.len() as f64)
+    }
+
+    fn create_codec(&self, weights: &StageWeights) -> GradientCodec {
+        GradientCodec::new(weights.get_config(), weights.get_stage_index(), &self.emulation.codec)
+    }
+
+    /// Returns the weights with which each stage computes this step's gradient.
+    fn select_weights(&self) -> Vec<&StageWeights> {
+        let last_index = self.get_stages().len() - 1;
+        let select_stage = |index: usize| {
+            let lag = self.emulation.max_staleness.saturating_mul(last_index - index).div_ceil(last_index.max(1));
+            self.versions[lag.min(self.versions.len() - 1)][index].get_weights()
+        };
+        (0..=last_index).map(select_stage).collect()
+    }
+
+    /// Returns the summed loss and, for each stage, each replica's encoded gradient.
+    fn compute_contributions(&self, inputs: &[u32], targets: &[u32]) -> Result<(f64, Vec<Vec<Vec<u8>>>), ModelError> {
+        let stages = self.select_weights();
+        let config = stages[0].get_config();
+        let replica_count = self.emulation.replica_count;
+        let microbatch_length =
+            MICROBATCH_TOKEN_COUNT.min(inputs.len().div_ceil(replica_count)).next_multiple_of(config.sequence_length);
+        let microbatches = Vec::from_iter(inputs.chunks(microbatch_length).zip(targets.chunks(microbatch_length)));
+        let tape_byte_count = 4 * microbatch_length * config.get_block_count() * (10 * config.width + 4 * config.ffn_width);
+        let wave_length = (MAX_TAPE_BYTE_COUNT / tape_byte_count).clamp(1, rayon::current_num_threads());
+
+        let mut loss = 0.0;
+        let mut sums = Vec::from_iter(stages.iter().map(|weights| vec![GradientSum::new(weights); replica_count]));
+        for (wave_index, wave) in microbatches.chunks(wave_length).enumerate() {
+            let token_weight = 1.0 / inputs.len() as f32;
+            let results = wave.par_iter().map(|(inputs, targets)| {
+                run_microbatch(&stages, &self.emulation.codec, inputs, targets, token_weight)
+            });
+            let mut stage_tapes: Vec<Vec<WeightTape>> = stages.iter().map(|_| Vec::new()).collect();
+            for (microbatch_loss, tapes) in results.collect::<Result<Vec<_>, _>>()? {
+                loss += microbatch_loss;
+                stage_tapes.iter_mut().rev().zip(tapes).for_each(|(stage_tapes, tape)| stage_tapes.push(tape));
+            }
+            // Accumulating in microbatch order makes the sums independent of `wave_length`.
+            (&stages, stage_tapes, &mut sums).into_par_iter().for_each(|(weights, tapes, sums)| {
+                for (microbatch_index, tape) in (wave_index * wave_length..).zip(tapes) {
+                    weights.accumulate_gradient(tape, &mut sums[microbatch_index % replica_count]);
+                }
+            });
+        }
+        let contributions = stages.par_iter().zip(sums).map(|(weights, sums)| {
+            let codec = self.create_codec(weights);
+            sums.into_iter().map(|sum| codec.encode(&sum, 0..codec.get_block_count())).collect()
+        });
+        Ok((loss, contributions.collect()))
+    }
+}
+
+/// Runs the forward and backward passes. Returns the summed loss and the tapes from the last stage to the first.
+fn run_microbatch(
+    stages: &[&StageWeights],
+    codec: &CodecConfig,
+    inputs: &[u32],
+    targets: &[u32],
+    token_weight: f32,
+) -> Result<(f64, Vec<WeightTape>), ModelError> {
+    let (last_stage, earlier_stages) = stages.split_last().expect("a trainer has at least one stage");
+    let width = last_stage.get_config().get_boundary_width();
+    let transmit_rows = |values: &[f32], bits| decode_rows(&encode_rows(values, width, bits), inputs.len(), width, bits);
+    let (mut activations, mut input) = (Vec::new(), StageInput::Tokens(inputs));
+    let mut tapes = Vec::new();
+    for stage in earlier_stages {
+        let (output, tape) = stage.forward(input)?;
+        tapes.push(tape);
+        activations = transmit_rows(&output, codec.activation_bits)?;
+        input = StageInput::Activations(&activations);
+    }
+    let (loss, mut gradient, last_tape) = last_stage.compute_loss(input, targets, token_weight)?;
+    drop(activations);
+    let mut weight_tapes = vec![last_tape];
+    for (stage, tape) in earlier_stages.iter().zip(tapes).rev() {
+        let (input_gradient, weight_tape) = stage.backward(tape, &transmit_rows(&gradient, codec.gradient_bits)?)?;
+        gradient = input_gradient;
+        weight_tapes.push(weight_tape);
+    }
+    Ok((loss, weight_tapes))
+}
+
+/// Rotates every boundary of a whole pipeline with seeds derived from `seed`, for tests and experiments. A cluster
+/// draws each boundary's seed independently.
+pub fn rotate_stages(stages: &[Arc<StageState>], seed: &Seed, keep_master_copy: bool) -> Vec<Arc<StageState>> {
+    let seeds = Vec::from_iter((0..stages.len() as u64).map(|index| seed.derive_child("boundary", index)));
+    let rotate_stage = |(index, stage): (usize, &Arc<StageState>)| {
+        Arc::new(stage.fold(&seeds[index], seeds.get(index + 1), keep_master_copy))
+    };
+    stages.par_iter().enumerate().map(rotate_stage).collect()
+}

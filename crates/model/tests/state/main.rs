@@ -1,0 +1,8 @@
+//! Tests of stage states, codecs and training through the crate's public interface.
+
+mod codec;
+mod determinism;
+mod fixtures;
+mod rotation;
+mod snapshot;
+mod training;

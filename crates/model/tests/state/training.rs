@@ -1,0 +1,75 @@
+//! Convergence of the optimizer, with and without a cluster's numerical effects.
+
+use shapeshift_model::{ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer};
+
+use crate::fixtures::{compute_max_difference, compute_probe, create_config, list_configs, train_model, train_stages};
+
+#[test]
+fn follow_same_curve_with_rotation() {
+    for config in list_configs() {
+        let (_, expected) = train_model(&config, ClusterEmulation::default(), 30);
+        let (_, actual) = train_model(&config, ClusterEmulation { rotation_step_count: 2, ..Default::default() }, 30);
+        assert!(expected[29] < 0.5 * expected[0], "loss falls from {} only to {}", expected[0], expected[29]);
+        // Rounding the momentum to bf16 in another basis is the only difference.
+        for (step, (actual, expected)) in actual.iter().zip(expected).enumerate() {
+            assert!((actual / expected - 1.0).abs() < 0.005, "step {step}: {actual} against {expected}, {config:?}");
+        }
+    }
+}
+
+#[test]
+fn stay_within_two_percent_with_default_codecs() {
+    let emulation =
+        ClusterEmulation { codec: CodecConfig::default(), replica_count: 3, rotation_step_count: 7, max_staleness: 0 };
+    let [actual, expected] =
+        [emulation, ClusterEmulation::default()].map(|emulation| train_model(&create_config(), emulation, 40).1[39]);
+    assert_ne!(actual, expected);
+    assert!(actual < 1.02 * expected, "loss is {actual} against {expected}");
+}
+
+#[test]
+fn delay_gradients_with_staleness() {
+    let (_, synchronous) = train_model(&create_config(), ClusterEmulation::default(), 40);
+    let (_, stale) = train_model(&create_config(), ClusterEmulation { max_staleness: 1, ..Default::default() }, 40);
+    assert_eq!(stale[0], synchronous[0]);
+    assert_ne!(stale[1], synchronous[1]);
+    assert!(stale[39] < 0.5 * stale[0], "loss falls from {} only to {}", stale[0], stale[39]);
+}
+
+#[test]
+fn train_every_stage() {
+    for config in [create_config(), ModelConfig { boundary_width: Some(12), ..create_config() }] {
+        let (initial, trained) = (train_stages(&config, 0), train_stages(&config, 40));
+        let get_loss = |stages: &[_]| -compute_probe(stages).iter().sum::<f32>();
+        for stage_index in 0..config.stage_count {
+            let [before, after] = [&initial, &trained].map(|stages| stages[stage_index].get_weights());
+            for matrix in before.get_layout().get_matrices() {
+                let [old, new] = [before, after].map(|weights| &weights.as_slice()[matrix.get_range()]);
+                let difference = compute_max_difference(old, new);
+                assert_eq!(difference > 0.01, matrix.is_trainable, "{} moved by {difference}", matrix.name);
+            }
+            let mut reverted = trained.clone();
+            reverted[stage_index] = initial[stage_index].clone();
+            assert!(get_loss(&reverted) > get_loss(&trained), "stage {stage_index} does not lower the loss");
+        }
+    }
+}
+
+#[test]
+fn warm_up_and_decay_learning_rate() {
+    let config = OptimizerConfig { warmup_fraction: 0.125, decay_fraction: 0.5, ..OptimizerConfig::default() };
+    let scales = [1, 4, 17, 25, 32, 33, u64::MAX].map(|step| config.get_learning_rate_scale(step, 32));
+    assert_eq!(scales, [0.25, 1.0, 1.0, 0.5, 0.0625, 0.0, 0.0]);
+    assert_eq!(config.get_learning_rate_scale(1, 1), 1.0);
+}
+
+#[test]
+fn refuse_invalid_settings_and_batches() {
+    let optimizer = OptimizerConfig { muon_learning_rate: f32::NAN, ..OptimizerConfig::default() };
+    let error = optimizer.validate().unwrap_err();
+    assert!(error.to_string().contains("optimizer.muon_learning_rate = NaN"), "{error}");
+    let mut trainer = ReferenceTrainer::new(&create_config(), &OptimizerConfig::default(), 0, 1).unwrap();
+    for (inputs, targets) in [(&[][..], &[][..]), (&[0; 16], &[0; 15]), (&[0; 15], &[0; 15]), (&[16; 16], &[0; 16])] {
+        assert!(trainer.train_step(inputs, targets).is_err(), "inputs {inputs:?}, targets {targets:?}");
+    }
+}
