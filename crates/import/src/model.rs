@@ -95,7 +95,9 @@ impl ImportedModel {
         let names = self.checkpoint.list_names().filter(|name| !name.ends_with("rotary_emb.inv_freq"));
         match expected.symmetric_difference(&names.map(str::to_owned).collect()).next() {
             None => Ok(()),
-            Some(name) if expected.contains(name) => Err(ImportError::from_tensor(name, "missing from the weight files")),
+            Some(name) if expected.contains(name) => {
+                Err(ImportError::from_tensor(name, "missing from the weight files"))
+            }
             Some(name) => Err(ImportError::from_tensor(name, "not part of the Llama architecture")),
         }
     }

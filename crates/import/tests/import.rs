@@ -1,4 +1,4 @@
-//! Import of small generated checkpoints. `tests/test_import.py` compares the outputs with transformers.
+//! Import of small generated checkpoints. `benchmarks/check_import.py` compares the outputs with transformers.
 
 use std::collections::BTreeMap;
 

@@ -41,8 +41,9 @@ fn read_sequences(corpus: &[u8], length: usize, indices: impl Iterator<Item = us
 }
 
 fn run_experiment(corpus: &[u8], experiment: Experiment) -> anyhow::Result<f64> {
-    let mut trainer = ReferenceTrainer::new(&experiment.model, &experiment.optimizer, experiment.seed, experiment.steps)?
-        .with_emulation(experiment.emulation)?;
+    let mut trainer =
+        ReferenceTrainer::new(&experiment.model, &experiment.optimizer, experiment.seed, experiment.steps)?
+            .with_emulation(experiment.emulation)?;
     let length = experiment.model.sequence_length;
     let (validation, mut training): (Vec<usize>, Vec<usize>) =
         (0..corpus.len().saturating_sub(1) / length).partition(|index| index % VALIDATION_STRIDE == 0);

@@ -25,7 +25,8 @@ fn measure_operation<T>(name: &str, operation: impl Fn() -> T) {
 }
 
 fn run_benchmark(model: &ModelConfig) -> anyhow::Result<()> {
-    let (seed, optimizer, codec_config) = (Seed::from_bytes([1; 32]), OptimizerConfig::default(), CodecConfig::default());
+    let (seed, optimizer, codec_config) =
+        (Seed::from_bytes([1; 32]), OptimizerConfig::default(), CodecConfig::default());
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let rows: Vec<f32> = (0..512 * model.width).map(|_| random.random_range(-1.0..1.0)).collect();
     for bits in [8, 6, 4] {

@@ -31,18 +31,15 @@ pub fn compute_log_probabilities(
 }
 
 /// Returns the mean loss in nats per token, with the arguments of [`compute_log_probabilities`].
-pub fn compute_mean_loss(
-    stages: &[Arc<StageState>],
-    inputs: &[u32],
-    targets: &[u32],
-) -> Result<f64, ModelError> {
+pub fn compute_mean_loss(stages: &[Arc<StageState>], inputs: &[u32], targets: &[u32]) -> Result<f64, ModelError> {
     ModelError::check_config(!targets.is_empty(), "token_count", 0, "must be positive")?;
     let log_probabilities = compute_log_probabilities(stages, inputs, targets)?;
     Ok(-log_probabilities.into_iter().map(f64::from).sum::<f64>() / targets.len() as f64)
 }
 
 fn compute_log_probability(logits: &[f32], token: u32) -> Result<f32, ModelError> {
-    let logit = logits.get(token as usize).ok_or(ModelError::TokenOutOfRange { token, vocabulary_size: logits.len() })?;
+    let logit =
+        logits.get(token as usize).ok_or(ModelError::TokenOutOfRange { token, vocabulary_size: logits.len() })?;
     let maximum = logits.iter().copied().fold(f32::NEG_INFINITY, f32::max);
     let sum: f64 = logits.iter().map(|logit| f64::from(libm::expf(logit - maximum))).sum();
     Ok((f64::from(logit - maximum) - libm::log(sum)) as f32)

@@ -1,8 +1,6 @@
 //! Element-wise helpers whose results do not depend on the instruction set or the thread count.
 
-pub(crate) fn run_vectorized<T>(function: impl FnOnce() -> T) -> T {
-    function()
-}
+use shapeshift_kernels::run_vectorized;
 
 /// The number of values below which handing work to another thread costs more than it saves.
 const MIN_TASK_VALUE_COUNT: usize = 1 << 15;

@@ -16,6 +16,9 @@ const MICROBATCH_TOKEN_COUNT: usize = 512;
 /// The approximate bound on the tapes of the microbatches that run at the same time.
 const MAX_TAPE_BYTE_COUNT: usize = 4 << 30;
 
+/// The encoded gradient of each replica of one stage.
+type Contributions = Vec<Vec<u8>>;
+
 /// The numerical effects of a cluster, for convergence experiments. The default has none.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -72,7 +75,13 @@ impl ReferenceTrainer {
         let stage_count = stages.first().map_or(1, |stage| stage.get_weights().get_config().stage_count);
         ModelError::check_length("stages", stages.len(), stage_count)?;
         let versions = VecDeque::from([stages.into_iter().map(Arc::new).collect()]);
-        Ok(Self { versions, optimizer: optimizer.clone(), emulation: ClusterEmulation::default(), step: 0, total_steps })
+        Ok(Self {
+            versions,
+            optimizer: optimizer.clone(),
+            emulation: ClusterEmulation::default(),
+            step: 0,
+            total_steps,
+        })
     }
 
     /// Applies `emulation` to all later steps.
@@ -132,24 +141,25 @@ impl ReferenceTrainer {
         (0..=last_index).map(select_stage).collect()
     }
 
-    /// Returns the summed loss and, for each stage, each replica's encoded gradient.
-    fn compute_contributions(&self, inputs: &[u32], targets: &[u32]) -> Result<(f64, Vec<Vec<Vec<u8>>>), ModelError> {
+    /// Returns the summed loss and the contributions of each stage.
+    fn compute_contributions(&self, inputs: &[u32], targets: &[u32]) -> Result<(f64, Vec<Contributions>), ModelError> {
         let stages = self.select_weights();
         let config = stages[0].get_config();
         let replica_count = self.emulation.replica_count;
         let microbatch_length =
             MICROBATCH_TOKEN_COUNT.min(inputs.len().div_ceil(replica_count)).next_multiple_of(config.sequence_length);
         let microbatches = Vec::from_iter(inputs.chunks(microbatch_length).zip(targets.chunks(microbatch_length)));
-        let tape_byte_count = 4 * microbatch_length * config.get_block_count() * (10 * config.width + 4 * config.ffn_width);
+        let tape_byte_count =
+            4 * microbatch_length * config.get_block_count() * (10 * config.width + 4 * config.ffn_width);
         let wave_length = (MAX_TAPE_BYTE_COUNT / tape_byte_count).clamp(1, rayon::current_num_threads());
 
         let mut loss = 0.0;
         let mut sums = Vec::from_iter(stages.iter().map(|weights| vec![GradientSum::new(weights); replica_count]));
         for (wave_index, wave) in microbatches.chunks(wave_length).enumerate() {
             let token_weight = 1.0 / inputs.len() as f32;
-            let results = wave.par_iter().map(|(inputs, targets)| {
-                run_microbatch(&stages, &self.emulation.codec, inputs, targets, token_weight)
-            });
+            let results = wave
+                .par_iter()
+                .map(|(inputs, targets)| run_microbatch(&stages, &self.emulation.codec, inputs, targets, token_weight));
             let mut stage_tapes: Vec<Vec<WeightTape>> = stages.iter().map(|_| Vec::new()).collect();
             for (microbatch_loss, tapes) in results.collect::<Result<Vec<_>, _>>()? {
                 loss += microbatch_loss;
@@ -180,7 +190,8 @@ fn run_microbatch(
 ) -> Result<(f64, Vec<WeightTape>), ModelError> {
     let (last_stage, earlier_stages) = stages.split_last().expect("a trainer has at least one stage");
     let width = last_stage.get_config().get_boundary_width();
-    let transmit_rows = |values: &[f32], bits| decode_rows(&encode_rows(values, width, bits), inputs.len(), width, bits);
+    let transmit_rows =
+        |values: &[f32], bits| decode_rows(&encode_rows(values, width, bits), inputs.len(), width, bits);
     let (mut activations, mut input) = (Vec::new(), StageInput::Tokens(inputs));
     let mut tapes = Vec::new();
     for stage in earlier_stages {

@@ -95,6 +95,7 @@ impl StageState {
         let is_valid = (0.0..=1.0).contains(&learning_rate_scale);
         ModelError::check_config(is_valid, "learning_rate_scale", learning_rate_scale, "must be between 0 and 1")?;
         let codec = GradientCodec::new(self.weights.get_config(), self.weights.get_stage_index(), codec_config);
+        self.weights.release_packed_matrices();
         let mut gradient = codec.decode(encoded_gradient)?;
         let (mut values, mut optimizer) = (self.weights.as_slice().to_vec(), self.optimizer.clone());
         let layout = self.weights.get_layout();
@@ -107,6 +108,7 @@ impl StageState {
     ///
     /// Set `keep_master_copy` when training is stopped: the result then also holds its weights in f64.
     pub fn fold(&self, incoming: &Seed, outgoing: Option<&Seed>, keep_master_copy: bool) -> Self {
+        self.weights.release_packed_matrices();
         let transforms = StageTransforms::new(self.weights.get_config(), incoming, outgoing);
         let layout = self.weights.get_layout();
         let mut optimizer = self.optimizer.clone();

@@ -3,8 +3,8 @@
 //! A transform is never formed as a matrix. It acts on a panel of vectors, one vector per SIMD lane, so no sum crosses
 //! lanes and the result has the same bits on every instruction set and for every thread count.
 
-use crate::numeric::run_vectorized;
 use rayon::prelude::*;
+use shapeshift_kernels::run_vectorized;
 use zeroize::ZeroizeOnDrop;
 
 use crate::Seed;

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use crate::numeric::run_vectorized;
 use rayon::prelude::*;
+use shapeshift_kernels::add_values;
 
 use super::quantize::{dequantize_rows, get_row_byte_count, quantize_rows};
 use crate::numeric::get_min_task_length;
@@ -73,14 +73,7 @@ impl GradientCodec {
             for contribution in contributions {
                 let encoded = &contribution[batch_index * self.get_batch_byte_count()..][..batch.len()];
                 dequantize_rows(encoded, BLOCK_LENGTH, self.bits, values)?;
-                run_vectorized(
-                    #[inline(always)]
-                    || {
-                        for (sum, value) in sums.iter_mut().zip(&*values) {
-                            *sum += value;
-                        }
-                    },
-                );
+                add_values(sums, values);
             }
             quantize_rows(sums, BLOCK_LENGTH, self.bits, batch);
             // The sum of finite contributions can overflow.

@@ -3,7 +3,7 @@
 //! A row is a bf16 scale followed by one offset-binary code per value, packed little-endian and padded to a multiple
 //! of 32 codes. At 32 bits it is the plain little-endian values.
 
-use crate::numeric::run_vectorized;
+use shapeshift_kernels::run_vectorized;
 
 use crate::ModelError;
 use crate::numeric::{Bf16, are_all_finite};

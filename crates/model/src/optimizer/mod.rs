@@ -3,9 +3,8 @@
 mod config;
 mod newton_schulz;
 
-use crate::numeric::run_vectorized;
 use rayon::prelude::*;
-use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_add_matrices};
+use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_add_matrices, run_vectorized};
 
 use crate::numeric::{Bf16, compute_squared_norm, get_min_task_length, scale_values, split_buffer};
 use crate::{Layout, MatrixLayout, MatrixRole};

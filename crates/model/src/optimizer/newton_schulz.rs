@@ -4,8 +4,7 @@
 //! first `R`, so they commute and their products are symmetric. The iteration therefore updates only `R -> Z R Z` and
 //! the product of the `Z`, at half the cost of general products, and touches the rectangular `X` just twice.
 
-use crate::numeric::run_vectorized;
-use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_by_transpose, multiply_matrices};
+use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_by_transpose, multiply_symmetric, run_vectorized};
 
 use crate::numeric::{compute_squared_norm, scale_values};
 
@@ -20,7 +19,7 @@ pub(super) fn compute_preconditioner(matrix: MatrixView<f32>, iteration_count: u
     let size = matrix.get_row_count();
     let multiply = |output: &mut [f32], left: &[f32], right: &[f32]| {
         let [left, right] = [left, right].map(|values| MatrixView::new(values, size, size));
-        multiply_matrices(MatrixViewMut::new(output, size, size), left, right);
+        multiply_symmetric(MatrixViewMut::new(output, size, size), left, right);
     };
     let [mut gram, mut factor, mut product, mut scratch] = std::array::from_fn(|_| vec![0.0; size * size]);
     multiply_by_transpose(MatrixViewMut::new(&mut gram, size, size), matrix);

@@ -39,7 +39,8 @@ fn store_step_and_epoch_as_metadata() {
 
 #[test]
 fn refuse_other_stage_or_shape() {
-    let get_error = |config, index| StageState::from_safetensors(&config, index, &STAGE_FILE.0).unwrap_err().to_string();
+    let get_error =
+        |config, index| StageState::from_safetensors(&config, index, &STAGE_FILE.0).unwrap_err().to_string();
     assert!(get_error(create_config(), 1).contains("stage_index is 0, expected 1"));
     assert!(get_error(ModelConfig { ffn_width: 48, ..create_config() }, 0).contains("[24, 40], expected F32 [24, 48]"));
     assert!(get_error(ModelConfig { block_count: Some(8), ..create_config() }, 0).contains("blocks.1.query"));
