@@ -1,1 +1,30 @@
-//! A replicated log on openraft that tolerates empty and outdated disks.
+//! A replicated log on openraft that tolerates empty, old, corrupt and full disks.
+//!
+//! [`Consensus::start`] runs one member on its own thread. The caller carries its opaque messages between peers and
+//! receives the committed commands as [`Event`]s. `docs/consensus.md` describes the protocol and the stored formats.
+
+mod config;
+mod disk;
+mod durable_state;
+mod election;
+mod error;
+mod event;
+mod handle;
+mod inquiry;
+mod log_store;
+mod member;
+mod membership;
+mod message;
+mod raft_network;
+mod raft_server;
+mod session;
+mod state_machine;
+mod transport;
+mod types;
+
+pub use config::{ConsensusConfig, Generation, StoredState};
+pub use error::ConsensusError;
+pub use event::{Event, Role, Status};
+pub use handle::{Consensus, MAX_COMMAND_BYTE_COUNT};
+pub use state_machine::{StateMachine, read_stored_state};
+pub use types::PeerId;

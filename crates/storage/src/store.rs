@@ -109,10 +109,17 @@ impl<F: FileSystem> Store<F> {
     ///
     /// The returned contents are durable, even if the process that wrote them died before it synced.
     pub fn open(file_system: F) -> Result<(Self, Contents), StorageError> {
-        let (contents, logs) = scan_directory(&file_system)?;
-        let store = Self { file_system, logs };
-        store.sync_existing_files().map_err(|source| describe_error(&store.file_system, "sync", "", source))?;
+        let mut store = Self { file_system, logs: BTreeMap::new() };
+        let contents = store.reload_contents()?;
         Ok((store, contents))
+    }
+
+    /// Reads the directory again, as [`open`](Self::open) does.
+    pub fn reload_contents(&mut self) -> Result<Contents, StorageError> {
+        let contents;
+        (contents, self.logs) = scan_directory(&self.file_system)?;
+        self.sync_existing_files().map_err(|source| describe_error(&self.file_system, "sync", "", source))?;
+        Ok(contents)
     }
 
     /// Creates or replaces a file atomically and durably.

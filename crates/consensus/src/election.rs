@@ -1,0 +1,71 @@
+//! Decides when a voter campaigns.
+//!
+//! openraft draws timeouts uniformly, so among dozens of voters several campaign within one round trip and split the
+//! vote. Here the voter of rank `r` waits an extra `log2(1 + r)` steps: the first ranks are a round trip apart, yet
+//! the last rank is only a few steps late. The timer counts ticks instead of reading a clock, so a stall of this
+//! process is not mistaken for a silent leader.
+
+use std::collections::BTreeSet;
+
+use crate::types::RaftId;
+
+/// Ticks per election timeout.
+pub(crate) const TICKS_PER_TIMEOUT: u32 = 30;
+const TICKS_PER_STEP: f64 = 5.0;
+
+fn compute_delay_ticks(rank: usize) -> u32 {
+    (TICKS_PER_STEP * (1.0 + rank as f64).log2()).round() as u32
+}
+
+/// Counts down to this member's next campaign.
+pub(crate) struct ElectionTimer {
+    own_id: RaftId,
+    voters: BTreeSet<RaftId>,
+    remaining_ticks: u32,
+    ticks_since_leader_contact: u32,
+}
+
+impl ElectionTimer {
+    /// Creates a timer that waits `initial_ticks` and the delay of this member's rank.
+    pub fn new(own_id: RaftId, voters: BTreeSet<RaftId>, initial_ticks: u32) -> Self {
+        let remaining_ticks = initial_ticks + compute_delay_ticks(voters.range(..own_id).count());
+        Self { own_id, voters, remaining_ticks, ticks_since_leader_contact: u32::MAX }
+    }
+
+    pub fn set_voters(&mut self, voters: BTreeSet<RaftId>) {
+        self.voters = voters;
+    }
+
+    /// Restarts the timer. Rank 0 is the voter that follows `leader` in ID order.
+    pub fn record_leader_contact(&mut self, leader: RaftId) {
+        let cycle = self.voters.range(leader..).chain(self.voters.range(..leader));
+        let rank = cycle.filter(|id| **id != leader).take_while(|id| **id != self.own_id).count();
+        self.remaining_ticks = TICKS_PER_TIMEOUT + compute_delay_ticks(rank);
+        self.ticks_since_leader_contact = 0;
+    }
+
+    /// Gives a candidate that this member supports time to win.
+    pub fn postpone_campaign(&mut self) {
+        self.remaining_ticks = self.remaining_ticks.max(self.draw_retry_ticks());
+    }
+
+    pub fn has_leader_contact(&self) -> bool {
+        self.ticks_since_leader_contact <= TICKS_PER_TIMEOUT
+    }
+
+    /// Advances by one tick and returns whether a campaign is due.
+    pub fn advance_tick(&mut self) -> bool {
+        self.ticks_since_leader_contact = self.ticks_since_leader_contact.saturating_add(1);
+        self.remaining_ticks = self.remaining_ticks.saturating_sub(1);
+        let is_due = self.remaining_ticks == 0;
+        if is_due {
+            self.remaining_ticks = self.draw_retry_ticks();
+        }
+        is_due
+    }
+
+    /// Uses a random rank, so that a voter that cannot win does not always go first.
+    fn draw_retry_ticks(&self) -> u32 {
+        TICKS_PER_TIMEOUT * 2 / 3 + compute_delay_ticks(rand::random_range(0..=self.voters.len()))
+    }
+}

@@ -1,0 +1,132 @@
+//! The caller's interface to a running member.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use shapeshift_storage::FileSystem;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::member::{Member, Settings};
+use crate::{ConsensusConfig, ConsensusError, Event, PeerId, StateMachine, Status};
+
+/// The largest command that [`Consensus::propose`] accepts.
+pub const MAX_COMMAND_BYTE_COUNT: usize = 1 << 20;
+const INPUT_QUEUE_CAPACITY: usize = 4096;
+
+/// A queued call on the handle.
+pub(crate) enum Input {
+    Message(PeerId, Bytes),
+    Proposal(Bytes),
+}
+
+/// A running member. No method blocks. Dropping the handle stops the member and waits for its thread.
+#[derive(Debug)]
+pub struct Consensus {
+    inputs: mpsc::Sender<Input>,
+    settings: watch::Sender<Settings>,
+    status: watch::Receiver<Status>,
+    stop_signal: Option<oneshot::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Consensus {
+    /// Reads `file_system` and runs the member on a new thread, which calls `on_event`. `on_event` must not block.
+    ///
+    /// The stored commands are reported again first: an [`Event::Restored`], then the later [`Event::Committed`]s.
+    pub fn start(
+        config: ConsensusConfig,
+        file_system: impl FileSystem,
+        state_machine: impl StateMachine,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Self, ConsensusError> {
+        let (mut consensus, task) = Self::create_task(config, file_system, state_machine, on_event)?;
+        let run_task = move || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            match builder.enable_time().max_blocking_threads(1).thread_name("consensus-disk").build() {
+                Ok(runtime) => runtime.block_on(task),
+                Err(error) => tracing::error!(%error, "cannot create the consensus runtime"),
+            }
+        };
+        let thread = thread::Builder::new().name("consensus".to_owned()).spawn(run_task);
+        consensus.thread = Some(thread.map_err(ConsensusError::from_runtime_error)?);
+        Ok(consensus)
+    }
+
+    /// Like [`start`](Self::start), but returns a task for the caller's tokio runtime, such as one with a paused clock.
+    pub fn create_task(
+        config: ConsensusConfig,
+        file_system: impl FileSystem,
+        state_machine: impl StateMachine,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<(Self, impl Future<Output = ()> + Send + 'static), ConsensusError> {
+        config.validate()?;
+        let (inputs, input_receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
+        let (settings, settings_receiver) = watch::channel(Settings::default());
+        let (stop_signal, stop_receiver) = oneshot::channel();
+        let (member, stored_log) = Member::open(
+            config,
+            file_system,
+            Box::new(state_machine),
+            Arc::new(on_event),
+            input_receiver,
+            settings_receiver,
+        )?;
+        let status = member.status.subscribe();
+        let task = async move {
+            tokio::select! {
+                biased;
+                _ = stop_receiver => {}
+                () = member.run_sessions(stored_log) => {}
+            }
+        };
+        Ok((Self { inputs, settings, status, stop_signal: Some(stop_signal), thread: None }, task))
+    }
+
+    /// Appends a command if this member leads. Otherwise, or under overload, the command is dropped.
+    ///
+    /// Only an [`Event::Committed`] confirms a proposal.
+    pub fn propose(&self, command: Bytes) {
+        if command.len() > MAX_COMMAND_BYTE_COUNT {
+            tracing::error!(byte_count = command.len(), limit = MAX_COMMAND_BYTE_COUNT, "dropped an oversized command");
+        } else {
+            self.queue_input(Input::Proposal(command));
+        }
+    }
+
+    /// Delivers the bytes of an [`Event::Send`]. The caller authenticates `peer` and checks that it may be a member.
+    pub fn handle_message(&self, peer: PeerId, bytes: Bytes) {
+        self.queue_input(Input::Message(peer, bytes));
+    }
+
+    /// Sets the desired voters. While this member leads, it promotes each once it has caught up and removes all others.
+    pub fn set_voters(&self, voters: BTreeSet<PeerId>) {
+        self.settings.send_modify(|settings| settings.desired_voters = voters);
+    }
+
+    /// Records that `index` is committed in this generation. No vote goes to a candidate with a shorter log.
+    pub fn set_witnessed_index(&self, index: u64) {
+        self.settings.send_modify(|settings| settings.witnessed_index = settings.witnessed_index.max(index));
+    }
+
+    /// Returns the member's view of the group.
+    pub fn get_status(&self) -> Status {
+        self.status.borrow().clone()
+    }
+
+    fn queue_input(&self, input: Input) {
+        if self.inputs.try_send(input).is_err() {
+            tracing::debug!(capacity = INPUT_QUEUE_CAPACITY, "dropped a consensus input: the queue is full or closed");
+        }
+    }
+}
+
+impl Drop for Consensus {
+    fn drop(&mut self) {
+        self.stop_signal.take();
+        if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
+            tracing::error!("the consensus thread panicked");
+        }
+    }
+}

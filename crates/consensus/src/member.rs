@@ -1,0 +1,341 @@
+//! A member's life cycle: read the disk, ask the other voters, run a Raft session, and start over after a fault.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use shapeshift_storage::FileSystem;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Interval, MissedTickBehavior};
+
+use crate::disk::Disk;
+use crate::durable_state::{DiskPosition, DurableState, StoredLog};
+use crate::event::EventHandler;
+use crate::handle::Input;
+use crate::inquiry::{ROUNDS_PER_REQUEST_TIMEOUT, Verification, VoteFloor};
+use crate::message::{Body, Inquiry, Report, Request};
+use crate::session::run_session;
+use crate::state_machine::Applier;
+use crate::transport::Transport;
+use crate::types::{INITIAL_NONCE, LogId, RaftId, create_abstention};
+use crate::{ConsensusConfig, ConsensusError, Event, PeerId, Role, StateMachine, Status, StoredState};
+
+/// The values that the caller sets on the handle.
+#[derive(Debug, Default)]
+pub(crate) struct Settings {
+    /// Empty until the caller sets it; the leader then keeps the current peers.
+    pub desired_voters: BTreeSet<PeerId>,
+    pub witnessed_index: u64,
+}
+
+/// Why a member stopped participating.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Interruption {
+    #[error("peer {0} has seen writes that this disk lacks")]
+    OutdatedDisk(RaftId),
+    #[error(transparent)]
+    Failure(#[from] ConsensusError),
+}
+
+/// An input that needs more than [`Member::handle_input`] does in every phase.
+pub(crate) enum Incoming {
+    Proposal(bytes::Bytes),
+    Request { sender: RaftId, request_id: u64, request: Request },
+    Inquiry(PeerId, Inquiry),
+    Report(RaftId, Report),
+}
+
+/// The state that outlives sessions.
+pub(crate) struct Member<F> {
+    pub config: ConsensusConfig,
+    pub disk: Disk<F>,
+    pub transport: Arc<Transport>,
+    pub applier: Arc<Mutex<Applier>>,
+    pub inputs: mpsc::Receiver<Input>,
+    pub settings: watch::Receiver<Settings>,
+    pub status: watch::Sender<Status>,
+    on_event: EventHandler,
+    initial_state: StoredState,
+    /// Whether there is any sign that this generation has held an election.
+    has_history: bool,
+}
+
+/// Returns an interval that does not make up for ticks missed during a stall.
+pub(crate) fn create_interval(period: Duration) -> Interval {
+    let mut interval = tokio::time::interval(period);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    interval
+}
+
+impl<F: FileSystem> Member<F> {
+    pub fn open(
+        config: ConsensusConfig,
+        file_system: F,
+        state_machine: Box<dyn StateMachine>,
+        on_event: EventHandler,
+        inputs: mpsc::Receiver<Input>,
+        settings: watch::Receiver<Settings>,
+    ) -> Result<(Self, StoredLog), ConsensusError> {
+        let (disk, log) = Disk::open(file_system)?;
+        let (stored_number, configured_number) = (log.position.generation, config.generation.number);
+        if stored_number > configured_number {
+            return Err(ConsensusError::NewerGeneration { stored_number, configured_number });
+        }
+        let create_empty_state = || StoredState { index: 0, term: 0, snapshot: state_machine.snapshot().into() };
+        let member = Self {
+            initial_state: config.generation.initial_state.clone().unwrap_or_else(create_empty_state),
+            config,
+            disk,
+            transport: Arc::new(Transport::new(on_event.clone())),
+            applier: Arc::new(Mutex::new(Applier::new(state_machine, on_event.clone()))),
+            inputs,
+            settings,
+            status: watch::Sender::default(),
+            on_event,
+            has_history: false,
+        };
+        Ok((member, log))
+    }
+
+    /// Participates until the task is dropped.
+    pub async fn run_sessions(mut self, mut log: StoredLog) {
+        let mut outdated_nonce = None;
+        loop {
+            log.has_lost_data |= outdated_nonce == Some(log.position.nonce);
+            let interruption = self.join_group(log).await;
+            let (role, term) = (self.status.borrow().role.clone(), self.status.borrow().term);
+            self.report_leader(None, term);
+            match interruption {
+                Interruption::OutdatedDisk(_) => {
+                    tracing::warn!("rejoining consensus as a learner: {interruption}");
+                    outdated_nonce = Some(self.transport.get_position().nonce);
+                }
+                Interruption::Failure(error) => {
+                    if !matches!(role, Role::Suspended(_)) {
+                        tracing::warn!(%error, "suspended consensus");
+                    }
+                    self.suspend_member(error).await;
+                }
+            }
+            log = loop {
+                match self.disk.read_log().await {
+                    Ok(log) => break log,
+                    Err(error) => self.suspend_member(error).await,
+                }
+            };
+            log.detect_data_loss(self.transport.get_position());
+        }
+    }
+
+    pub fn get_own_id(&self) -> RaftId {
+        RaftId { peer: self.config.peer_id, nonce: self.transport.get_position().nonce }
+    }
+
+    pub fn get_witnessed_index(&self) -> u64 {
+        self.settings.borrow().witnessed_index
+    }
+
+    /// Emits an [`Event::Leader`] if `peer` or its term differs from the last one.
+    pub fn report_leader(&self, peer: Option<PeerId>, term: u64) {
+        let has_changed = self.status.send_if_modified(|status| {
+            let has_changed = status.leader != peer || (peer.is_some() && status.term != term);
+            (status.leader, status.term) = (peer, term);
+            has_changed
+        });
+        if has_changed {
+            (self.on_event)(Event::Leader { peer, term });
+        }
+    }
+
+    /// Decodes `input` and drops what is addressed to another session or Raft ID.
+    pub fn handle_input(&mut self, input: Input) -> Result<Option<Incoming>, Interruption> {
+        let (sender, body) = match input {
+            Input::Proposal(command) => return Ok(Some(Incoming::Proposal(command))),
+            Input::Message(peer, bytes) => match self.transport.receive_message(peer, &bytes) {
+                Some(message) => message,
+                None => return Ok(None),
+            },
+        };
+        let own_session_id = self.transport.get_session_id();
+        Ok(match body {
+            Body::Outdated { session_id } if session_id == own_session_id => {
+                return Err(Interruption::OutdatedDisk(sender));
+            }
+            Body::Inquiry(inquiry) => Some(Incoming::Inquiry(sender.peer, inquiry)),
+            Body::Report(report) if report.inquiry.session_id == own_session_id => {
+                self.has_history |= report.has_history;
+                Some(Incoming::Report(sender, report))
+            }
+            Body::Request { request_id, target_nonce, request } if target_nonce == self.get_own_id().nonce => {
+                Some(Incoming::Request { sender, request_id, request })
+            }
+            Body::Request { request_id, .. } => {
+                // The header of the refusal tells the leader this member's current Raft ID.
+                self.refuse_request(sender.peer, request_id);
+                None
+            }
+            _ => None,
+        })
+    }
+
+    pub fn refuse_request(&self, peer: PeerId, request_id: u64) {
+        self.transport.send_message(peer, Body::Response { request_id, response: None });
+    }
+
+    pub fn send_inquiry(&self, peer: PeerId, round_index: u32, membership_log_id: Option<LogId>) {
+        let inquiry = Inquiry { session_id: self.transport.get_session_id(), round_index, membership_log_id };
+        self.transport.send_message(peer, Body::Inquiry(inquiry));
+    }
+
+    pub fn answer_inquiry(&self, peer: PeerId, inquiry: Inquiry, state: &DurableState) {
+        let report = Report {
+            inquiry,
+            has_history: self.has_seen_election(state),
+            term: state.get_term(),
+            last_log_id: state.get_last_log_id(),
+            committed: state.committed,
+            witnessed_index: self.get_witnessed_index(),
+            membership: state.get_membership().filter(|membership| *membership.log_id() != inquiry.membership_log_id),
+        };
+        self.transport.send_message(peer, Body::Report(report));
+    }
+
+    fn has_seen_election(&self, state: &DurableState) -> bool {
+        self.has_history
+            || state.get_term() > self.initial_state.term
+            || self.get_witnessed_index() > self.initial_state.index
+    }
+
+    /// Chooses a Raft ID for `log` and participates under it.
+    async fn join_group(&mut self, mut log: StoredLog) -> Interruption {
+        let generation = self.config.generation.number;
+        if log.position.generation != generation {
+            log = StoredLog::default();
+        }
+        if log.has_lost_data {
+            tracing::warn!(sequence = log.position.sequence, "the consensus log lacks synced writes");
+            self.has_history = true;
+        }
+        let is_empty = log.state.snapshot.is_none();
+        let has_new_id = is_empty || log.has_lost_data;
+        if has_new_id {
+            log.position =
+                DiskPosition { generation, nonce: rand::random_range(INITIAL_NONCE + 1..=u64::MAX), sequence: 0 };
+        }
+        self.transport.start_session(log.position);
+        let mut state = log.state;
+        let result = async {
+            // A new Raft ID has promised nothing, so it has nothing to verify.
+            let floor = if has_new_id { VoteFloor::default() } else { self.verify_disk(&mut state).await? };
+            if is_empty && self.config.generation.voters.contains(&self.config.peer_id) {
+                self.try_bootstrap(&mut state).await?;
+            }
+            // Stores the Raft ID and the adopted term, and shows that the disk is writable.
+            self.disk.write_checkpoint(self.transport.get_position(), state.clone()).await?;
+            run_session(self, state, floor).await
+        };
+        let Err(interruption) = result.await;
+        interruption
+    }
+
+    /// Takes an initial voter's Raft ID if all the other initial voters report that no election has been held.
+    ///
+    /// A majority would not do: a wiped voter and one that never started would form a second group.
+    async fn try_bootstrap(&mut self, state: &mut DurableState) -> Result<(), Interruption> {
+        let mut awaited_peers = self.config.generation.voters.clone();
+        awaited_peers.remove(&self.config.peer_id);
+        let mut rounds = self.create_round_interval();
+        while !self.has_seen_election(state) {
+            if awaited_peers.is_empty() {
+                self.transport.start_session(DiskPosition { nonce: INITIAL_NONCE, ..self.transport.get_position() });
+                *state = DurableState::create_initial(&self.config.generation, &self.initial_state);
+                break;
+            }
+            match self.wait_for_message(&mut rounds, state).await? {
+                None => {
+                    awaited_peers.iter().for_each(|peer| self.send_inquiry(*peer, 0, None));
+                    self.report_inquiry(awaited_peers.clone());
+                }
+                Some(Incoming::Report(sender, _)) => drop(awaited_peers.remove(&sender.peer)),
+                // Asking back at once lets every initial voter finish before the first election.
+                Some(Incoming::Inquiry(peer, inquiry)) if inquiry.round_index == 0 && awaited_peers.contains(&peer) => {
+                    self.send_inquiry(peer, 1, None);
+                }
+                Some(Incoming::Request { .. }) => self.has_history = true,
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Collects reports until they bound what this disk may have forgotten, and adopts the highest term.
+    async fn verify_disk(&mut self, state: &mut DurableState) -> Result<VoteFloor, Interruption> {
+        let mut verification = Verification::new(self.get_own_id(), state);
+        let membership_log_id = state.get_membership().and_then(|membership| *membership.log_id());
+        let mut rounds = self.create_round_interval();
+        let mut round_count: u32 = 0;
+        while !verification.check_completion(self.get_witnessed_index(), self.config.inquiry_timeout) {
+            match self.wait_for_message(&mut rounds, state).await? {
+                None => {
+                    for peer in verification.get_recipients() {
+                        self.send_inquiry(peer, round_count, membership_log_id);
+                    }
+                    round_count = round_count.saturating_add(1);
+                    self.report_inquiry(verification.get_awaited_peers());
+                }
+                Some(Incoming::Report(sender, report)) => verification.add_report(sender, report),
+                Some(Incoming::Request { sender, .. }) if verification.add_contact(sender.peer) => {
+                    self.send_inquiry(sender.peer, 0, membership_log_id);
+                }
+                Some(_) => {}
+            }
+        }
+        let (term, floor) = verification.get_result(self.config.inquiry_timeout + self.config.election_timeout * 2);
+        if term > state.get_term() {
+            state.vote = Some(create_abstention(term));
+        }
+        Ok(floor)
+    }
+
+    fn create_round_interval(&self) -> Interval {
+        create_interval(self.config.get_request_timeout() / ROUNDS_PER_REQUEST_TIMEOUT)
+    }
+
+    fn report_inquiry(&self, awaited_peers: BTreeSet<PeerId>) {
+        self.status.send_modify(|status| {
+            status.awaited_peers = awaited_peers;
+            if !matches!(status.role, Role::Suspended(_)) {
+                status.role = Role::Inquiring;
+            }
+        });
+    }
+
+    /// Returns the next message, or `None` at the next round. Answers inquiries and refuses Raft requests.
+    async fn wait_for_message(
+        &mut self,
+        rounds: &mut Interval,
+        state: &DurableState,
+    ) -> Result<Option<Incoming>, Interruption> {
+        loop {
+            let input = tokio::select! {
+                biased;
+                _ = rounds.tick() => return Ok(None),
+                Some(input) = self.inputs.recv() => input,
+            };
+            let Some(incoming) = self.handle_input(input)? else { continue };
+            match &incoming {
+                Incoming::Inquiry(peer, inquiry) => self.answer_inquiry(*peer, *inquiry, state),
+                Incoming::Request { sender, request_id, .. } => self.refuse_request(sender.peer, *request_id),
+                _ => {}
+            }
+            return Ok(Some(incoming));
+        }
+    }
+
+    /// Reports `error` and discards inputs until the next attempt.
+    async fn suspend_member(&mut self, error: ConsensusError) {
+        self.status.send_modify(|status| status.role = Role::Suspended(error.to_string()));
+        tokio::time::sleep(self.config.get_request_timeout()).await;
+        while self.inputs.try_recv().is_ok() {}
+    }
+}

@@ -1,0 +1,44 @@
+//! Chooses the leader's next step from the current membership toward the desired voters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::{ChangeMembers, EmptyNode};
+
+use crate::PeerId;
+use crate::types::{Membership, RaftId};
+
+/// Returns the next membership change, if one is needed and cannot cost the group its quorum.
+///
+/// `desired_ids` maps each desired voter to the Raft ID it last used, if known. `current_ids` are the members that
+/// respond and have caught up.
+pub(crate) fn plan_change(
+    membership: &Membership,
+    desired_ids: &BTreeMap<PeerId, Option<RaftId>>,
+    current_ids: &BTreeSet<RaftId>,
+) -> Option<ChangeMembers<RaftId, EmptyNode>> {
+    let (voters, earlier_voter_sets) = membership.get_joint_config().split_last()?;
+    if !earlier_voter_sets.is_empty() {
+        // An earlier leader stopped halfway through a change.
+        return Some(ChangeMembers::ReplaceAllVoters(voters.clone()));
+    }
+
+    // A peer's old Raft ID stays a voter until its replacement has caught up.
+    let select_voter = |(peer, id): (&PeerId, &Option<RaftId>)| {
+        id.filter(|id| current_ids.contains(id)).or_else(|| voters.iter().copied().find(|id| id.peer == *peer))
+    };
+    let next_voters: BTreeSet<_> = desired_ids.iter().filter_map(select_voter).collect();
+    if next_voters != *voters && next_voters.intersection(current_ids).count() * 2 > desired_ids.len() {
+        return Some(ChangeMembers::ReplaceAllVoters(next_voters));
+    }
+
+    let unknown_ids = desired_ids.values().flatten().filter(|id| membership.get_node(id).is_none());
+    let new_learners: BTreeMap<_, _> = unknown_ids.map(|id| (*id, EmptyNode::default())).collect();
+    let is_obsolete =
+        |id: &RaftId| desired_ids.get(&id.peer).is_none_or(|latest| latest.is_some_and(|latest| latest != *id));
+    let obsolete_learners: BTreeSet<_> = membership.non_write_voter_ids().filter(is_obsolete).collect();
+    if !obsolete_learners.is_empty() {
+        Some(ChangeMembers::RemoveNodes(obsolete_learners))
+    } else {
+        (!new_learners.is_empty()).then_some(ChangeMembers::AddNodes(new_learners))
+    }
+}

@@ -1,0 +1,304 @@
+//! One run of openraft under one Raft ID.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, ServerState};
+use shapeshift_storage::FileSystem;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::durable_state::DurableState;
+use crate::election::{ElectionTimer, TICKS_PER_TIMEOUT};
+use crate::inquiry::VoteFloor;
+use crate::log_store::LogStore;
+use crate::member::{Incoming, Interruption, Member, create_interval};
+use crate::membership::plan_change;
+use crate::message::{Body, Request, Response};
+use crate::raft_network::ClientFactory;
+use crate::raft_server::RaftServer;
+use crate::state_machine::StateMachineAdapter;
+use crate::types::{Command, LogId, Metrics, Raft, RaftId, get_index, get_term};
+use crate::{ConsensusError, Role};
+
+/// The leader drops proposals while this many entries are uncommitted.
+const MAX_UNCOMMITTED_ENTRY_COUNT: u64 = 1024;
+const MAX_PENDING_REQUEST_COUNT: usize = 1024;
+/// A member at most this many entries behind the commit index may become a voter.
+const MAX_VOTER_LAG: u64 = 64;
+/// Ticks between the leader's requests for the Raft IDs of desired voters that are not yet members.
+const TICKS_PER_DISCOVERY: u64 = 10;
+
+/// A request that openraft has answered.
+struct Reply {
+    sender: RaftId,
+    request_id: u64,
+    /// The candidate's last log ID, for a vote or pre-vote request.
+    candidate_log_id: Option<LogId>,
+    response: Option<Response>,
+}
+
+struct Session<'a, F> {
+    member: &'a mut Member<F>,
+    own_id: RaftId,
+    raft: Raft,
+    server: RaftServer,
+    log_store: LogStore,
+    floor: VoteFloor,
+    timer: ElectionTimer,
+    is_campaign_cancelled: Arc<AtomicBool>,
+    replies: FuturesUnordered<BoxFuture<'static, Reply>>,
+    /// At most one membership change.
+    membership_changes: JoinSet<()>,
+    tick_count: u64,
+    /// The leader's latest quorum acknowledgement and the tick at which it was seen.
+    quorum_acknowledgement: Option<(openraft::TokioInstant, u64)>,
+}
+
+/// Runs openraft on `state` until a write fails, openraft stops, or a peer finds the disk outdated.
+pub(crate) async fn run_session<F: FileSystem>(
+    member: &mut Member<F>,
+    state: DurableState,
+    floor: VoteFloor,
+) -> Result<Infallible, Interruption> {
+    let (writes, write_receiver) = mpsc::unbounded_channel();
+    let log_store = LogStore::new(state, writes);
+    let writer = member.disk.share_store().run_writer(write_receiver, member.transport.clone());
+    let mut writer = std::pin::pin!(writer);
+    let interruption = tokio::select! {
+        biased;
+        Err(error) = &mut writer => return Err(error.into()),
+        Err(interruption) = run_raft(member, log_store.clone(), floor) => interruption,
+    };
+    // The next session reads the disk, so the queued writes must finish first.
+    log_store.close_queue();
+    writer.await.ok();
+    Err(interruption)
+}
+
+async fn run_raft<F: FileSystem>(
+    member: &mut Member<F>,
+    log_store: LogStore,
+    floor: VoteFloor,
+) -> Result<Infallible, Interruption> {
+    let own_id = member.get_own_id();
+    let is_campaign_cancelled = Arc::new(AtomicBool::new(false));
+    let factory = ClientFactory {
+        transport: member.transport.clone(),
+        request_timeout: member.config.get_request_timeout(),
+        is_campaign_cancelled: is_campaign_cancelled.clone(),
+    };
+    let adapter = StateMachineAdapter::new(member.applier.clone(), log_store.clone());
+    let config = Arc::new(member.config.build_raft_config());
+    let raft = Raft::new(own_id, config, factory, log_store.clone(), adapter).await;
+    let raft = raft.map_err(ConsensusError::from_runtime_error)?;
+
+    let (voters, has_followed_leader) = log_store.read_state(|state| {
+        let voters = state.get_membership().iter().flat_map(|membership| membership.voter_ids()).collect();
+        (voters, state.vote.is_some_and(|vote| vote.committed))
+    });
+    // After a restart openraft honors the previous leader's lease, so an earlier campaign would fail.
+    let initial_ticks = if has_followed_leader { TICKS_PER_TIMEOUT } else { TICKS_PER_TIMEOUT / 5 };
+    let session = Session {
+        member,
+        own_id,
+        server: RaftServer::new(raft.clone()),
+        raft,
+        log_store,
+        floor,
+        timer: ElectionTimer::new(own_id, voters, initial_ticks),
+        is_campaign_cancelled,
+        replies: FuturesUnordered::new(),
+        membership_changes: JoinSet::new(),
+        tick_count: 0,
+        quorum_acknowledgement: None,
+    };
+    session.run_event_loop().await
+}
+
+impl<F: FileSystem> Session<'_, F> {
+    async fn run_event_loop(mut self) -> Result<Infallible, Interruption> {
+        let mut ticks = create_interval(self.member.config.election_timeout / TICKS_PER_TIMEOUT);
+        let mut metrics = self.raft.metrics();
+        loop {
+            tokio::select! {
+                biased;
+                Some(reply) = self.replies.next() => self.send_reply(reply),
+                _ = ticks.tick() => {
+                    let current_metrics = metrics.borrow_watched().clone();
+                    self.handle_tick(&current_metrics).await?;
+                }
+                result = metrics.changed() => {
+                    let current_metrics = metrics.borrow_and_update();
+                    current_metrics.running_state.clone().map_err(ConsensusError::from_runtime_error)?;
+                    result.map_err(|_| ConsensusError::from_runtime_error("openraft stopped"))?;
+                    self.report_leader(&current_metrics);
+                }
+                Some(input) = self.member.inputs.recv() => match self.member.handle_input(input)? {
+                    Some(Incoming::Proposal(command)) => self.propose_command(command).await?,
+                    Some(Incoming::Request { sender, request_id, request }) => self.handle_request(sender, request_id, request),
+                    Some(Incoming::Inquiry(peer, inquiry)) => {
+                        self.log_store.read_state(|state| self.member.answer_inquiry(peer, inquiry, state));
+                    }
+                    Some(Incoming::Report(..)) | None => {}
+                },
+            }
+        }
+    }
+
+    async fn propose_command(&mut self, command: Bytes) -> Result<(), ConsensusError> {
+        let uncommitted_count = self
+            .log_store
+            .read_state(|state| get_index(state.get_last_log_id()).saturating_sub(get_index(state.committed)));
+        if self.member.status.borrow().leader != Some(self.own_id.peer)
+            || uncommitted_count >= MAX_UNCOMMITTED_ENTRY_COUNT
+        {
+            tracing::debug!(uncommitted_count, "dropped a proposal: this member does not lead or is overloaded");
+            return Ok(());
+        }
+        self.raft.client_write_ff(Command(command), None).await.map_err(ConsensusError::from_runtime_error)
+    }
+
+    fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
+        self.floor.permits_candidate(last_log_id, self.member.get_witnessed_index())
+    }
+
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.log_store.read_state(DurableState::get_last_log_id)
+    }
+
+    fn handle_request(&mut self, sender: RaftId, request_id: u64, request: Request) {
+        let mut candidate_log_id = None;
+        let is_permitted = match &request {
+            Request::Vote { request, .. } => {
+                candidate_log_id = request.last_log_id;
+                self.permits_candidate(candidate_log_id)
+            }
+            Request::TransferLeader(request) => self.permits_candidate(request.last_log_id().copied()),
+            Request::Append(_) | Request::Snapshot(_) => {
+                if request.get_vote().leader_id.term >= self.log_store.read_state(DurableState::get_term) {
+                    self.timer.record_leader_contact(sender);
+                }
+                true
+            }
+        };
+        if !is_permitted || self.replies.len() >= MAX_PENDING_REQUEST_COUNT {
+            return self.member.refuse_request(sender.peer, request_id);
+        }
+        let response = self.server.handle_request(request);
+        self.replies
+            .push(response.map(move |response| Reply { sender, request_id, candidate_log_id, response }).boxed());
+    }
+
+    fn send_reply(&mut self, reply: Reply) {
+        let Reply { sender, request_id, candidate_log_id, response } = reply;
+        if matches!(&response, Some(Response::Vote(response)) if response.vote_granted) {
+            self.timer.postpone_campaign();
+            // Of two simultaneous pre-vote rounds only the greater continues, which avoids a split vote.
+            if (candidate_log_id, sender) > (self.get_last_log_id(), self.own_id) {
+                self.is_campaign_cancelled.store(true, Ordering::Relaxed);
+            }
+        }
+        self.member.transport.send_message(sender.peer, Body::Response { request_id, response });
+    }
+
+    async fn handle_tick(&mut self, metrics: &Metrics) -> Result<(), ConsensusError> {
+        self.tick_count += 1;
+        let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
+        let is_committed_voter = metrics.committed_membership_config.voter_ids().any(|id| id == self.own_id);
+        let may_campaign = is_committed_voter || voters.contains(&self.own_id);
+        self.timer.set_voters(voters);
+        let is_leader = metrics.state == ServerState::Leader;
+        if is_leader {
+            self.timer.record_leader_contact(self.own_id);
+            self.reconcile_membership(metrics);
+        } else if self.timer.advance_tick() && may_campaign && self.permits_candidate(self.get_last_log_id()) {
+            self.is_campaign_cancelled.store(false, Ordering::Relaxed);
+            self.raft.trigger().elect(true).await.map_err(ConsensusError::from_runtime_error)?;
+        }
+        self.report_leader(metrics);
+        self.member.status.send_modify(|status| {
+            status.role = match (is_leader, is_committed_voter) {
+                (true, _) => Role::Leader,
+                (false, true) => Role::Follower,
+                (false, false) => Role::Learner,
+            };
+            status.voters = metrics.committed_membership_config.voter_ids().map(|id| id.peer).collect();
+            status.applied_index = get_index(metrics.last_applied);
+            status.awaited_peers.clear();
+        });
+        Ok(())
+    }
+
+    fn report_leader(&mut self, metrics: &Metrics) {
+        let term = metrics.current_term;
+        let leader = if metrics.state == ServerState::Leader {
+            let has_applied_own_entry = metrics.last_applied.as_ref().map(get_term) == Some(term);
+            (self.check_quorum_contact(metrics) && has_applied_own_entry).then_some(self.own_id.peer)
+        } else {
+            let leader = metrics.current_leader.map(|id| id.peer);
+            leader.filter(|peer| *peer != self.own_id.peer && self.timer.has_leader_contact())
+        };
+        self.member.report_leader(leader, term);
+    }
+
+    /// Returns whether a quorum has acknowledged this leader within two election timeouts of running time.
+    fn check_quorum_contact(&mut self, metrics: &Metrics) -> bool {
+        let Some(time) = metrics.last_quorum_acked.map(|time| time.into_inner()) else { return false };
+        let acknowledgement = self.quorum_acknowledgement.filter(|(known_time, _)| *known_time == time);
+        let (_, tick_number) = *self.quorum_acknowledgement.insert(acknowledgement.unwrap_or((time, self.tick_count)));
+        self.tick_count - tick_number <= u64::from(TICKS_PER_TIMEOUT * 2)
+    }
+
+    /// Returns the members that respond to the leader and have caught up.
+    fn get_current_ids(&self, metrics: &Metrics) -> BTreeSet<RaftId> {
+        let has_responded = |id: &RaftId| {
+            let time = metrics.heartbeat.as_ref().and_then(|times| *times.get(id)?);
+            time.is_some_and(|time| Instant::elapsed(&*time) <= self.member.config.election_timeout)
+        };
+        let min_index = get_index(metrics.last_applied).saturating_sub(MAX_VOTER_LAG);
+        let followers = metrics.replication.iter().flatten();
+        let current_followers = followers
+            .filter(|(id, log_id)| log_id.is_some_and(|log_id| log_id.index >= min_index) && has_responded(id));
+        current_followers.map(|(id, _)| *id).chain([self.own_id]).collect()
+    }
+
+    fn reconcile_membership(&mut self, metrics: &Metrics) {
+        self.membership_changes.try_join_next();
+        let membership = metrics.membership_config.membership();
+        let is_settled = metrics.membership_config.log_id() == metrics.committed_membership_config.log_id();
+        if !self.membership_changes.is_empty()
+            || !is_settled
+            || self.member.status.borrow().leader != Some(self.own_id.peer)
+        {
+            return;
+        }
+        let mut desired_peers = self.member.settings.borrow().desired_voters.clone();
+        if desired_peers.is_empty() {
+            desired_peers = membership.voter_ids().map(|id| id.peer).collect();
+        }
+        let get_id =
+            |peer| if peer == self.own_id.peer { Some(self.own_id) } else { self.member.transport.get_latest_id(peer) };
+        let desired_ids: BTreeMap<_, _> = desired_peers.into_iter().map(|peer| (peer, get_id(peer))).collect();
+        if self.tick_count.is_multiple_of(TICKS_PER_DISCOVERY) {
+            for (peer, _) in desired_ids.iter().filter(|(_, id)| id.is_none()) {
+                self.member.send_inquiry(*peer, 0, *metrics.membership_config.log_id());
+            }
+        }
+        if let Some(change) = plan_change(membership, &desired_ids, &self.get_current_ids(metrics)) {
+            let raft = self.raft.clone();
+            self.membership_changes.spawn(async move {
+                if let Err(error) = raft.change_membership(change, false).await {
+                    tracing::debug!(%error, "a membership change failed");
+                }
+            });
+        }
+    }
+}

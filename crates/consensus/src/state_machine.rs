@@ -1,0 +1,188 @@
+//! The caller's state machine and its adapter to openraft.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use shapeshift_storage::{FileSystem, read_contents};
+
+use crate::durable_state::StoredLog;
+use crate::event::EventHandler;
+use crate::log_store::{LogStore, create_closed_error};
+use crate::types::{Entry, LogId, RaftSnapshot, SnapshotData, SnapshotMeta, StoredMembership, Types, lock_mutex};
+use crate::{ConsensusError, Event, StoredState};
+
+/// A deterministic state machine. A member keeps its own instance, from which it takes snapshots.
+pub trait StateMachine: Send + 'static {
+    /// Applies the committed command at `index`.
+    fn apply(&mut self, index: u64, command: &[u8]);
+    /// Serializes the state.
+    fn snapshot(&self) -> Vec<u8>;
+    /// Replaces the state with a snapshot, or returns the reason why the snapshot is invalid.
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), String>;
+}
+
+/// Applies entries and reports each command once, even when a later session replays it.
+pub(crate) struct Applier {
+    state_machine: Box<dyn StateMachine>,
+    on_event: EventHandler,
+    applied: SnapshotMeta,
+    command_index: u64,
+    reported_index: u64,
+    /// Number of the session whose adapter may use this applier.
+    session_number: u64,
+}
+
+impl Applier {
+    pub fn new(state_machine: Box<dyn StateMachine>, on_event: EventHandler) -> Self {
+        Self {
+            state_machine,
+            on_event,
+            applied: SnapshotMeta::default(),
+            command_index: 0,
+            reported_index: 0,
+            session_number: 0,
+        }
+    }
+
+    pub fn restore_snapshot(&mut self, meta: &SnapshotMeta, data: &SnapshotData) -> Result<(), ConsensusError> {
+        let index = data.command_index;
+        self.state_machine.restore(&data.bytes).map_err(|reason| ConsensusError::InvalidSnapshot { index, reason })?;
+        self.applied = meta.clone();
+        self.report_event(index, Event::Restored { index, snapshot: data.bytes.clone() });
+        Ok(())
+    }
+
+    fn apply_entry(&mut self, entry: Entry) {
+        self.applied.last_log_id = Some(entry.log_id);
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(membership) => {
+                self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+            }
+            EntryPayload::Normal(command) => {
+                let index = entry.log_id.index;
+                self.state_machine.apply(index, &command.0);
+                self.report_event(
+                    index,
+                    Event::Committed { previous_index: self.command_index, index, bytes: command.0 },
+                );
+            }
+        }
+    }
+
+    fn report_event(&mut self, index: u64, event: Event) {
+        self.command_index = index;
+        if index > self.reported_index {
+            self.reported_index = index;
+            (self.on_event)(event);
+        }
+    }
+
+    fn create_snapshot(&self) -> SnapshotData {
+        SnapshotData { command_index: self.command_index, bytes: Bytes::from(self.state_machine.snapshot()) }
+    }
+}
+
+/// Replays a stopped member's directory into `state_machine`, without modifying it. Returns `None` if it is empty.
+///
+/// The result includes the entries that the member did not know to be committed. Their commit may have been reported
+/// elsewhere, so a recovery must keep them. Among several members, the highest `(term, index)` is the newest state.
+pub fn read_stored_state(
+    file_system: &impl FileSystem,
+    state_machine: impl StateMachine,
+) -> Result<Option<StoredState>, ConsensusError> {
+    let state = StoredLog::decode_contents(&read_contents(file_system)?)?.state;
+    let Some((meta, data)) = &state.snapshot else { return Ok(None) };
+    let mut applier = Applier::new(Box::new(state_machine), Arc::new(drop));
+    applier.restore_snapshot(meta, data)?;
+    state.get_entries_after_snapshot().for_each(|entry| applier.apply_entry(entry.clone()));
+    let SnapshotData { command_index: index, bytes: snapshot } = applier.create_snapshot();
+    let term = state.get_last_log_id().as_ref().map_or(0, crate::types::get_term);
+    Ok(Some(StoredState { index, term, snapshot }))
+}
+
+/// One session's access to the applier.
+#[derive(Clone)]
+pub(crate) struct StateMachineAdapter {
+    applier: Arc<Mutex<Applier>>,
+    session_number: u64,
+    log_store: LogStore,
+}
+
+impl StateMachineAdapter {
+    /// Revokes the previous session's access. openraft then restores the stored snapshot and replays the log.
+    pub fn new(applier: Arc<Mutex<Applier>>, log_store: LogStore) -> Self {
+        let session_number = {
+            let mut applier = lock_mutex(&applier);
+            applier.applied = SnapshotMeta::default();
+            applier.session_number += 1;
+            applier.session_number
+        };
+        Self { applier, session_number, log_store }
+    }
+
+    fn use_applier<T>(&self, operation: impl FnOnce(&mut Applier) -> T) -> io::Result<T> {
+        let mut applier = lock_mutex(&self.applier);
+        if applier.session_number == self.session_number {
+            Ok(operation(&mut applier))
+        } else {
+            Err(create_closed_error())
+        }
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for StateMachineAdapter {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        let (meta, snapshot) = self.use_applier(|applier| (applier.applied.clone(), applier.create_snapshot()))?;
+        self.log_store.save_snapshot(meta.clone(), snapshot.clone()).await?;
+        Ok(RaftSnapshot { meta, snapshot })
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachineAdapter {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        self.use_applier(|applier| (applier.applied.last_log_id, applier.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.use_applier(|applier| applier.apply_entry(entry))?;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: SnapshotData) -> io::Result<()> {
+        self.use_applier(|applier| applier.restore_snapshot(meta, &snapshot))?.map_err(io::Error::other)?;
+        // At startup openraft installs the snapshot that is already stored.
+        if meta.last_log_id == self.log_store.read_state(|state| state.get_snapshot_log_id()) {
+            return Ok(());
+        }
+        self.log_store.save_snapshot(meta.clone(), snapshot).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        Ok(self
+            .log_store
+            .read_state(|state| state.snapshot.clone())
+            .map(|(meta, snapshot)| RaftSnapshot { meta, snapshot }))
+    }
+}

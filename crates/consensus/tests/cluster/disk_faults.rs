@@ -1,0 +1,172 @@
+//! Empty, old, corrupt and full disks, whole-cluster restarts and new generations.
+
+use std::time::Duration;
+
+use shapeshift_consensus::{Consensus, ConsensusError, Generation, Role, read_stored_state};
+use shapeshift_storage::{FileSystem, MemoryFileSystem};
+
+use crate::harness::{Cluster, HashChain, get_peer_id};
+
+async fn assert_no_leader(cluster: &mut Cluster) {
+    let (index, leader_count) = (cluster.get_last_index(), cluster.lock_world().checker.leaders.len());
+    cluster.run_load(Duration::from_secs(40)).await;
+    assert_eq!(cluster.get_last_index(), index);
+    assert_eq!(cluster.lock_world().checker.leaders.len(), leader_count);
+}
+
+/// Stops a cluster whose latest commits are on nodes 0 and 1 only. Also returns node 0's disk from before them.
+async fn commit_without_node_2(seed: u64) -> (Cluster, MemoryFileSystem) {
+    let mut cluster = Cluster::new(3, 3, seed).start_cluster().await;
+    cluster.crash_nodes([2]);
+    let old_disk = cluster.disks[0].duplicate_disk();
+    cluster.run_load(Duration::from_secs(1)).await;
+    let index = cluster.get_last_index();
+    cluster.wait_until(|cluster| cluster.get_last_index() > index).await;
+    cluster.crash_nodes([0, 1]);
+    (cluster, old_disk)
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_with_bare_majority() {
+    let mut cluster = Cluster::new(5, 5, 0).start_cluster().await;
+    cluster.crash_nodes(0..5);
+    cluster.start_nodes(2..5);
+    let duration = cluster.wait_for_commit(2..5).await;
+    assert!(duration < Duration::from_secs(10), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keep_commit_after_power_loss_and_one_wiped_disk() {
+    for (seed, wiped_node) in (0..12).zip((0..3).cycle()) {
+        let (mut cluster, _) = commit_without_node_2(seed).await;
+        cluster.disks[wiped_node] = MemoryFileSystem::new();
+        cluster.start_nodes(0..3);
+        let duration = cluster.wait_for_commit(0..3).await;
+        assert!(duration < Duration::from_secs(6), "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn withhold_vote_of_wiped_disk() {
+    let (mut cluster, _) = commit_without_node_2(0).await;
+    cluster.disks[0] = MemoryFileSystem::new();
+    cluster.start_nodes([0, 2]);
+    assert_no_leader(&mut cluster).await;
+    cluster.start_nodes([1]);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn withhold_vote_of_corrupt_disk() {
+    let (mut cluster, _) = commit_without_node_2(0).await;
+    cluster.start_nodes([0, 1]);
+    cluster.wait_for_commit([0, 1]).await;
+    cluster.run_load(Duration::from_millis(500)).await;
+    // The kernel writes the sequence log back before the power fails.
+    cluster.disks[0].sync_file("sequence.log").unwrap();
+    cluster.crash_nodes([0, 1]);
+    let byte_count = cluster.disks[0].read_file("raft.log").unwrap().len();
+    cluster.disks[0].truncate_file("raft.log", byte_count as u64 - 150).unwrap();
+    cluster.start_nodes([0, 2]);
+    assert_no_leader(&mut cluster).await;
+    assert_eq!(cluster.get_status(0).role, Role::Learner);
+    cluster.start_nodes([1]);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn elect_newest_log_when_one_disk_is_old() {
+    let (mut cluster, old_disk) = commit_without_node_2(0).await;
+    cluster.disks[0] = old_disk;
+    cluster.start_nodes([0, 2]);
+    cluster.run_load(Duration::from_secs(4)).await;
+    assert_eq!(cluster.get_status(0).awaited_peers, [get_peer_id(1)].into());
+    cluster.start_nodes([1]);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn withhold_vote_below_witnessed_index() {
+    // The witnesses report either during the inquiry or after it, just before the first campaign.
+    for (witness_node, delay_milliseconds) in [(0, 0), (2, 0), (0, 5700), (2, 5700)] {
+        let (mut cluster, old_disk) = commit_without_node_2(0).await;
+        cluster.disks[0] = old_disk;
+        cluster.start_nodes([0, 2]);
+        cluster.run_load(Duration::from_millis(delay_milliseconds)).await;
+        cluster.get_handle(witness_node).unwrap().set_witnessed_index(cluster.get_last_index());
+        assert_no_leader(&mut cluster).await;
+        cluster.start_nodes([1]);
+        cluster.wait_for_commit(0..3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejoin_as_learner_when_leader_finds_disk_old() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    let follower = (cluster.find_leader().unwrap() + 1) % 3;
+    let old_disk = cluster.disks[follower].duplicate_disk();
+    cluster.run_load(Duration::from_secs(1)).await;
+    cluster.replace_disk(follower, old_disk);
+    cluster.wait_until(|cluster| cluster.get_status(follower).role == Role::Learner).await;
+    cluster.wait_for_commit(0..3).await;
+    assert_eq!(cluster.lock_world().checker.leaders.len(), 1);
+    let (leader, _) = cluster.measure_failover().await;
+    assert_ne!(leader, follower);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_second_bootstrap_by_wiped_majority() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    cluster.crash_nodes([2]);
+    cluster.replace_disk(0, MemoryFileSystem::new());
+    cluster.replace_disk(1, MemoryFileSystem::new());
+    assert_no_leader(&mut cluster).await;
+    cluster.start_nodes([2]);
+    assert_no_leader(&mut cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_second_bootstrap_after_witness_report() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    (0..3).for_each(|node| cluster.replace_disk(node, MemoryFileSystem::new()));
+    cluster.get_handle(1).unwrap().set_witnessed_index(cluster.get_last_index());
+    assert_no_leader(&mut cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspend_leader_while_its_disk_is_full() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    let leader = cluster.find_leader().unwrap();
+    cluster.disks[leader].set_capacity(Some(0));
+    cluster.run_load(Duration::from_secs(10)).await;
+    assert!(matches!(cluster.get_status(leader).role, Role::Suspended(reason) if reason.contains("raft.log")));
+    cluster.wait_for_commit((0..3).filter(move |node| *node != leader)).await;
+    cluster.disks[leader].set_capacity(None);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_new_generation_from_surviving_voter() {
+    let mut cluster = Cluster::new(6, 3, 0).start_cluster().await;
+    cluster.run_load(Duration::from_secs(5)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.crash_nodes(0..6);
+    assert_eq!(read_stored_state(&cluster.disks[3], HashChain::default()).unwrap(), None);
+    let state = read_stored_state(&cluster.disks[2], HashChain::default()).unwrap().unwrap();
+    assert_eq!(state.index, cluster.get_last_index());
+
+    let genesis_config = cluster.configs[2].clone();
+    let generation =
+        Generation { number: 1, voters: (2..5).map(get_peer_id).collect(), initial_state: Some(state.clone()) };
+    cluster.configs[2..].iter_mut().for_each(|config| config.generation = generation.clone());
+    // Node 0 still runs generation 0 and must not disturb the others.
+    cluster.start_nodes([0, 2, 3, 4, 5]);
+    cluster.set_voters(2..6);
+    cluster.wait_for_commit(2..6).await;
+    assert!(cluster.get_status(5).term > state.term);
+    assert_eq!(cluster.get_status(0).role, Role::Inquiring);
+
+    cluster.crash_nodes([2]);
+    let result = Consensus::start(genesis_config, cluster.disks[2].clone(), HashChain::default(), drop);
+    assert!(matches!(result, Err(ConsensusError::NewerGeneration { stored_number: 1, configured_number: 0 })));
+}

@@ -1,0 +1,136 @@
+//! Seeded random fault schedules. `CONSENSUS_SEEDS=0..1000` selects other seeds.
+//!
+//! The seed fixes the sequence of random draws for faults and links, but not the members' own randomness.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use shapeshift_storage::MemoryFileSystem;
+
+use crate::harness::{Cluster, get_peer_id};
+
+const NODE_COUNT: usize = 7;
+const FAULT_COUNT: usize = 60;
+const DEFAULT_INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct FaultSchedule {
+    cluster: Cluster,
+    rng: StdRng,
+    voters: Vec<usize>,
+    /// Each node's earlier disks.
+    backups: Vec<Vec<MemoryFileSystem>>,
+    /// The node that lost data and has not caught up, and the last committed index at that time. A second loss could
+    /// destroy the only copies of an entry, so there is at most one.
+    damaged_node: Option<(usize, u64)>,
+    data_loss_count: usize,
+}
+
+impl FaultSchedule {
+    fn apply_random_fault(&mut self) {
+        let (cluster, rng) = (&mut self.cluster, &mut self.rng);
+        let node = cluster.find_leader().filter(|_| rng.random_bool(0.4)).unwrap_or(rng.random_range(0..NODE_COUNT));
+        self.backups[node].push(cluster.disks[node].duplicate_disk());
+        match rng.random_range(0..16) {
+            0 | 1 => cluster.crash_nodes([node]),
+            2 => {
+                cluster.crash_nodes(0..NODE_COUNT);
+                cluster.start_nodes((0..NODE_COUNT).filter(|_| rng.random_bool(0.8)));
+            }
+            3 => cluster.disks[node].set_operation_limit(Some(rng.random_range(0..20))),
+            4 => {
+                cluster.disks[node].set_capacity(Some(cluster.disks[node].get_byte_count() + rng.random_range(0..300)))
+            }
+            5 => cluster.lock_world().partitions = (0..NODE_COUNT).map(|_| rng.random_range(0..2)).collect(),
+            6 => cluster.lock_world().partitions[node] = 2,
+            7 => cluster.lock_world().loss_probability = rng.random_range(0.0..0.2),
+            8 => self.change_voters(),
+            9..=11 => self.damage_disk(node),
+            _ => self.repair_faults(),
+        }
+    }
+
+    fn change_voters(&mut self) {
+        let voter_count = self.rng.random_range(3..=5);
+        self.voters = (0..NODE_COUNT).choose_multiple(&mut self.rng, voter_count);
+        self.voters.extend(self.damaged_node.map(|(node, _)| node));
+        self.cluster.set_voters(self.voters.clone());
+    }
+
+    fn damage_disk(&mut self, node: usize) {
+        let cluster = &mut self.cluster;
+        let expected_voters = self.voters.iter().map(|node| get_peer_id(*node)).collect();
+        let is_settled = self.voters.iter().all(|node| cluster.get_status(*node).voters == expected_voters);
+        if self.damaged_node.is_some() || !self.voters.contains(&node) || !is_settled {
+            return;
+        }
+        cluster.crash_nodes([node]);
+        match self.rng.random_range(0..4) {
+            0 => cluster.disks[node] = MemoryFileSystem::new(),
+            1 => drop(cluster.disks[node].corrupt_random_file(&mut self.rng)),
+            _ => cluster.disks[node] = self.backups[node].choose(&mut self.rng).unwrap().duplicate_disk(),
+        }
+        // A bare majority without witnesses cannot detect an old disk, so this node must not settle for one.
+        cluster.configs[node].inquiry_timeout = Duration::from_secs(3600);
+        self.damaged_node = Some((node, cluster.get_last_index()));
+        self.data_loss_count += 1;
+        cluster.start_nodes([node]);
+    }
+
+    fn repair_faults(&mut self) {
+        self.cluster.lock_world().partitions.fill(0);
+        self.cluster.lock_world().loss_probability = 0.0;
+        for disk in &self.cluster.disks {
+            disk.set_capacity(None);
+            disk.set_operation_limit(None);
+        }
+        self.cluster.start_nodes(0..NODE_COUNT);
+    }
+}
+
+async fn run_schedule(seed: u64) -> usize {
+    let voter_count = 3 + seed as usize % 3;
+    let mut schedule = FaultSchedule {
+        cluster: Cluster::new(NODE_COUNT, voter_count, seed),
+        rng: StdRng::seed_from_u64(seed),
+        voters: (0..voter_count).collect(),
+        backups: vec![Vec::new(); NODE_COUNT],
+        damaged_node: None,
+        data_loss_count: 0,
+    };
+    schedule.cluster.start_nodes(0..NODE_COUNT);
+    for _ in 0..FAULT_COUNT {
+        let max_milliseconds = *[200, 3000, 10_000].choose(&mut schedule.rng).unwrap();
+        schedule.cluster.run_load(Duration::from_millis(schedule.rng.random_range(0..max_milliseconds))).await;
+        if let Some((node, _)) =
+            schedule.damaged_node.take_if(|(node, index)| schedule.cluster.is_current_voter(*node, *index + 8))
+        {
+            schedule.cluster.configs[node].inquiry_timeout = DEFAULT_INQUIRY_TIMEOUT;
+        }
+        schedule.apply_random_fault();
+    }
+    // Every desired voter must extend the one history, which proves that no committed entry was lost.
+    schedule.repair_faults();
+    schedule.cluster.wait_for_commit(schedule.voters.clone()).await;
+    schedule.data_loss_count
+}
+
+fn get_seeds() -> Range<u64> {
+    let range = std::env::var("CONSENSUS_SEEDS").unwrap_or_else(|_| "0..12".to_owned());
+    let (start, end) = range.split_once("..").expect("CONSENSUS_SEEDS must be START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn keep_one_history_under_random_faults() {
+    let mut data_loss_count = 0;
+    for seed in get_seeds() {
+        println!("seed {seed}");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        data_loss_count += runtime.block_on(run_schedule(seed));
+    }
+    println!("{data_loss_count} disks lost data");
+    assert!(data_loss_count > 0);
+}
