@@ -113,7 +113,7 @@ impl Network {
         let mut addresses = shared.advertised_addresses.clone();
         if addresses.is_empty() {
             match &shared.emulator {
-                Some(emulator) => addresses.push(emulator.get_local_address().to_string()),
+                Some(emulator) => addresses.push(address::format_emulated_address(emulator.get_local_address())),
                 None => addresses.extend(shared.endpoint.addr().ip_addrs().map(ToString::to_string)),
             }
         }

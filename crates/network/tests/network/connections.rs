@@ -40,7 +40,8 @@ async fn reaches_a_restarted_peer_that_does_not_dial() {
             sender.deliver_text(&mut receiver, "before").await;
             let mut config = build_config(2);
             if has_same_address {
-                config.listen = receiver.network.get_local_addresses()[0].parse().unwrap();
+                config.listen =
+                    receiver.network.get_local_addresses()[0].trim_start_matches("emulated://").parse().unwrap();
             }
             let id = receiver.id;
             drop(receiver);
