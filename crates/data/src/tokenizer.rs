@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokenizers::decoders::Decoder;
+use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::chat::{self, ChatMessage};
 use crate::error::{DataError, WithPath};
@@ -63,11 +65,9 @@ impl Tokenizer {
     }
 
     pub(crate) fn load_with_config(path: &Path, config: TokenizerConfig) -> Result<Self, DataError> {
-        let describe_error = |error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}"));
-        let mut model = tokenizers::Tokenizer::from_bytes(fs::read(path).with_path(path)?).map_err(describe_error)?;
-        // Some files configure truncation or padding, which would silently change documents and prompts.
-        model.with_padding(None).with_truncation(None).map_err(describe_error)?;
-        let vocabulary_size = model.get_vocab(true).into_values().max().map_or(0, |token| token as usize + 1);
+        let model = tokenizers::from_bytes(fs::read(path).with_path(path)?)
+            .map_err(|error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}")))?;
+        let vocabulary_size = model.get_vocab(true).map(|(_, token)| token as usize + 1).max().unwrap_or(0);
         Ok(Self { model: Some(model), config, vocabulary_size })
     }
 
@@ -104,8 +104,11 @@ impl Tokenizer {
 
     pub(crate) fn encode_text(&self, text: &str, add_special_tokens: bool) -> Result<Vec<u32>, DataError> {
         let Some(model) = &self.model else { return Ok(text.bytes().map(u32::from).collect()) };
-        let encoding = model.encode_fast(text, add_special_tokens);
-        Ok(encoding.map_err(|error| DataError::Tokenizer(error.to_string()))?.get_ids().to_vec())
+        // Some files configure truncation or padding, which would silently change documents and prompts.
+        let options =
+            EncodeOptions::default().with_add_special_tokens(add_special_tokens).without_truncation().without_padding();
+        let encodings = model.encode(text, &options).wait().map_err(|error| DataError::Tokenizer(error.to_string()))?;
+        Ok(encodings.iter().flat_map(|encoding| encoding.ids()).copied().collect())
     }
 
     /// Encodes a conversation, followed by the start of the assistant's reply.
@@ -123,9 +126,7 @@ impl Tokenizer {
     pub fn get_token_bytes(&self, token: u32) -> Vec<u8> {
         let Some(model) = &self.model else { return u8::try_from(token).into_iter().collect() };
         let name = model.id_to_token(token).unwrap_or_default();
-        let decoded = if model.get_added_vocabulary().get_added_tokens_decoder().contains_key(&token) {
-            None
-        } else if matches!(model.get_decoder(), Some(tokenizers::DecoderWrapper::ByteLevel(_))) {
+        let decoded = if matches!(model.get_decoder(), Some(Decoder::ByteLevel(_))) {
             name.chars().map(decode_byte_level_character).collect()
         } else {
             let fallback_byte = name.strip_prefix("<0x").and_then(|rest| hex::decode(rest.strip_suffix('>')?).ok());
@@ -137,7 +138,9 @@ impl Tokenizer {
     /// Decodes `tokens` without special tokens. Invalid UTF-8 becomes U+FFFD, and unknown tokens are skipped.
     pub fn decode(&self, tokens: &[u32]) -> Result<String, DataError> {
         match &self.model {
-            Some(model) => model.decode(tokens, true).map_err(|error| DataError::Tokenizer(error.to_string())),
+            Some(model) => model
+                .decode(tokens, &DecodeOptions::default().with_skip_special_tokens(true))
+                .map_err(|error| DataError::Tokenizer(error.to_string())),
             None => {
                 let bytes: Vec<u8> = tokens.iter().filter_map(|&token| token.try_into().ok()).collect();
                 Ok(String::from_utf8_lossy(&bytes).into_owned())

@@ -62,7 +62,10 @@ fn sample_is_the_same_for_every_thread_count() {
         let fixture = Fixture::new();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         let dataset = pool.install(|| fixture.open_prepared(&PrepareOptions::default())).unwrap();
-        assert_eq!(hex::encode(dataset.get_manifest().unwrap().get_digest()), "da2bdc039df091bcfd26256ad7b525310f08917bc2240c130a2b822e3ad04a3e");
+        assert_eq!(
+            hex::encode(dataset.get_manifest().unwrap().get_digest()),
+            "da2bdc039df091bcfd26256ad7b525310f08917bc2240c130a2b822e3ad04a3e"
+        );
     }
 }
 

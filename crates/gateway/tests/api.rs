@@ -1,0 +1,155 @@
+//! The OpenAI API's requests and responses.
+
+mod common;
+
+use common::{AUTHORIZATION, ScriptedBackend, Server, read_response};
+use serde_json::{Value, json};
+use shapeshift_gateway::{GatewayConfig, Outcome};
+
+async fn start_server(text: &str) -> Server {
+    Server::start_gateway(ScriptedBackend::from_text(text), GatewayConfig::default()).await
+}
+
+#[tokio::test]
+async fn completion_reports_text_usage_log_probabilities_and_version() {
+    let server = start_server("aé and more").await;
+    let request = json!({
+        "model": "any", "prompt": "hi", "max_tokens": 4, "logprobs": 0, "temperature": 0.5, "top_p": 0.25, "seed": -1,
+        "n": 1, "presence_penalty": 0.0, "stop": null,
+    });
+    let body = server.post_json("/v1/completions", request).await.parse_json();
+    assert_eq!((&body["object"], &body["step"], &body["epoch"]), (&json!("text_completion"), &json!(7), &json!(3)));
+    assert_eq!(body["usage"], json!({"prompt_tokens": 2, "completion_tokens": 4, "total_tokens": 6}));
+    let log_probabilities = json!({
+        "tokens": ["a", "bytes:\\xc3", "bytes:\\xa9", " "], "token_ids": [97, 195, 169, 32],
+        "token_logprobs": [-0.5, -0.5, -0.5, -0.5], "text_offset": [0, 1, 1, 2], "top_logprobs": null,
+    });
+    assert_eq!(
+        body["choices"],
+        json!([{"index": 0, "text": "aé ", "finish_reason": "length", "logprobs": log_probabilities}])
+    );
+    let sent = server.backend.requests.lock().unwrap().remove(0);
+    assert_eq!((sent.prompt, sent.temperature, sent.top_p, sent.seed), (vec![104, 105], 0.5, 0.25, u64::MAX));
+    assert_eq!(server.wait_for_outcomes().await, [Outcome::Completed { token_count: 4 }]);
+}
+
+#[tokio::test]
+async fn stream_keeps_characters_whole_and_withholds_stop_strings() {
+    let server = start_server("日本E!END after").await;
+    let request =
+        json!({"prompt": [[1, 2]], "stop": ["END"], "stream": true, "stream_options": {"include_usage": true}});
+    let (mut events, is_done) = server.post_json("/v1/completions", request).await.parse_events();
+    assert!(is_done);
+    assert_eq!(events.pop().unwrap()["usage"]["completion_tokens"], 11);
+    let get_column = |name: &str| events.iter().map(|event| event["choices"][0][name].clone()).collect::<Vec<_>>();
+    assert_eq!(get_column("text"), ["", "", "日", "", "", "本", "", "E!", "", "", ""]);
+    assert_eq!(get_column("finish_reason"), [vec![Value::Null; 10], vec![json!("stop")]].concat());
+    assert_eq!(server.wait_for_outcomes().await, [Outcome::Completed { token_count: 11 }]);
+}
+
+#[tokio::test]
+async fn chat_uses_the_plain_template_and_ends_at_the_next_turn() {
+    let server = start_server("Hello\nUser: more").await;
+    let mut request = json!({"logprobs": true, "messages": [
+        {"role": "developer", "content": "Be brief"}, {"role": "user", "content": [{"type": "text", "text": "Hi"}]},
+    ]});
+    let body = server.post_json("/v1/chat/completions", request.clone()).await.parse_json();
+    let choice = &body["choices"][0];
+    assert_eq!((&choice["message"]["content"], &choice["finish_reason"]), (&json!("Hello"), &json!("stop")));
+    let expected = json!({"token": "H", "token_id": 72, "logprob": -0.5, "bytes": [72], "top_logprobs": []});
+    assert_eq!(choice["logprobs"]["content"][0], expected);
+    let sent = server.backend.requests.lock().unwrap().remove(0);
+    assert_eq!(sent.prompt, b"System: Be brief\nUser: Hi\nAssistant:".map(u32::from));
+    assert_eq!(sent.max_token_count, 64 - sent.prompt.len());
+
+    request["stream"] = json!(true);
+    let (events, _) = server.post_json("/v1/chat/completions", request).await.parse_events();
+    assert_eq!(events[0]["object"], "chat.completion.chunk");
+    assert_eq!(events[0]["choices"][0]["delta"], json!({"role": "assistant", "content": "H"}));
+    assert_eq!(events[1]["choices"][0]["delta"], json!({"content": "e"}));
+}
+
+#[tokio::test]
+async fn invalid_parameter_is_named_and_never_reaches_the_backend() {
+    let server = start_server("text").await;
+    for (name, value, expected_code) in [
+        ("prompt", json!(null), "missing_required_parameter"),
+        ("prompt", json!(""), "invalid_value"),
+        ("prompt", json!([256]), "invalid_value"),
+        ("prompt", json!(["a", "b"]), "invalid_value"),
+        ("prompt", json!("a".repeat(64)), "context_length_exceeded"),
+        ("max_tokens", json!(64), "context_length_exceeded"),
+        ("max_tokens", json!(0), "invalid_value"),
+        ("temperature", json!(2.5), "invalid_value"),
+        ("temperature", json!(1e300), "invalid_value"),
+        ("top_p", json!("high"), "invalid_value"),
+        ("stop", json!("a".repeat(257)), "invalid_value"),
+        ("logprobs", json!(5), "invalid_value"),
+        ("n", json!(2), "unsupported_parameter"),
+        ("echo", json!(true), "unsupported_parameter"),
+        ("top_k", json!(40), "unsupported_parameter"),
+        ("messages", json!([]), "invalid_value"),
+        ("messages", json!([{"role": "tool", "content": "a"}]), "invalid_value"),
+        ("messages", json!([{"role": "user", "content": [{"type": "image_url"}]}]), "invalid_value"),
+    ] {
+        let (path, mut request) = if name == "messages" {
+            ("/v1/chat/completions", json!({}))
+        } else {
+            ("/v1/completions", json!({"prompt": "a"}))
+        };
+        request[name] = value;
+        let response = server.post_json(path, request).await;
+        let error = &response.parse_json()["error"];
+        assert_eq!((response.status, &error["code"]), (400, &json!(expected_code)), "{error}");
+        assert!(error["param"].as_str().unwrap().starts_with(name), "{error}");
+    }
+    assert!(server.backend.requests.lock().unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn every_route_answers_in_openai_format() {
+    let server = start_server("text").await;
+    for (request_line, headers, expected_status, pointer, expected) in [
+        ("GET /v1/models", AUTHORIZATION, 200, "/data/0/id", "org/model"),
+        ("GET /v1/models/org/model", AUTHORIZATION, 200, "/id", "org/model"),
+        ("GET /v1/models/other", AUTHORIZATION, 404, "/error/code", "model_not_found"),
+        ("GET /v1/models", "", 401, "/error/code", "invalid_api_key"),
+        ("POST /v1/completions", "Authorization: Bearer wrong\r\n", 401, "/error/code", "invalid_api_key"),
+        ("POST /v1/completions", AUTHORIZATION, 400, "/error/code", "invalid_json"),
+        ("GET /v1/completions", AUTHORIZATION, 405, "/error/code", "method_not_allowed"),
+        ("POST /v1/embeddings", AUTHORIZATION, 404, "/error/code", "unknown_url"),
+    ] {
+        let response = read_response(server.send_request(request_line, headers, "").await).await;
+        assert_eq!(
+            (response.status, response.parse_json().pointer(pointer)),
+            (expected_status, Some(&json!(expected)))
+        );
+        assert!(response.headers.contains("content-type: application/json"));
+    }
+}
+
+#[tokio::test]
+async fn idempotency_key_fixes_the_request_id_and_seed_for_one_member() {
+    let server = start_server("text").await;
+    for (headers, body) in [
+        ("Authorization: Bearer key1\r\nIdempotency-Key: a\r\n", r#"{"prompt": "a", "max_tokens": 1}"#),
+        ("Authorization: Bearer key1\r\nIdempotency-Key: a\r\n", r#"{"max_tokens":1,"prompt":"a","stream":true}"#),
+        ("Authorization: Bearer key2\r\nIdempotency-Key: a\r\n", r#"{"prompt": "b", "max_tokens": 1}"#),
+        (AUTHORIZATION, r#"{"prompt": "a", "max_tokens": 1}"#),
+        (AUTHORIZATION, r#"{"prompt": "a", "max_tokens": 1}"#),
+    ] {
+        assert_eq!(read_response(server.send_request("POST /v1/completions", headers, body).await).await.status, 200);
+    }
+    let requests = server.backend.requests.lock().unwrap();
+    let compare_requests = |first: usize, second: usize| {
+        let (first, second) = (&requests[first], &requests[second]);
+        [
+            first.request_id == second.request_id,
+            first.seed == second.seed,
+            first.request_digest == second.request_digest,
+        ]
+    };
+    assert_eq!(compare_requests(0, 1), [true, true, true]);
+    assert_eq!(compare_requests(0, 2), [false, false, false]);
+    assert_eq!(compare_requests(3, 4), [false, false, true]);
+}

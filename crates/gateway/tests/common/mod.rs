@@ -1,0 +1,130 @@
+//! A scripted backend and a minimal HTTP client.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use serde_json::Value;
+use shapeshift_data::Tokenizer;
+use shapeshift_gateway::{Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub type TokenResult = Result<GeneratedToken, Refusal>;
+
+/// Answers every request with the same tokens. Every API key that starts with `key` is valid.
+#[derive(Default)]
+pub struct ScriptedBackend {
+    pub script: Vec<TokenResult>,
+    pub context_length: Option<usize>,
+    /// If set, token channels stay open after the script.
+    pub open_channels: Option<Mutex<Vec<mpsc::UnboundedSender<TokenResult>>>>,
+    pub settlement_refusal: Option<Refusal>,
+    pub requests: Mutex<Vec<GenerationRequest>>,
+    pub outcomes: watch::Sender<Vec<Outcome>>,
+}
+
+impl ScriptedBackend {
+    /// Scripts one token of step 7 and epoch 3 for each byte of `text`.
+    pub fn from_text(text: &str) -> Self {
+        let create_token =
+            |byte: u8| Ok(GeneratedToken { token: byte.into(), log_probability: -0.5, step: 7, epoch: 3 });
+        Self { script: text.bytes().map(create_token).collect(), ..Self::default() }
+    }
+}
+
+impl Backend for ScriptedBackend {
+    fn get_model(&self) -> Result<ServedModel, Refusal> {
+        let context_length = self.context_length.unwrap_or(64);
+        Ok(ServedModel { name: "org/model".into(), context_length, tokenizer: Arc::new(Tokenizer::for_bytes()) })
+    }
+
+    fn authenticate(&self, api_key: &str) -> Result<(), Refusal> {
+        api_key.starts_with("key").then_some(()).ok_or(Refusal::InvalidApiKey)
+    }
+
+    fn start_generation(&self, request: GenerationRequest) -> mpsc::UnboundedReceiver<TokenResult> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.script.iter().take(request.max_token_count).for_each(|token| sender.send(token.clone()).unwrap());
+        if let Some(channels) = &self.open_channels {
+            channels.lock().unwrap().push(sender);
+        }
+        self.requests.lock().unwrap().push(request);
+        receiver
+    }
+
+    fn finish_generation(&self, _: u64, outcome: Outcome) -> oneshot::Receiver<Result<(), Refusal>> {
+        self.outcomes.send_modify(|outcomes| outcomes.push(outcome));
+        let (sender, receiver) = oneshot::channel();
+        sender.send(self.settlement_refusal.clone().map_or(Ok(()), Err)).unwrap();
+        receiver
+    }
+
+    fn get_status(&self) -> Value {
+        Value::Null
+    }
+}
+
+/// A gateway on a loopback port.
+pub struct Server {
+    pub backend: Arc<ScriptedBackend>,
+    address: SocketAddr,
+}
+
+pub struct Response {
+    pub status: u16,
+    pub headers: String,
+    pub body: String,
+}
+
+impl Server {
+    pub async fn start_gateway(backend: ScriptedBackend, config: GatewayConfig) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server = Self { backend: Arc::new(backend), address: listener.local_addr().unwrap() };
+        tokio::spawn(shapeshift_gateway::serve(listener, server.backend.clone(), config));
+        server
+    }
+
+    pub async fn send_raw(&self, text: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(self.address).await.unwrap();
+        stream.write_all(text.as_bytes()).await.unwrap();
+        stream
+    }
+
+    /// Uses HTTP/1.0, so that a response is not chunked and ends with its connection.
+    pub async fn send_request(&self, method_and_path: &str, headers: &str, body: &str) -> TcpStream {
+        self.send_raw(&format!("{method_and_path} HTTP/1.0\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len()))
+            .await
+    }
+
+    pub async fn post_json(&self, path: &str, body: Value) -> Response {
+        read_response(self.send_request(&format!("POST {path}"), AUTHORIZATION, &body.to_string()).await).await
+    }
+
+    /// Waits until a generation has finished, and returns every outcome.
+    pub async fn wait_for_outcomes(&self) -> Vec<Outcome> {
+        self.backend.outcomes.subscribe().wait_for(|outcomes| !outcomes.is_empty()).await.unwrap().clone()
+    }
+}
+
+pub const AUTHORIZATION: &str = "Authorization: Bearer key\r\n";
+
+pub async fn read_response(mut stream: TcpStream) -> Response {
+    let mut text = String::new();
+    stream.read_to_string(&mut text).await.unwrap();
+    let (headers, body) = text.split_once("\r\n\r\n").unwrap();
+    Response { status: headers[9..12].parse().unwrap(), headers: headers.into(), body: body.into() }
+}
+
+impl Response {
+    pub fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.body).unwrap()
+    }
+
+    /// Returns the JSON events of a stream, and whether `[DONE]` ends it.
+    pub fn parse_events(&self) -> (Vec<Value>, bool) {
+        let payloads =
+            self.body.lines().filter_map(|line| line.strip_prefix("data: ")).filter(|data| *data != "[DONE]");
+        (payloads.map(|data| serde_json::from_str(data).unwrap()).collect(), self.body.ends_with("data: [DONE]\n\n"))
+    }
+}

@@ -1,0 +1,117 @@
+//! Refusals, interrupted answers, and clients that stall or disconnect.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{AUTHORIZATION, ScriptedBackend, Server, read_response};
+use serde_json::json;
+use shapeshift_gateway::{GatewayConfig, GeneratedToken, Outcome, Refusal};
+use tokio::io::AsyncReadExt;
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+
+fn create_stalled_backend(text: &str) -> ScriptedBackend {
+    ScriptedBackend { open_channels: Some(Default::default()), ..ScriptedBackend::from_text(text) }
+}
+
+#[tokio::test]
+async fn refusal_is_an_http_error_even_for_a_stream() {
+    for (refusal, expected_status, expected_header) in [
+        (Refusal::Unavailable("reason".into()), 503, "retry-after: "),
+        (Refusal::RateLimited("reason".into()), 429, "retry-after: "),
+        (Refusal::InsufficientQuota("reason".into()), 429, "x-should-retry: false"),
+        (Refusal::IdempotencyConflict("reason".into()), 409, "application/json"),
+    ] {
+        let backend = ScriptedBackend { script: vec![Err(refusal)], ..Default::default() };
+        let server = Server::start_gateway(backend, GatewayConfig::default()).await;
+        let response = server.post_json("/v1/completions", json!({"prompt": "a", "stream": true})).await;
+        assert_eq!((response.status, &response.parse_json()["error"]["message"]), (expected_status, &json!("reason")));
+        assert!(response.headers.contains(expected_header), "{}", response.headers);
+        assert_eq!(server.wait_for_outcomes().await, [Outcome::Failed { token_count: 0 }]);
+    }
+}
+
+#[tokio::test]
+async fn interrupted_answer_is_never_reported_as_complete() {
+    let append_result = |result| {
+        let mut backend = ScriptedBackend::from_text("ab");
+        backend.script.push(result);
+        backend
+    };
+    let refusal = Refusal::Unavailable("stage 5 is missing".into());
+    let failed = Outcome::Failed { token_count: 2 };
+    for (backend, expected_message, expected_outcome) in [
+        (ScriptedBackend::from_text("ab"), "interrupted after 2 tokens", failed),
+        (create_stalled_backend("ab"), "token_timeout", failed),
+        (append_result(Err(refusal.clone())), "stage 5 is missing", failed),
+        (
+            append_result(Ok(GeneratedToken { token: 99, log_probability: 0.0, step: 7, epoch: 4 })),
+            "(7, 4), expected (7, 3)",
+            failed,
+        ),
+        (
+            ScriptedBackend { settlement_refusal: Some(refusal), ..ScriptedBackend::from_text("abc") },
+            "stage 5 is missing",
+            Outcome::Completed { token_count: 3 },
+        ),
+    ] {
+        let server =
+            Server::start_gateway(backend, GatewayConfig { token_timeout: SHORT_TIMEOUT, ..Default::default() }).await;
+        let response = server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 3})).await;
+        assert!(response.status >= 500 && response.body.contains(expected_message), "{}", response.body);
+        let response =
+            server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 3, "stream": true})).await;
+        let (events, is_done) = response.parse_events();
+        assert_eq!((events.len(), is_done), (3, false));
+        assert!(events.iter().all(|event| event["choices"][0]["finish_reason"].is_null()));
+        assert!(events[2]["error"]["message"].as_str().unwrap().contains(expected_message));
+        assert_eq!(server.wait_for_outcomes().await, [expected_outcome; 2]);
+    }
+}
+
+#[tokio::test]
+async fn disconnect_cancels_the_generation() {
+    for is_streaming in [false, true] {
+        let server = Server::start_gateway(create_stalled_backend("ab"), GatewayConfig::default()).await;
+        let body = json!({"prompt": "a", "stream": is_streaming}).to_string();
+        let connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body).await;
+        while server.backend.requests.lock().unwrap().is_empty() {
+            tokio::task::yield_now().await;
+        }
+        drop(connection);
+        assert_eq!(server.wait_for_outcomes().await, [Outcome::Cancelled { token_count: 2 }]);
+    }
+}
+
+#[tokio::test]
+async fn client_that_stops_reading_is_disconnected() {
+    // The stream is about 60 MB, far more than the socket buffers hold.
+    let token_count = 250_000;
+    let backend =
+        ScriptedBackend { context_length: Some(1 << 20), ..ScriptedBackend::from_text(&"a".repeat(token_count)) };
+    let server =
+        Server::start_gateway(backend, GatewayConfig { client_timeout: SHORT_TIMEOUT, ..Default::default() }).await;
+    let body = json!({"prompt": "a", "stream": true, "max_tokens": token_count}).to_string();
+    let _connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body).await;
+    assert!(matches!(server.wait_for_outcomes().await[..], [Outcome::Cancelled { .. }]));
+}
+
+#[tokio::test]
+async fn incomplete_request_times_out() {
+    let config = GatewayConfig { client_timeout: SHORT_TIMEOUT, ..Default::default() };
+    let server = Server::start_gateway(ScriptedBackend::default(), config).await;
+    let head = format!("POST /v1/completions HTTP/1.0\r\n{AUTHORIZATION}");
+    assert_eq!(read_response(server.send_raw(&format!("{head}Content-Length: 9\r\n\r\n{{")).await).await.status, 408);
+    assert_eq!(server.send_raw(&head).await.read(&mut [0; 1]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn oversized_body_and_excess_connection_are_refused() {
+    let config = GatewayConfig { max_request_bytes: 32, max_connection_count: 4, ..Default::default() };
+    let server = Server::start_gateway(ScriptedBackend::default(), config).await;
+    assert_eq!(server.post_json("/v1/completions", json!({"prompt": "a".repeat(32)})).await.status, 413);
+    let _idle_connections = [server.send_raw("").await, server.send_raw("").await];
+    let response = server.post_json("/v1/completions", json!({"prompt": "a"})).await;
+    assert!(response.status == 503 && response.body.contains("too many connections"), "{}", response.body);
+}
