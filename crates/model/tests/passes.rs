@@ -1,0 +1,278 @@
+//! Bit-level properties and input validation of the passes. `tests/python` compares their values with PyTorch's.
+
+use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
+use shapeshift_model::{
+    GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights,
+    TrainingPrecision,
+};
+
+/// A ragged shape with grouped-query attention, two blocks in the first stage and one in the second.
+fn create_config() -> ModelConfig {
+    ModelConfig {
+        stage_count: 2,
+        block_count: Some(3),
+        width: 72,
+        ffn_width: 101,
+        head_count: 4,
+        key_value_head_count: Some(2),
+        sequence_length: 45,
+        vocabulary_size: 53,
+        training_precision: TrainingPrecision::F32,
+        ..ModelConfig::default()
+    }
+}
+
+fn generate_tokens(count: usize, salt: usize) -> Vec<u32> {
+    (0..count).map(|index| ((index * index + 11 * salt) % 53) as u32).collect()
+}
+
+fn get_bits(values: &[f32]) -> Vec<u32> {
+    values.iter().map(|value| value.to_bits()).collect()
+}
+
+/// One request's new tokens, and their parents unless they form a chain.
+type NewRows<'a> = (&'a [u32], Option<&'a [Option<u32>]>);
+
+struct TwoStageModel([StageState; 2]);
+
+impl TwoStageModel {
+    fn new(config: &ModelConfig) -> Self {
+        Self([0, 1].map(|index| StageState::initialize(config, index, &Seed::derive_stage_seed(1, index))))
+    }
+
+    fn get_stages(&self) -> [&StageWeights; 2] {
+        self.0.each_ref().map(StageState::get_weights)
+    }
+
+    fn create_caches(&self) -> [KeyValueCache; 2] {
+        self.get_stages().map(KeyValueCache::new)
+    }
+
+    /// Returns the loss and both stages' gradients, accumulated over `microbatches`.
+    fn compute_gradients(&self, microbatches: &[&[u32]]) -> (f64, [GradientSum; 2]) {
+        let [first, last] = self.get_stages();
+        let (mut total_loss, mut sums) = (0.0, [first, last].map(GradientSum::new));
+        for tokens in microbatches {
+            let targets: Vec<u32> = tokens.iter().map(|token| (token + 1) % 53).collect();
+            let (activations, tape) = first.forward(StageInput::Tokens(tokens)).unwrap();
+            let (loss, gradient, weight_tape) =
+                last.compute_loss(StageInput::Activations(&activations), &targets, 0.01).unwrap();
+            last.accumulate_gradient(weight_tape, &mut sums[1]);
+            first.accumulate_gradient(first.backward(tape, &gradient).unwrap().1, &mut sums[0]);
+            total_loss += loss;
+        }
+        (total_loss, sums)
+    }
+
+    /// Returns the bits of each request's logits.
+    fn infer_batch(
+        &self,
+        caches: &mut [[KeyValueCache; 2]],
+        batch: &[NewRows],
+        first_output_row: usize,
+    ) -> Vec<Vec<u32>> {
+        let mut outputs: Vec<Vec<f32>> = Vec::new();
+        for (stage_index, weights) in self.get_stages().into_iter().enumerate() {
+            let requests = caches.iter_mut().zip(batch).enumerate().map(|(index, (caches, &(tokens, parents)))| {
+                let input = outputs.get(index).map_or(StageInput::Tokens(tokens), |rows| StageInput::Activations(rows));
+                InferenceRequest { cache: &mut caches[stage_index], input, parents, first_output_row }
+            });
+            outputs = weights.infer(&mut requests.collect::<Vec<_>>()).unwrap();
+        }
+        outputs.iter().map(|logits| get_bits(logits)).collect()
+    }
+
+    /// Returns the bits of every token's logits, from one call per token.
+    fn decode_tokens(&self, tokens: &[u32]) -> Vec<u32> {
+        let mut caches = [self.create_caches()];
+        tokens.chunks(1).flat_map(|token| self.infer_batch(&mut caches, &[(token, None)], 0).concat()).collect()
+    }
+}
+
+#[test]
+fn passes_have_the_same_bits_on_every_instruction_set_and_thread_count() {
+    // The second shape has an inner dimension above 1,024, and is large enough for threads in products and attention.
+    let long_config = ModelConfig { block_count: Some(1), ffn_width: 1350, sequence_length: 700, ..create_config() };
+    for config in [ModelConfig { boundary_width: Some(19), ..create_config() }, long_config] {
+        let tokens = generate_tokens(config.sequence_length, 0);
+        let compute_results = || {
+            let model = TwoStageModel::new(&config);
+            let (loss, sums) = model.compute_gradients(&[&tokens]);
+            let logits = model.infer_batch(&mut [model.create_caches()], &[(&tokens, None)], 0);
+            (loss.to_bits(), sums.map(|sum| get_bits(sum.as_slice())), logits)
+        };
+        let expected = compute_results();
+        for (instruction_set, thread_count) in InstructionSet::list_supported().into_iter().zip([2, 3, 1, 5]) {
+            let actual = run_on_instruction_set(instruction_set, thread_count, compute_results);
+            assert!(actual == expected, "{instruction_set:?} with thread_count {thread_count}, for {config:?}");
+        }
+    }
+}
+
+#[test]
+fn f32_gradients_do_not_depend_on_the_microbatch_size() {
+    let (model, tokens) = (TwoStageModel::new(&create_config()), generate_tokens(3 * 45, 0));
+    assert_eq!(model.compute_gradients(&[&tokens]).1, model.compute_gradients(&[&tokens[..45], &tokens[45..]]).1);
+}
+
+#[test]
+fn released_packed_matrices_are_made_again() {
+    let (model, tokens) = (TwoStageModel::new(&create_config()), generate_tokens(45, 0));
+    let expected = model.compute_gradients(&[&tokens]);
+    model.get_stages().into_iter().for_each(StageWeights::release_packed_matrices);
+    assert_eq!(model.compute_gradients(&[&tokens]), expected);
+}
+
+#[test]
+fn evaluation_has_the_bits_of_decoding_in_either_training_precision() {
+    for training_precision in [TrainingPrecision::F32, TrainingPrecision::Bf16] {
+        let (model, tokens) =
+            (TwoStageModel::new(&ModelConfig { training_precision, ..create_config() }), generate_tokens(45, 0));
+        let [first, last] = model.get_stages();
+        let activations = first.evaluate(StageInput::Tokens(&tokens)).unwrap();
+        assert_eq!(
+            get_bits(&last.evaluate(StageInput::Activations(&activations)).unwrap()),
+            model.decode_tokens(&tokens)
+        );
+    }
+}
+
+#[test]
+fn logits_do_not_depend_on_batching_or_chunking() {
+    for (width, boundary_width) in [(72, None), (128, Some(24))] {
+        let model = TwoStageModel::new(&ModelConfig { width, boundary_width, ..create_config() });
+        // Three calls each, so that two of the contexts exceed sequence_length.
+        let prompts = [3, 51, 600].map(|length| generate_tokens(length, length));
+        let mut caches = [(); 3].map(|()| model.create_caches());
+        let mut logits = vec![Vec::new(); 3];
+        for call_index in 0..3 {
+            let batch =
+                prompts.each_ref().map(|tokens| (tokens.chunks(tokens.len() / 3).nth(call_index).unwrap(), None));
+            logits.iter_mut().zip(model.infer_batch(&mut caches, &batch, 0)).for_each(|(all, new)| all.extend(new));
+        }
+        assert!(logits == prompts.map(|tokens| model.decode_tokens(&tokens)));
+    }
+}
+
+#[test]
+fn first_output_row_skips_only_earlier_logits() {
+    let (model, tokens) = (TwoStageModel::new(&create_config()), generate_tokens(9, 0));
+    let logits =
+        model.infer_batch(&mut [(); 2].map(|()| model.create_caches()), &[(&tokens[..7], None), (&tokens, None)], 7);
+    assert_eq!(logits, [&[], &model.decode_tokens(&tokens)[7 * 53..]]);
+    assert_eq!(model.infer_batch(&mut [model.create_caches()], &[(&tokens, None)], 9), [[0u32; 0]]);
+}
+
+#[test]
+fn tree_rows_and_retained_paths_have_the_bits_of_plain_decoding() {
+    let model = TwoStageModel::new(&create_config());
+    let (mut context, mut caches) = (Vec::new(), [model.create_caches()]);
+    // Two roots and interleaved branches, over several query blocks.
+    let parents: Vec<Option<u32>> = (0..37u32).map(|row| row.checked_sub(2 + row % 3)).collect();
+    let collect_path = |row: u32| {
+        let path: Vec<u32> = std::iter::successors(Some(row), |&child| parents[child as usize]).collect();
+        path.into_iter().rev().collect::<Vec<_>>()
+    };
+    for accepted_row in [36, 1, 35, 20, 34] {
+        let tokens = generate_tokens(parents.len(), context.len());
+        let logits = model.infer_batch(&mut caches, &[(&tokens, Some(&parents))], 0).concat();
+        let extend_context =
+            |row| [context.clone(), collect_path(row).iter().map(|&row| tokens[row as usize]).collect()].concat();
+        for (row, row_logits) in (0..).zip(logits.chunks(53)) {
+            assert!(model.decode_tokens(&extend_context(row)).ends_with(row_logits), "row {row} after {context:?}");
+        }
+        context = extend_context(accepted_row);
+        for cache in &mut caches[0] {
+            cache.retain_path(&collect_path(accepted_row)).unwrap();
+            assert_eq!(cache.get_position_count(), context.len());
+        }
+    }
+}
+
+#[test]
+fn undone_non_finite_rows_leave_no_trace_in_the_cache() {
+    let model = TwoStageModel::new(&create_config());
+    let weights = model.get_stages()[1];
+    let infer_rows = |cache: &mut KeyValueCache, rows: &[f32]| {
+        let request =
+            InferenceRequest { cache, input: StageInput::Activations(rows), parents: None, first_output_row: 0 };
+        get_bits(&weights.infer(&mut [request]).unwrap()[0])
+    };
+    let mut cache = KeyValueCache::new(weights);
+    infer_rows(&mut cache, &[1.0; 72]);
+    let expected = infer_rows(&mut cache.clone(), &[0.5; 72]);
+    infer_rows(&mut cache, &[f32::NAN; 5 * 72]);
+    cache.retain_path(&[]).unwrap();
+    assert_eq!(infer_rows(&mut cache, &[0.5; 72]), expected);
+}
+
+fn assert_error<T>(result: Result<T, ModelError>, expected: &str) {
+    let message = result.err().expect("the input is invalid").to_string();
+    assert!(message.contains(expected), "{message:?} does not contain {expected:?}");
+}
+
+#[test]
+fn invalid_training_inputs_are_refused() {
+    let (model, tokens, rows) = (TwoStageModel::new(&create_config()), generate_tokens(45, 0), vec![0.5; 45 * 72]);
+    let [first, last] = model.get_stages();
+    assert_error(first.forward(StageInput::Tokens(&[])), "row_count is 0");
+    assert_error(first.forward(StageInput::Tokens(&tokens[..44])), "row_count 44 is not a multiple");
+    assert_error(first.forward(StageInput::Tokens(&[53; 45])), "token 53");
+    assert_error(first.forward(StageInput::Activations(&rows)), "expected tokens");
+    assert_error(first.compute_loss(StageInput::Tokens(&tokens), &tokens, 1.0), "only the last stage");
+    assert_error(last.forward(StageInput::Activations(&rows)), "not forward");
+    assert_error(last.evaluate(StageInput::Tokens(&tokens)), "expected activations");
+    assert_error(last.evaluate(StageInput::Activations(&rows[1..])), "boundary_width 72");
+    assert_error(last.compute_loss(StageInput::Activations(&rows), &tokens[1..], 1.0), "targets has length 44");
+    assert_error(last.compute_loss(StageInput::Activations(&rows), &[60; 45], 1.0), "token 60");
+    let create_tape = || first.forward(StageInput::Tokens(&tokens)).unwrap().1;
+    assert_error(first.backward(create_tape(), &rows[72..]), "output_gradient has length");
+    assert_error(last.backward(create_tape(), &rows), "from stage 0");
+}
+
+#[test]
+fn invalid_inference_requests_change_no_cache() {
+    let model = TwoStageModel::new(&create_config());
+    let (last, [mut first_cache, mut cache]) = (model.get_stages()[1], model.create_caches());
+    let infer_rows = |cache: &mut KeyValueCache, parents: Option<&[Option<u32>]>, first_output_row| {
+        let (input, mut valid_cache) = (StageInput::Activations(&[0.5; 2 * 72]), KeyValueCache::new(last));
+        let result = last.infer(&mut [
+            InferenceRequest { cache: &mut valid_cache, input, parents: None, first_output_row: 0 },
+            InferenceRequest { cache, input, parents, first_output_row },
+        ]);
+        assert_eq!(valid_cache.get_position_count(), if result.is_ok() { 2 } else { 0 });
+        result
+    };
+    assert_error(infer_rows(&mut first_cache, None, 0), "from stage 0");
+    assert_error(infer_rows(&mut cache, None, 3), "first_output_row 3");
+    assert_error(infer_rows(&mut cache, Some(&[None]), 0), "parents has length 1");
+    assert_error(infer_rows(&mut cache, Some(&[None, Some(1)]), 0), "below its own row");
+    infer_rows(&mut cache, Some(&[None, None]), 0).unwrap();
+    assert_error(infer_rows(&mut cache, None, 0), "needs retain_path");
+    assert_error(cache.retain_path(&[0, 1]), "row 1 does not follow");
+    assert_error(cache.retain_path(&[2]), "row 2 does not follow");
+    assert_eq!(cache.get_position_count(), 2);
+    assert_eq!(last.infer(&mut []), Ok(Vec::new()));
+}
+
+#[test]
+fn invalid_configurations_name_the_parameter() {
+    let config = create_config();
+    config.validate().unwrap();
+    assert_error(ModelConfig { stage_count: 0, ..config }.validate(), "stage_count = 0");
+    assert_error(ModelConfig { head_count: 0, ..config }.validate(), "head_count = 0");
+    assert_error(ModelConfig { width: 68, ..config }.validate(), "width = 68");
+    assert_error(ModelConfig { key_value_head_count: Some(3), ..config }.validate(), "key_value_head_count = 3");
+    assert_error(ModelConfig { boundary_width: Some(73), ..config }.validate(), "boundary_width = 73");
+    assert_error(ModelConfig { rope_theta: f32::NAN, ..config }.validate(), "rope_theta = NaN");
+}
+
+#[test]
+fn blocks_are_spread_evenly_and_in_order() {
+    for (stage_count, block_count) in [(32, 30), (32, 32), (5, 2), (3, 10), (1, 4)] {
+        let config = ModelConfig { stage_count, block_count: Some(block_count), ..ModelConfig::default() };
+        let ranges: Vec<_> = (0..stage_count).map(|stage_index| config.get_stage_blocks(stage_index)).collect();
+        assert!(ranges.iter().all(|range| range.len() <= block_count.div_ceil(stage_count)));
+        assert!(ranges.into_iter().flatten().eq(0..block_count));
+    }
+}
