@@ -106,7 +106,11 @@ pub mod hex_bytes {
 
     /// Serializes `bytes`.
     pub fn serialize<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() { hex::encode(bytes).serialize(serializer) } else { bytes.serialize(serializer) }
+        if serializer.is_human_readable() {
+            hex::encode(bytes).serialize(serializer)
+        } else {
+            bytes.serialize(serializer)
+        }
     }
 
     /// Deserializes the output of [`serialize`].

@@ -1,4 +1,32 @@
 //! The Shapeshift protocol as state machines without I/O.
+//!
+//! A driver creates one [`Node`], feeds it time and [`Input`]s, and carries out its [`Output`]s. The same code runs on
+//! real sockets and disks and in the simulator. `docs/architecture.md` describes the protocol.
 
 pub mod admission;
+pub mod config;
+mod context;
+pub mod control;
+pub mod encoding;
+pub mod event;
+pub mod genesis;
 pub mod identity;
+pub mod io;
+pub mod ledger;
+pub mod message;
+mod node;
+mod participant;
+pub mod replica;
+pub mod status;
+pub mod version;
+
+pub use config::RunConfig;
+pub use event::Event;
+pub use genesis::Genesis;
+pub use identity::{PublicKey, SecretKey};
+pub use io::{Input, NodeOptions, Output, StoredContents};
+pub use ledger::{Ledger, read_stored_ledger};
+pub use message::Message;
+pub use node::{Node, StartError};
+pub use replica::restore_stored_version;
+pub use status::Status;

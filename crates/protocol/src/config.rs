@@ -1,0 +1,155 @@
+//! The settings of a run. They are part of the genesis, so every node has the same ones.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig};
+
+use crate::admission::{PlacementConfig, PlacementConfigError};
+
+/// Bounds the routing tables and the per-step bookkeeping of a node.
+const MAX_MICROBATCH_COUNT: usize = 1 << 16;
+/// Bounds one activation message, at 4 bytes a value, to 16 MiB.
+const MAX_MICROBATCH_VALUE_COUNT: usize = 1 << 22;
+
+/// Everything that the founders configure.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RunConfig {
+    pub model: ModelConfig,
+    pub optimizer: OptimizerConfig,
+    pub codec: CodecConfig,
+    pub training: TrainingConfig,
+    pub rotation: RotationConfig,
+    pub membership: MembershipConfig,
+    pub placement: PlacementConfig,
+}
+
+/// The batch and the length of the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrainingConfig {
+    /// The total step count. It sets the learning-rate schedule.
+    pub steps: u64,
+    /// Tokens in one step; a multiple of the sequence length.
+    pub batch_tokens: usize,
+    /// Sequences in one message. Every hop of a step waits for one whole microbatch, so small is fast.
+    pub microbatch_sequences: usize,
+    /// How many steps may run ahead of the saved step.
+    pub max_unsaved_steps: u64,
+}
+
+impl Default for TrainingConfig {
+    fn default() -> Self {
+        Self { steps: 300, batch_tokens: 8192, microbatch_sequences: 1, max_unsaved_steps: 2 }
+    }
+}
+
+/// When boundaries are rotated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RotationConfig {
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+}
+
+impl Default for RotationConfig {
+    fn default() -> Self {
+        Self { interval: Duration::from_secs(30) }
+    }
+}
+
+/// How replica sets follow the live population.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MembershipConfig {
+    /// A replica that is absent for this long no longer counts toward its stage's majority.
+    #[serde(with = "humantime_serde")]
+    pub eviction_timeout: Duration,
+}
+
+impl Default for MembershipConfig {
+    fn default() -> Self {
+        Self { eviction_timeout: Duration::from_secs(60) }
+    }
+}
+
+/// A setting that no run can use.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    Model(#[from] ModelError),
+    #[error(transparent)]
+    Placement(#[from] PlacementConfigError),
+    #[error("{name} is {value}, but must be {requirement}")]
+    InvalidValue { name: &'static str, value: String, requirement: String },
+}
+
+fn require(is_met: bool, name: &'static str, value: impl ToString, requirement: &str) -> Result<(), ConfigError> {
+    if is_met {
+        return Ok(());
+    }
+    Err(ConfigError::InvalidValue { name, value: value.to_string(), requirement: requirement.to_owned() })
+}
+
+impl RunConfig {
+    /// Checks every section and the constraints between sections.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.model.validate()?;
+        self.optimizer.validate()?;
+        self.codec.validate()?;
+        let TrainingConfig { batch_tokens, microbatch_sequences, max_unsaved_steps, .. } = self.training;
+        let sequence_length = self.model.sequence_length;
+        require(self.model.stage_count >= 2, "model.stage_count", self.model.stage_count, "at least 2")?;
+        self.placement.validate(self.model.stage_count)?;
+        require(
+            batch_tokens > 0 && batch_tokens.is_multiple_of(sequence_length),
+            "training.batch_tokens",
+            batch_tokens,
+            &format!("a positive multiple of model.sequence_length ({sequence_length})"),
+        )?;
+        let max_sequences = (MAX_MICROBATCH_VALUE_COUNT / (sequence_length * self.model.get_boundary_width())).max(1);
+        require(
+            (1..=max_sequences).contains(&microbatch_sequences),
+            "training.microbatch_sequences",
+            microbatch_sequences,
+            &format!("between 1 and {max_sequences}"),
+        )?;
+        require(
+            self.get_sequences_per_step().div_ceil(microbatch_sequences) <= MAX_MICROBATCH_COUNT,
+            "training.batch_tokens",
+            batch_tokens,
+            &format!("at most {MAX_MICROBATCH_COUNT} microbatches; raise training.microbatch_sequences"),
+        )?;
+        require(
+            (1..=8).contains(&max_unsaved_steps),
+            "training.max_unsaved_steps",
+            max_unsaved_steps,
+            "between 1 and 8",
+        )?;
+        let (interval, eviction_timeout) = (self.rotation.interval, self.membership.eviction_timeout);
+        require(!interval.is_zero(), "rotation.interval", format!("{interval:?}"), "positive")?;
+        require(
+            eviction_timeout >= Duration::from_secs(2),
+            "membership.eviction_timeout",
+            format!("{eviction_timeout:?}"),
+            "at least 2s",
+        )
+    }
+
+    pub fn get_sequences_per_step(&self) -> usize {
+        self.training.batch_tokens / self.model.sequence_length
+    }
+
+    pub fn get_microbatch_count(&self) -> u32 {
+        self.get_sequences_per_step().div_ceil(self.training.microbatch_sequences) as u32
+    }
+
+    /// The indices in the run of the sequences of one microbatch. Steps count from 1.
+    pub fn get_microbatch_sequences(&self, step: u64, microbatch_index: u32) -> Range<u64> {
+        let (step_size, size) = (self.get_sequences_per_step() as u64, self.training.microbatch_sequences as u64);
+        let start = (step - 1) * step_size + u64::from(microbatch_index) * size;
+        start..(start + size).min(step * step_size)
+    }
+}

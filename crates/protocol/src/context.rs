@@ -1,0 +1,161 @@
+//! What every part of a node shares while it handles one input: time, randomness, the ledger and the outputs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::event::Event;
+use crate::identity::{PublicKey, SecretKey};
+use crate::io::{Job, JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, StorageRequest};
+use crate::ledger::{Command, Ledger, MemberId};
+use crate::message::Message;
+
+/// Assumed for a peer whose round trip is not measured yet.
+const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
+
+/// The part of the context that exists before the node is admitted.
+pub(crate) struct Environment {
+    pub now: Instant,
+    start: (Instant, Duration),
+    pub secret_key: SecretKey,
+    pub public_key: PublicKey,
+    pub addresses: Vec<String>,
+    pub rng: ChaCha20Rng,
+    pub links: BTreeMap<PublicKey, LinkState>,
+    /// When tensors were last seen queued for each peer that is in `links`.
+    last_busy_times: BTreeMap<PublicKey, Instant>,
+    pub uplink_bytes_per_second: Option<u64>,
+    pub tape_byte_limit: usize,
+    pub rejected_message_count: u64,
+    pub outputs: VecDeque<Output>,
+    /// Messages that this node has sent to itself.
+    pub loopback: VecDeque<Message>,
+    /// Commands on their way to the coordinator.
+    pub proposals: Vec<Command>,
+    next_request_id: u64,
+}
+
+impl Environment {
+    pub fn new(options: &NodeOptions, now: Instant) -> Self {
+        Self {
+            now,
+            start: (now, options.unix_time),
+            secret_key: options.secret_key.clone(),
+            public_key: options.secret_key.get_public_key(),
+            addresses: options.addresses.clone(),
+            rng: ChaCha20Rng::from_seed(options.entropy),
+            links: BTreeMap::new(),
+            last_busy_times: BTreeMap::new(),
+            uplink_bytes_per_second: None,
+            tape_byte_limit: options.tape_byte_limit,
+            rejected_message_count: 0,
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+            proposals: Vec::new(),
+            next_request_id: 0,
+        }
+    }
+
+    pub fn get_unix_time(&self) -> Duration {
+        self.start.1 + (self.now - self.start.0)
+    }
+
+    pub fn set_links(&mut self, links: BTreeMap<PublicKey, LinkState>) {
+        self.last_busy_times.retain(|peer, _| links.contains_key(peer));
+        let busy_peers = links.iter().filter(|(_, link)| link.queued_tensor_bytes > 0);
+        self.last_busy_times.extend(busy_peers.map(|(peer, _)| (*peer, self.now)));
+        self.links = links;
+    }
+
+    pub fn send_to_peer(&mut self, peer: PublicKey, message: Message) {
+        if peer == self.public_key {
+            self.loopback.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Send { peer, message });
+        }
+    }
+
+    /// Returns the `request_id` with which the driver reports the result.
+    pub fn store(&mut self, request: StorageRequest) -> u64 {
+        self.next_request_id += 1;
+        self.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
+        self.next_request_id
+    }
+
+    pub fn emit_event(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    /// Counts a message that was refused.
+    pub fn reject_message(&mut self, peer: PublicKey, reason: impl Display) {
+        self.rejected_message_count += 1;
+        self.emit_event(Event::Rejected { peer, reason: reason.to_string() });
+    }
+}
+
+/// The view of an admitted node.
+pub(crate) struct Context<'a> {
+    pub environment: &'a mut Environment,
+    pub ledger: &'a Ledger,
+    pub now: Instant,
+    pub member_id: MemberId,
+    pub stage_index: usize,
+    pub incarnation: u64,
+}
+
+impl Context<'_> {
+    /// Whether the ledger names this process. Until then the local ledger may be arbitrarily old.
+    pub fn is_registered(&self) -> bool {
+        self.ledger.members.get(&self.member_id).is_some_and(|member| member.incarnation == self.incarnation)
+    }
+
+    /// Sends to a member, which may be this node. Nothing is sent to an identity that was removed.
+    pub fn send(&mut self, recipient: MemberId, message: Message) {
+        if let Some(member) = self.ledger.members.get(&recipient) {
+            self.environment.send_to_peer(member.public_key, message);
+        }
+    }
+
+    /// Passes a command to the coordinator. It may be lost, so the caller retries until the ledger shows its effect.
+    pub fn propose(&mut self, command: Command) {
+        self.environment.proposals.push(command);
+    }
+
+    pub fn submit_job(
+        &mut self,
+        lane: JobLane,
+        priority: JobPriority,
+        task: impl FnOnce() -> JobOutput + Send + 'static,
+    ) {
+        self.environment.outputs.push_back(Output::RunJob(Job { lane, priority, task: Box::new(task) }));
+    }
+
+    pub fn emit_event(&mut self, event: Event) {
+        self.environment.emit_event(event);
+    }
+
+    pub fn reject_message(&mut self, sender: MemberId, reason: impl Display) {
+        if let Some(member) = self.ledger.members.get(&sender) {
+            self.environment.reject_message(member.public_key, reason);
+        }
+    }
+
+    pub fn get_link(&self, member_id: MemberId) -> Option<&LinkState> {
+        self.environment.links.get(&self.ledger.members.get(&member_id)?.public_key)
+    }
+
+    pub fn get_round_trip_time(&self, member_id: MemberId) -> Duration {
+        self.get_link(member_id).map_or(DEFAULT_ROUND_TRIP_TIME, |link| link.round_trip_time)
+    }
+
+    /// Whether a tensor that was sent at `send_time` can no longer be in transit, so that a retry is no duplicate.
+    pub fn is_delivery_overdue(&self, recipient: MemberId, send_time: Instant) -> bool {
+        let member = self.ledger.members.get(&recipient);
+        let busy_time = member.and_then(|member| self.environment.last_busy_times.get(&member.public_key));
+        let idle_duration = self.now - busy_time.map_or(send_time, |busy_time| send_time.max(*busy_time));
+        idle_duration >= Duration::from_millis(700) + 4 * self.get_round_trip_time(recipient)
+    }
+}

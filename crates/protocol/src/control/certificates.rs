@@ -1,0 +1,76 @@
+//! The coordinator's verified acknowledgements, from which it builds commit records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Certificate;
+use crate::ledger::{Ledger, MemberId, Save, StageSave, Transition};
+use crate::version::VersionRecord;
+
+const MAX_RECORDS_PER_STAGE: usize = 64;
+
+struct Votes {
+    record: VersionRecord,
+    /// The incarnation for which each signer's signature was verified.
+    signers: BTreeMap<MemberId, u64>,
+}
+
+#[derive(Default)]
+pub(super) struct CertificatePool {
+    stages: BTreeMap<usize, Vec<Votes>>,
+}
+
+impl CertificatePool {
+    /// Keeps the valid signatures of `certificate`, so that a lead cannot invent an acknowledgement.
+    pub fn add_certificate(&mut self, ledger: &Ledger, stage_index: usize, certificate: Certificate) {
+        let Certificate { record, signatures } = certificate;
+        let is_pending = |record: &VersionRecord| {
+            record.attempt == ledger.attempt && Some(record.version.position) > ledger.get_saved_position()
+        };
+        let pool = self.stages.entry(stage_index).or_default();
+        pool.retain(|votes| is_pending(&votes.record) && !votes.signers.is_empty());
+        if !is_pending(&record) {
+            return;
+        }
+        if !pool.iter().any(|votes| votes.record == record) && pool.len() < MAX_RECORDS_PER_STAGE {
+            pool.push(Votes { record: record.clone(), signers: BTreeMap::new() });
+        }
+        let Some(votes) = pool.iter_mut().find(|votes| votes.record == record) else { return };
+        for (member_id, signature) in signatures {
+            if let Some(member) = ledger.members.get(&member_id).filter(|member| member.stage_index == stage_index)
+                && votes.signers.get(&member_id) != Some(&member.incarnation)
+                && record.verify_acknowledgement(&member.public_key, member.incarnation, &signature)
+            {
+                votes.signers.insert(member_id, member.incarnation);
+            }
+        }
+    }
+
+    /// The commit record for the next position, if every stage has a quorum for it.
+    pub fn build_save(&self, ledger: &Ledger) -> Option<Save> {
+        let transition = ledger.get_transition(ledger.get_saved_position())?;
+        let position = transition.get_position();
+        let (mut stages, mut training_loss) = (Vec::new(), None);
+        for stage_index in 0..ledger.get_stage_count() {
+            let parent = ledger.get_saved_version(stage_index);
+            let seed_commitments = match transition {
+                Transition::Update(_) => Vec::new(),
+                Transition::Fold(_) => ledger.get_seed_commitments(stage_index)?,
+            };
+            let mut candidates = self.stages.get(&stage_index)?.iter().filter(|Votes { record, .. }| {
+                (record.attempt, record.version.position, record.parent) == (ledger.attempt, position, parent)
+                    && record.seed_commitments == seed_commitments
+            });
+            let (record, holders) = candidates.find_map(|votes| {
+                let signers = votes.signers.iter().filter(|(member_id, incarnation)| {
+                    ledger.is_replica(**member_id) && ledger.members[member_id].incarnation == **incarnation
+                });
+                let holders: BTreeSet<_> = signers.map(|(member_id, _)| *member_id).collect();
+                (holders.len() >= ledger.get_quorum_size(stage_index)).then_some((&votes.record, holders))
+            })?;
+            training_loss = record.training_loss;
+            let parent_digest = parent.map(|parent| parent.digest);
+            stages.push(StageSave { parent_digest, digest: record.version.digest, holders });
+        }
+        Some(Save { position, attempt: ledger.attempt, ledger_index: ledger.index, stages, training_loss })
+    }
+}

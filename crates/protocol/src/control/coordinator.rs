@@ -1,0 +1,183 @@
+//! The coordinator: turns stage reports into ledger commands.
+//!
+//! It keeps one entry in flight and decides only from the committed ledger, so it holds nothing that its successor
+//! cannot rebuild from the next round of reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::StageReport;
+use super::certificates::CertificatePool;
+use super::membership::{Membership, ReceivedReport};
+use super::planner::Planner;
+use super::schedule::Schedule;
+use crate::context::Context;
+use crate::encoding::encode_versioned;
+use crate::event::Event;
+use crate::identity::PublicKey;
+use crate::io::{ConsensusRequest, Output};
+use crate::ledger::{Command, Ledger, MemberId, Registration};
+
+/// An entry that has not committed by then is considered lost.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A lead that has not reported for this long gets no more entries pushed.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
+/// A longer pause between two calls means that this process was stalled.
+const STALL_THRESHOLD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Coordinator {
+    membership: Membership,
+    certificates: CertificatePool,
+    schedule: Schedule,
+    planner: Planner,
+    lead_report_times: BTreeMap<MemberId, Instant>,
+    registrations: BTreeMap<MemberId, Registration>,
+    queued_commands: Vec<Command>,
+    proposal_time: Option<Instant>,
+    /// The last proposal timed out, so this node may have lost its quorum.
+    is_commit_overdue: bool,
+    requested_voters: BTreeSet<PublicKey>,
+    poll_time: Instant,
+}
+
+impl Coordinator {
+    pub fn new(ledger: &Ledger, now: Instant, last_rotation_time: Instant) -> Self {
+        Self {
+            membership: Membership::new(now),
+            certificates: CertificatePool::default(),
+            schedule: Schedule::new(ledger, now, last_rotation_time),
+            planner: Planner::default(),
+            lead_report_times: BTreeMap::new(),
+            registrations: BTreeMap::new(),
+            queued_commands: Vec::new(),
+            proposal_time: None,
+            is_commit_overdue: false,
+            requested_voters: BTreeSet::new(),
+            poll_time: now,
+        }
+    }
+
+    pub fn is_commit_overdue(&self) -> bool {
+        self.is_commit_overdue
+    }
+
+    /// The leads to which this node pushes ledger entries.
+    pub fn get_subscribers(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.lead_report_times.keys().copied()
+    }
+
+    pub fn handle_report(&mut self, context: &Context, lead_id: MemberId, mut report: StageReport) {
+        let (ledger, time) = (context.ledger, context.now);
+        let stage_index = ledger.members[&lead_id].stage_index;
+        self.lead_report_times.insert(lead_id, time);
+        for registration in std::mem::take(&mut report.registrations) {
+            let is_queued = self.registrations.get(&registration.member_id).is_some_and(|next| next.is_next(ledger));
+            if !is_queued && registration.verify(ledger) {
+                self.registrations.insert(registration.member_id, registration);
+            }
+        }
+        for certificate in std::mem::take(&mut report.certificates) {
+            self.certificates.add_certificate(ledger, stage_index, certificate);
+        }
+        self.membership.record_report(ledger, stage_index, ReceivedReport { lead_id, time, report });
+    }
+
+    pub fn queue_commands(&mut self, commands: impl IntoIterator<Item = Command>) {
+        let capacity = MAX_QUEUED_COMMAND_COUNT - self.queued_commands.len();
+        self.queued_commands.extend(commands.into_iter().take(capacity));
+    }
+
+    pub fn handle_ledger_change(&mut self, context: &Context) {
+        (self.proposal_time, self.is_commit_overdue) = (None, false);
+        self.schedule.observe_ledger(context.ledger, context.now);
+    }
+
+    /// Proposes the next entry. `held_step` is the newest step that this node's own replica has finished.
+    pub fn advance(&mut self, context: &mut Context, held_step: u64, is_rotation_requested: bool) {
+        let (ledger, now) = (context.ledger, context.now);
+        self.lead_report_times.retain(|_, time| now - *time < SUBSCRIPTION_TIMEOUT);
+        if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD || self.is_commit_overdue {
+            self.membership.restart_timeouts(now);
+        }
+        self.request_voters(context);
+        if let Some(proposal_time) = self.proposal_time {
+            if now - proposal_time < COMMIT_TIMEOUT {
+                return;
+            }
+            (self.proposal_time, self.is_commit_overdue) = (None, true);
+        }
+        let mut commands = Vec::new();
+        if let Some(save) = self.certificates.build_save(ledger) {
+            let is_rotation = ledger.rotation.as_ref().is_some_and(|next| next.epoch == save.position.epoch);
+            context.emit_event(Event::SaveProposed { position: save.position, is_rotation });
+            commands.push(Command::Save(save));
+        } else if self.is_attempt_stalled(ledger, now) {
+            commands.push(Command::Abort { attempt: ledger.attempt });
+        }
+        let saved_step = ledger.get_saved_step();
+        let max_running_step = saved_step + ledger.get_config().training.max_unsaved_steps;
+        let running_step = (held_step.max(saved_step) + 1).min(max_running_step);
+        if commands.is_empty() {
+            commands.extend(self.schedule.decide_rotation(ledger, now, running_step, is_rotation_requested));
+        }
+        // Membership commands name the saved position, so they precede the save.
+        let mut entry = Vec::new();
+        self.membership.decide(ledger, now, &mut entry);
+        self.decide_seeds(ledger, now, &mut entry);
+        if entry.is_empty() && ledger.is_training() {
+            let next_step = self.schedule.is_early_in_step(now).then_some(running_step + 1);
+            let plan = self.planner.decide_plan(ledger, now, next_step, &self.membership.get_performances());
+            entry.extend(plan.map(Command::SetPlan));
+        }
+        entry.append(&mut commands);
+        let registrations = std::mem::take(&mut self.registrations).into_values();
+        entry.extend(registrations.filter(|registration| registration.is_next(ledger)).map(Command::Register));
+        entry.append(&mut self.queued_commands);
+        if !entry.is_empty() || self.is_commit_overdue {
+            self.proposal_time = Some(now);
+            let request = ConsensusRequest::Propose(encode_versioned(&entry).into());
+            context.environment.outputs.push_back(Output::Consensus(request));
+        }
+    }
+
+    /// Keeps the consensus membership equal to the replica set of stage 0.
+    fn request_voters(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        let voters: BTreeSet<_> = ledger.replicas[0].iter().map(|voter| ledger.members[voter].public_key).collect();
+        if voters != self.requested_voters {
+            self.requested_voters.clone_from(&voters);
+            context.environment.outputs.push_back(Output::Consensus(ConsensusRequest::SetVoters(voters)));
+        }
+    }
+
+    fn is_attempt_stalled(&mut self, ledger: &Ledger, now: Instant) -> bool {
+        let is_reported = self.membership.get_reports(now).any(|(_, ReceivedReport { report, .. })| {
+            report.stalled_attempt == Some(ledger.attempt) && report.saved_position == ledger.get_saved_position()
+        });
+        self.schedule.is_stalled(ledger, now) || is_reported
+    }
+
+    /// Records a boundary's commitment once a quorum on each side holds its seed, so that the seed survives any
+    /// minority of failures.
+    fn decide_seeds(&self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
+        let Some(rotation) = &ledger.rotation else { return };
+        let reports = self.membership.get_reports(now);
+        let seeds: BTreeMap<_, _> =
+            reports.map(|(stage_index, received)| (stage_index, &received.report.seeds)).collect();
+        let open_boundaries = (0..ledger.get_stage_count()).filter(|index| rotation.seed_commitments[*index].is_none());
+        for boundary_index in open_boundaries {
+            let agreed = seeds.get(&boundary_index).into_iter().copied().flatten().find(|seed| {
+                let is_held = |stage_index| seeds.get(&stage_index).is_some_and(|held| held.contains(seed));
+                (seed.epoch, seed.boundary_index) == (rotation.epoch, boundary_index)
+                    && ledger.get_seed_stages(boundary_index).all(is_held)
+            });
+            let epoch = rotation.epoch;
+            commands.extend(agreed.map(|seed| Command::CommitSeed {
+                epoch,
+                boundary_index,
+                commitment: seed.commitment,
+            }));
+        }
+    }
+}

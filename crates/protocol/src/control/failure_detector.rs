@@ -1,0 +1,64 @@
+//! Decides from one peer's heartbeats whether it has failed.
+
+use std::time::{Duration, Instant};
+
+const MIN_TIMEOUT: Duration = Duration::from_millis(850);
+const MAX_TIMEOUT: Duration = Duration::from_secs(10);
+/// At four heartbeats a second, the peak gap halves in about 17 s.
+const PEAK_DECAY: f64 = 0.99;
+
+/// The timeout follows the largest recent gap between heartbeats, so that a congested link or an overloaded machine
+/// does not look like a crash.
+pub(super) struct FailureDetector {
+    last_arrival: Instant,
+    peak_gap: Duration,
+}
+
+impl FailureDetector {
+    pub fn new(now: Instant) -> Self {
+        Self { last_arrival: now, peak_gap: Duration::ZERO }
+    }
+
+    pub fn record_arrival(&mut self, now: Instant) {
+        let gap = now.saturating_duration_since(self.last_arrival);
+        // A much longer gap is an outage or a change of lead, not jitter.
+        let is_jitter = gap < 2 * self.get_timeout();
+        self.peak_gap = self.peak_gap.mul_f64(PEAK_DECAY).max(if is_jitter { gap } else { Duration::ZERO });
+        self.last_arrival = now;
+    }
+
+    /// Does not hold `duration` against the peer, because the observer itself was not running.
+    pub fn extend_deadline(&mut self, duration: Duration) {
+        self.last_arrival += duration;
+    }
+
+    fn get_timeout(&self) -> Duration {
+        (2 * self.peak_gap).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+    }
+
+    pub fn is_alive(&self, now: Instant, round_trip_time: Duration) -> bool {
+        now.saturating_duration_since(self.last_arrival) <= self.get_timeout() + round_trip_time.min(MAX_TIMEOUT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_alive_after(gaps_ms: &[u64], silence_ms: u64) -> bool {
+        let mut now = Instant::now();
+        let mut detector = FailureDetector::new(now);
+        for gap in gaps_ms {
+            now += Duration::from_millis(*gap);
+            detector.record_arrival(now);
+        }
+        detector.is_alive(now + Duration::from_millis(silence_ms), Duration::from_millis(80))
+    }
+
+    #[test]
+    fn adapt_timeout_to_jitter_but_not_to_outages() {
+        assert!(!is_alive_after(&[250, 250], 1000));
+        assert!(is_alive_after(&[250, 900, 250], 1500));
+        assert!(!is_alive_after(&[250, 60_000, 250], 1000));
+    }
+}

@@ -1,0 +1,185 @@
+//! The stage lead: condenses its members' reports into one report for the coordinator.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::{
+    Certificate, ControlMessage, CoordinatorHint, HEARTBEAT_INTERVAL, MemberReport, MemberSummary, SeedName,
+    StageReport,
+};
+use crate::context::Context;
+use crate::ledger::MemberId;
+use crate::message::Message;
+use crate::version::Version;
+
+/// A new lead first waits for a better one to show itself.
+const SETTLING_TIME: Duration = Duration::from_millis(100);
+/// Without a reply for this long, reports also go to other voters, who name the coordinator.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(800);
+/// Without a reply for this long, the lead lets another replica try.
+const DEMOTION_TIMEOUT: Duration = Duration::from_secs(8);
+const CERTIFICATE_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the report rate while many members change at once.
+const MIN_MEMBERSHIP_REPORT_INTERVAL: Duration = Duration::from_millis(40);
+
+/// What the lead hears from its stage, itself included.
+pub(super) struct StageView<'a> {
+    pub reports: BTreeMap<MemberId, &'a MemberReport>,
+    pub silent_members: Vec<MemberId>,
+}
+
+pub(super) struct Lead {
+    start_time: Instant,
+    contact_time: Option<Instant>,
+    demotion_deadline: Instant,
+    report_time: Option<Instant>,
+    last_report: StageReport,
+    last_coordinator: Option<CoordinatorHint>,
+    /// Signatures are most of a report's bytes, so a certificate is repeated less often than the rest.
+    certificate_times: BTreeMap<(u64, Version), Instant>,
+}
+
+impl Lead {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            start_time: now,
+            contact_time: None,
+            demotion_deadline: now + DEMOTION_TIMEOUT,
+            report_time: None,
+            last_report: StageReport::default(),
+            last_coordinator: None,
+            certificate_times: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_age(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.start_time)
+    }
+
+    pub fn extend_deadlines(&mut self, duration: Duration) {
+        self.demotion_deadline += duration;
+    }
+
+    pub fn record_coordinator_contact(&mut self, now: Instant) {
+        (self.contact_time, self.demotion_deadline) = (Some(now), now + DEMOTION_TIMEOUT);
+    }
+
+    pub fn has_coordinator_contact(&self, now: Instant) -> bool {
+        self.contact_time.is_some_and(|time| now - time < CONTACT_TIMEOUT)
+    }
+
+    /// Returns true once per `DEMOTION_TIMEOUT` without contact.
+    pub fn take_demotion(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.demotion_deadline;
+        if is_due {
+            self.demotion_deadline = now + DEMOTION_TIMEOUT;
+        }
+        is_due
+    }
+
+    pub fn advance(&mut self, context: &mut Context, view: &StageView, coordinator: Option<CoordinatorHint>) {
+        let now = context.now;
+        if self.get_age(now) < SETTLING_TIME {
+            return;
+        }
+        if std::mem::replace(&mut self.last_coordinator, coordinator) != coordinator {
+            self.report_time = None;
+            self.certificate_times.clear();
+        }
+        self.certificate_times.retain(|_, time| now - *time < CERTIFICATE_RESEND_INTERVAL);
+        let mut report = summarize_stage(context, view);
+        let get_key = |certificate: &Certificate| (certificate.record.attempt, certificate.record.version);
+        report.certificates.retain(|certificate| !self.certificate_times.contains_key(&get_key(certificate)));
+        let elapsed = self.report_time.map_or(Duration::MAX, |time| now - time);
+        let is_due = elapsed >= HEARTBEAT_INTERVAL
+            || !report.certificates.is_empty()
+            || report.seeds.iter().any(|seed| !self.last_report.seeds.contains(seed))
+            || (elapsed >= MIN_MEMBERSHIP_REPORT_INTERVAL && has_membership_changed(&self.last_report, &report));
+        if !is_due {
+            return;
+        }
+        self.certificate_times.extend(report.certificates.iter().map(|certificate| (get_key(certificate), now)));
+        let coordinator_id = coordinator.map(|hint| hint.member_id);
+        let mut recipients = Vec::from_iter(coordinator_id);
+        if !self.has_coordinator_contact(now) {
+            let others = context.ledger.replicas[0].iter().copied().filter(|voter| Some(*voter) != coordinator_id);
+            recipients.extend(others.choose_multiple(&mut context.environment.rng, 2));
+        }
+        for recipient in recipients {
+            context.send(recipient, Message::Control(ControlMessage::Report(Box::new(report.clone()))));
+        }
+        (self.report_time, self.last_report) = (Some(now), report);
+    }
+}
+
+fn has_membership_changed(previous: &StageReport, current: &StageReport) -> bool {
+    let get_state = |member: &MemberSummary| (member.member_id, member.health);
+    previous.silent_members != current.silent_members
+        || previous.stalled_attempt != current.stalled_attempt
+        || previous.registrations.len() < current.registrations.len()
+        || !previous.members.iter().map(get_state).eq(current.members.iter().map(get_state))
+}
+
+fn summarize_stage(context: &mut Context, view: &StageView) -> StageReport {
+    let ledger = context.ledger;
+    let saved = ledger.get_saved_version(context.stage_index);
+    let quorum_size = ledger.get_quorum_size(context.stage_index);
+    let mut summary = StageReport {
+        ledger_index: ledger.index,
+        saved_position: ledger.get_saved_position(),
+        silent_members: view.silent_members.clone(),
+        ..StageReport::default()
+    };
+    let mut replica_reports = Vec::new();
+    for (&member_id, &report) in &view.reports {
+        summary.registrations.extend(report.registration.clone().filter(|next| next.is_next(ledger)));
+        if ledger.members.get(&member_id).is_none_or(|member| member.incarnation != report.incarnation) {
+            continue;
+        }
+        let holds_saved_version = report.durable_version == saved
+            || report.acknowledgements.iter().any(|vote| Some(vote.record.version) == saved);
+        let MemberReport { health, performance, .. } = *report;
+        summary.members.push(MemberSummary { member_id, health, holds_saved_version, performance });
+        summary.broken_links.extend(report.unreachable_members.iter().map(|peer| (member_id, *peer)));
+        if ledger.is_replica(member_id) {
+            replica_reports.push((member_id, report));
+        }
+    }
+
+    let mut seed_counts = BTreeMap::<SeedName, usize>::new();
+    let mut certificates = Vec::<Certificate>::new();
+    for (member_id, report) in &replica_reports {
+        report.seeds.iter().for_each(|seed| *seed_counts.entry(*seed).or_default() += 1);
+        let votes = report.acknowledgements.iter().filter(|vote| {
+            vote.record.attempt == ledger.attempt && Some(vote.record.version.position) > summary.saved_position
+        });
+        for vote in votes {
+            let signature = (*member_id, vote.signature);
+            match certificates.iter_mut().find(|certificate| certificate.record == vote.record) {
+                Some(certificate) => certificate.signatures.push(signature),
+                None => certificates.push(Certificate { record: vote.record.clone(), signatures: vec![signature] }),
+            }
+        }
+    }
+    summary.seeds = seed_counts.into_iter().filter(|(_, count)| *count >= quorum_size).map(|(seed, _)| seed).collect();
+
+    let next_votes = certificates.iter().filter(|certificate| certificate.record.parent == saved);
+    let vote_counts: Vec<_> = next_votes.map(|certificate| certificate.signatures.len()).collect();
+    let dissent_count = vote_counts.iter().sum::<usize>() - vote_counts.iter().max().unwrap_or(&0);
+    let pending_epoch = ledger.rotation.as_ref().map(|rotation| rotation.epoch);
+    let lacks_seed = |report: &MemberReport| pending_epoch.is_some() && report.missing_seed_epoch == pending_epoch;
+    let blocked_count = dissent_count.max(replica_reports.iter().filter(|(_, report)| lacks_seed(report)).count());
+    let is_stalled = replica_reports.len() >= quorum_size && replica_reports.len() < quorum_size + blocked_count;
+    summary.stalled_attempt = is_stalled.then_some(ledger.attempt);
+
+    certificates.retain(|certificate| certificate.signatures.len() >= quorum_size);
+    for certificate in &mut certificates {
+        // A random subset with one spare gets past invalid signatures without the lead verifying any.
+        certificate.signatures.shuffle(&mut context.environment.rng);
+        certificate.signatures.truncate(quorum_size + 1);
+    }
+    summary.certificates = certificates;
+    summary
+}

@@ -1,0 +1,172 @@
+//! The coordinator's decisions about who is available and who is a replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::{MemberSummary, Performance, StageReport};
+use crate::admission::MINIMUM_VOTER_COUNT;
+use crate::ledger::{Command, Ledger, MemberId};
+
+/// A report outranks those of smaller groups in its stage for this long.
+const REPORT_PRECEDENCE: Duration = Duration::from_secs(1);
+/// A stage without a report for this long is unreachable as a whole.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a member with a broken link gets no work.
+const QUARANTINE_DURATION: Duration = Duration::from_secs(30);
+
+pub(super) struct ReceivedReport {
+    pub lead_id: MemberId,
+    pub time: Instant,
+    pub report: StageReport,
+}
+
+pub(super) struct Membership {
+    start_time: Instant,
+    reports: BTreeMap<usize, ReceivedReport>,
+    /// When each member was last heard with a working disk.
+    contact_times: BTreeMap<MemberId, Instant>,
+    quarantine_deadlines: BTreeMap<MemberId, Instant>,
+}
+
+impl Membership {
+    pub fn new(now: Instant) -> Self {
+        let (contact_times, quarantine_deadlines) = Default::default();
+        Self { start_time: now, reports: BTreeMap::new(), contact_times, quarantine_deadlines }
+    }
+
+    /// Discards all evidence of silence, after the coordinator itself was stalled or cut off.
+    pub fn restart_timeouts(&mut self, now: Instant) {
+        self.start_time = now;
+    }
+
+    pub fn record_report(&mut self, ledger: &Ledger, stage_index: usize, mut received: ReceivedReport) {
+        received.report.members.retain(|member| ledger.get_member_stage(member.member_id) == Some(stage_index));
+        let working = received.report.members.iter().filter(|member| !member.health.has_storage_failed);
+        self.contact_times.extend(working.map(|member| (member.member_id, received.time)));
+        let supersedes = self.reports.get(&stage_index).is_none_or(|previous| {
+            previous.lead_id == received.lead_id
+                || received.time - previous.time > REPORT_PRECEDENCE
+                || received.report.members.len() >= previous.report.members.len()
+        });
+        if supersedes {
+            self.reports.insert(stage_index, received);
+        }
+    }
+
+    pub fn get_reports(&self, now: Instant) -> impl Iterator<Item = (usize, &ReceivedReport)> {
+        let reports = self.reports.iter().map(|(stage_index, received)| (*stage_index, received));
+        reports.filter(move |(_, received)| now - received.time < REPORT_PRECEDENCE)
+    }
+
+    pub fn get_performances(&self) -> BTreeMap<MemberId, Performance> {
+        let members = self.reports.values().flat_map(|received| &received.report.members);
+        members.map(|member| (member.member_id, member.performance)).collect()
+    }
+
+    pub fn decide(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
+        self.contact_times.retain(|_, time| now - *time <= ledger.get_config().membership.eviction_timeout);
+        self.quarantine_broken_links(ledger, now);
+        for stage_index in 0..ledger.get_stage_count() {
+            let received = self.reports.get(&stage_index);
+            let age = now - received.map_or(self.start_time, |received| received.time.max(self.start_time));
+            if age > REPORT_TIMEOUT {
+                let available = ledger.get_available_replicas(stage_index);
+                commands.extend(available.map(|member_id| set_availability(ledger, member_id, false)));
+            } else if let Some(received) = received.filter(|received| now - received.time < REPORT_PRECEDENCE) {
+                self.decide_stage(ledger, now, stage_index, &received.report, commands);
+            }
+        }
+    }
+
+    fn decide_stage(
+        &self,
+        ledger: &Ledger,
+        now: Instant,
+        stage_index: usize,
+        report: &StageReport,
+        commands: &mut Vec<Command>,
+    ) {
+        // A report says nothing about a process that registered after the lead wrote it.
+        let is_described = |member_id: MemberId| {
+            ledger.members.get(&member_id).is_some_and(|member| member.incarnation_index <= report.ledger_index)
+        };
+        let members: Vec<_> = report.members.iter().filter(|member| is_described(member.member_id)).collect();
+        let mut replicas = &ledger.replicas[stage_index];
+        let changed_replicas = self.choose_replicas(ledger, now, stage_index, report, &members);
+        if let Some((new_replicas, holders)) = &changed_replicas {
+            replicas = new_replicas;
+            commands.push(Command::SetReplicas {
+                stage_index,
+                replicas: replicas.clone(),
+                position: ledger.get_saved_position(),
+                holders: holders.clone(),
+                ledger_index: ledger.index,
+            });
+        }
+        let silent = report.silent_members.iter().filter(|id| is_described(**id)).map(|member_id| (*member_id, false));
+        let heard = members.iter().map(|MemberSummary { member_id, health, .. }| {
+            let is_quarantined = self.quarantine_deadlines.contains_key(member_id);
+            (*member_id, health.is_current && !health.is_leaving && !health.has_storage_failed && !is_quarantined)
+        });
+        for (member_id, is_available) in silent.chain(heard) {
+            if replicas.contains(&member_id) && ledger.is_available(member_id) != is_available {
+                commands.push(set_availability(ledger, member_id, is_available));
+            }
+        }
+    }
+
+    /// A new replica set with its holders of the saved version: learners that caught up join, absent replicas leave.
+    fn choose_replicas(
+        &self,
+        ledger: &Ledger,
+        now: Instant,
+        stage_index: usize,
+        report: &StageReport,
+        members: &[&MemberSummary],
+    ) -> Option<(BTreeSet<MemberId>, BTreeSet<MemberId>)> {
+        let current = &ledger.replicas[stage_index];
+        let is_same_position = report.saved_position == ledger.get_saved_position();
+        let reported_holders = members.iter().filter(|member| is_same_position && member.holds_saved_version);
+        let promoted = reported_holders.clone().filter(|member| member.health.is_current && !member.health.is_leaving);
+        let extended: BTreeSet<_> = current.iter().copied().chain(promoted.map(|member| member.member_id)).collect();
+
+        let can_expire = now - self.start_time > ledger.get_config().membership.eviction_timeout;
+        let is_leaving =
+            |id: &MemberId| members.iter().any(|member| member.member_id == *id && member.health.is_leaving);
+        let stays = |id: &MemberId| !is_leaving(id) && (!can_expire || self.contact_times.contains_key(id));
+        let reduced: BTreeSet<_> = extended.iter().copied().filter(stays).collect();
+
+        let mut holders: BTreeSet<_> = reported_holders.map(|member| member.member_id).collect();
+        holders.extend(ledger.saved.iter().flat_map(|saved| &saved.stages[stage_index].holders));
+        // A smaller set could not save either, and would only forget who holds the stage.
+        let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
+        let candidates = [Some(reduced).filter(|reduced| reduced.len() >= min_size), Some(extended)];
+        let has_majority = |replicas: &BTreeSet<_>| replicas.intersection(&holders).count() > replicas.len() / 2;
+        let replicas = candidates.into_iter().flatten().find(has_majority).filter(|replicas| replicas != current)?;
+        Some((replicas, holders))
+    }
+
+    /// Takes one end of a broken link out of the plan, since both ends look healthy to their leads.
+    fn quarantine_broken_links(&mut self, ledger: &Ledger, now: Instant) {
+        self.quarantine_deadlines.retain(|_, deadline| now < *deadline);
+        let is_working = |id: &MemberId| ledger.is_available(*id) && !self.quarantine_deadlines.contains_key(id);
+        let links = self.get_reports(now).flat_map(|(_, received)| &received.report.broken_links);
+        let mut counts = BTreeMap::<MemberId, usize>::new();
+        for (reporter, peer) in links.filter(|(reporter, peer)| is_working(reporter) && is_working(peer)) {
+            *counts.entry(*reporter).or_default() += 1;
+            *counts.entry(*peer).or_default() += 1;
+        }
+        let has_substitute = |member_id: &MemberId| {
+            let available = ledger.get_available_replicas(ledger.members[member_id].stage_index);
+            available.filter(is_working).count() > 1
+        };
+        let culprit = counts.into_iter().filter(|(member_id, _)| has_substitute(member_id)).max_by_key(|entry| entry.1);
+        if let Some((member_id, _)) = culprit {
+            self.quarantine_deadlines.insert(member_id, now + QUARANTINE_DURATION);
+        }
+    }
+}
+
+fn set_availability(ledger: &Ledger, member_id: MemberId, is_available: bool) -> Command {
+    Command::SetAvailability { member_id, incarnation: ledger.members[&member_id].incarnation, is_available }
+}

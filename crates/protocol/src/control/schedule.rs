@@ -1,0 +1,124 @@
+//! The coordinator's timing: when to begin a rotation, and when to abort an attempt that makes no progress.
+
+use std::time::{Duration, Instant};
+
+use crate::ledger::{Command, Ledger};
+use crate::version::Position;
+
+/// The shortest time without a save after which an attempt is aborted.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A slow machine's rate of weight-token products, for the timeout before a step has been measured.
+const ASSUMED_PRODUCTS_PER_SECOND: f64 = 5e8;
+
+pub(super) struct Schedule {
+    saved_position: Option<Position>,
+    attempt: u64,
+    /// When the last step was saved, if this coordinator saw it and training has not stopped since.
+    step_save_time: Option<Instant>,
+    step_duration: Option<Duration>,
+    progress_time: Instant,
+    /// Aborts since the last saved step. Each doubles the stall timeout.
+    abort_count: u32,
+    /// After an abort, a due rotation folds the saved version, so that a failing step cannot starve it.
+    is_recovering: bool,
+    /// The next rotation is due one interval after this.
+    rotation_origin: Instant,
+}
+
+impl Schedule {
+    pub fn new(ledger: &Ledger, now: Instant, last_rotation_time: Instant) -> Self {
+        Self {
+            saved_position: ledger.get_saved_position(),
+            attempt: ledger.attempt,
+            step_save_time: None,
+            step_duration: None,
+            progress_time: now,
+            abort_count: 0,
+            is_recovering: false,
+            rotation_origin: last_rotation_time,
+        }
+    }
+
+    pub fn observe_ledger(&mut self, ledger: &Ledger, now: Instant) {
+        if std::mem::replace(&mut self.attempt, ledger.attempt) != ledger.attempt {
+            (self.progress_time, self.is_recovering) = (now, true);
+            self.abort_count = self.abort_count.saturating_add(1);
+        }
+        let previous = std::mem::replace(&mut self.saved_position, ledger.get_saved_position());
+        let Some(saved) = self.saved_position.filter(|saved| previous != Some(*saved)) else { return };
+        (self.progress_time, self.is_recovering) = (now, false);
+        let Some(previous) = previous else {
+            self.rotation_origin = now;
+            return;
+        };
+        if saved.step > previous.step {
+            if let Some(duration) = self.step_save_time.map(|time| now - time) {
+                // One stall must not make the estimate useless.
+                self.step_duration = Some(self.step_duration.map_or(duration, |old| (old + duration.min(3 * old)) / 2));
+            }
+            (self.step_save_time, self.abort_count) = (ledger.is_training().then_some(now), 0);
+        }
+        if saved.epoch > previous.epoch {
+            // Rotations fall on step boundaries. Carrying the error over keeps the mean interval exact.
+            let (interval, slack) = (ledger.rotation_interval, ledger.rotation_interval / 2);
+            let earliest = now.checked_sub(slack).unwrap_or(now);
+            self.rotation_origin = (self.rotation_origin + interval).clamp(earliest, now + slack);
+        }
+    }
+
+    /// Whether a command about the step after the running one will reach every node before that step starts.
+    pub fn is_early_in_step(&self, now: Instant) -> bool {
+        let Some((save_time, duration)) = self.step_save_time.zip(self.step_duration) else { return true };
+        !(duration / 2..2 * duration).contains(&(now - save_time))
+    }
+
+    /// `running_step` is the step in progress at stage 0. `is_requested` overrides the interval.
+    pub fn decide_rotation(
+        &self,
+        ledger: &Ledger,
+        now: Instant,
+        running_step: u64,
+        is_requested: bool,
+    ) -> Option<Command> {
+        let begin = |after_step| Command::BeginRotation { epoch: ledger.next_epoch, after_step };
+        if ledger.rotation.is_some() {
+            return None;
+        }
+        if ledger.saved.is_none() {
+            let is_formed = |stage_index| {
+                let formation_size = ledger.get_config().placement.get_formation_size(stage_index);
+                ledger.get_available_replicas(stage_index).count() >= formation_size
+            };
+            return (0..ledger.get_stage_count()).all(is_formed).then(|| begin(0));
+        }
+        let waits_for_step = ledger.is_training() && !self.is_recovering;
+        let advance = self.step_duration.filter(|_| waits_for_step).unwrap_or_default() * 3 / 2;
+        if !is_requested && now + advance < self.rotation_origin + ledger.rotation_interval {
+            return None;
+        }
+        if !waits_for_step {
+            return Some(begin(ledger.get_saved_step()));
+        }
+        self.is_early_in_step(now).then(|| begin(running_step.min(ledger.get_last_scheduled_step())))
+    }
+
+    /// The last resort against a stall that no stage can diagnose.
+    pub fn is_stalled(&mut self, ledger: &Ledger, now: Instant) -> bool {
+        let has_quorums = (0..ledger.get_stage_count()).all(|stage_index| ledger.has_available_quorum(stage_index));
+        let delays_rotation = ledger.rotation.as_ref().is_some_and(|next| next.after_step > ledger.get_saved_step());
+        if !delays_rotation && (!has_quorums || ledger.get_transition(ledger.get_saved_position()).is_none()) {
+            self.progress_time = now;
+        }
+        let expected_limit = self.step_duration.map_or_else(|| estimate_step_limit(ledger), |duration| 10 * duration);
+        now - self.progress_time > expected_limit.max(MIN_STALL_TIMEOUT) * (1 << self.abort_count.min(6))
+    }
+}
+
+fn estimate_step_limit(ledger: &Ledger) -> Duration {
+    let config = ledger.get_config();
+    let model = &config.model;
+    let blocks_per_stage = model.block_count.map_or(1, |count| count.div_ceil(model.stage_count));
+    let weight_count =
+        model.width * (blocks_per_stage * (4 * model.width + 3 * model.ffn_width) + model.vocabulary_size);
+    Duration::from_secs_f64(weight_count as f64 * config.training.batch_tokens as f64 / ASSUMED_PRODUCTS_PER_SECOND)
+}

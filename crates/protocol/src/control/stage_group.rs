@@ -1,0 +1,208 @@
+//! Heartbeats within a stage, and the choice of its lead.
+//!
+//! A member heartbeats its lead, and a lead heartbeats its stage. A replica that hears nobody of better rank acts as
+//! lead, so after a failure all replicas broadcast once and then follow the best. Two leads at once are harmless: a
+//! lead only relays.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use super::failure_detector::FailureDetector;
+use super::lead::{Lead, StageView};
+use super::{ControlMessage, CoordinatorHint, HEARTBEAT_INTERVAL, Heartbeat, MemberReport};
+use crate::context::Context;
+use crate::event::Event;
+use crate::ledger::MemberId;
+use crate::message::Message;
+
+/// A longer pause between two calls means that this process was stalled.
+const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+/// A new lead gives members this long to find it before it reports them as silent.
+const TAKEOVER_GRACE: Duration = Duration::from_millis(2000);
+const PEER_RETENTION: Duration = Duration::from_secs(60);
+
+struct Peer {
+    detector: FailureDetector,
+    heartbeat: Heartbeat,
+    arrival_time: Instant,
+    /// The peer failed while it was this node's lead, so it needs no `TAKEOVER_GRACE`.
+    has_failed_as_lead: bool,
+}
+
+pub(crate) struct StageGroup {
+    peers: BTreeMap<MemberId, Peer>,
+    lead_id: Option<MemberId>,
+    lead: Option<Lead>,
+    demotion_count: u32,
+    pub coordinator: Option<CoordinatorHint>,
+    own_report: MemberReport,
+    heartbeat_time: Option<Instant>,
+    poll_time: Instant,
+}
+
+impl StageGroup {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            peers: BTreeMap::new(),
+            lead_id: None,
+            lead: None,
+            demotion_count: 0,
+            coordinator: None,
+            own_report: MemberReport::default(),
+            heartbeat_time: None,
+            poll_time: now,
+        }
+    }
+
+    pub fn is_lead(&self) -> bool {
+        self.lead.is_some()
+    }
+
+    /// Whether this node leads and its reports reach the coordinator.
+    pub fn is_established_lead(&self, now: Instant) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.has_coordinator_contact(now))
+    }
+
+    /// Whether this node's reports reach the coordinator, directly or through its lead.
+    pub fn has_coordinator_contact(&self, now: Instant) -> bool {
+        let lead = self.lead_id.and_then(|lead_id| self.peers.get(&lead_id));
+        self.is_established_lead(now) || lead.is_some_and(|peer| peer.heartbeat.is_established_lead)
+    }
+
+    /// The members to which this node relays ledger entries.
+    pub fn get_followers(&self, context: &Context) -> Vec<MemberId> {
+        if self.is_lead() { self.get_live_peers(context).map(|(id, _)| id).collect() } else { Vec::new() }
+    }
+
+    fn get_live_peers<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (MemberId, &'a Peer)> {
+        let peers = self.peers.iter().map(|(member_id, peer)| (*member_id, peer));
+        peers.filter(|(member_id, peer)| peer.detector.is_alive(context.now, context.get_round_trip_time(*member_id)))
+    }
+
+    pub fn handle_heartbeat(&mut self, context: &mut Context, sender: MemberId, heartbeat: Heartbeat) {
+        self.excuse_own_stall(context.now);
+        self.coordinator = self.coordinator.max(heartbeat.coordinator);
+        // A fenced process must not hide the state of its successor.
+        let is_recorded = context.ledger.members[&sender].incarnation == heartbeat.report.incarnation;
+        if !is_recorded && heartbeat.report.registration.is_none() {
+            return;
+        }
+        let previous = self.peers.remove(&sender);
+        let is_news = previous.as_ref().is_none_or(|peer| has_news(&peer.heartbeat.report, &heartbeat.report));
+        let mut detector = previous.map_or_else(|| FailureDetector::new(context.now), |peer| peer.detector);
+        detector.record_arrival(context.now);
+        self.peers.insert(sender, Peer { detector, heartbeat, arrival_time: context.now, has_failed_as_lead: false });
+        if is_news {
+            self.advance(context);
+        }
+    }
+
+    pub fn handle_report_reply(&mut self, context: &mut Context, hint: Option<CoordinatorHint>, is_accepted: bool) {
+        self.coordinator = self.coordinator.max(hint);
+        if let Some(lead) = self.lead.as_mut().filter(|_| is_accepted) {
+            lead.record_coordinator_contact(context.now);
+        }
+    }
+
+    /// Replaces this node's own report, and sends it at once if a commit may be waiting for it.
+    pub fn set_own_report(&mut self, context: &mut Context, report: MemberReport) {
+        if has_news(&self.own_report, &report) && !self.is_lead() {
+            self.heartbeat_time = None;
+        }
+        if report.health.is_leaving {
+            self.demotion_count = u32::MAX;
+        }
+        self.own_report = report;
+        self.advance(context);
+    }
+
+    fn excuse_own_stall(&mut self, now: Instant) {
+        let pause = now - std::mem::replace(&mut self.poll_time, now);
+        if pause > STALL_THRESHOLD {
+            self.peers.values_mut().for_each(|peer| peer.detector.extend_deadline(pause));
+            self.lead.iter_mut().for_each(|lead| lead.extend_deadlines(pause));
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context) {
+        self.excuse_own_stall(context.now);
+        self.peers.retain(|_, peer| context.now - peer.arrival_time < PEER_RETENTION);
+        if self.lead.as_mut().is_some_and(|lead| lead.take_demotion(context.now)) {
+            self.demotion_count = self.demotion_count.saturating_add(1);
+        }
+        self.choose_lead(context);
+        if self.heartbeat_time.is_none_or(|time| context.now - time >= HEARTBEAT_INTERVAL) {
+            self.send_heartbeats(context);
+        }
+        if let Some(mut lead) = self.lead.take() {
+            let view = self.get_stage_view(context, lead.get_age(context.now));
+            lead.advance(context, &view, self.coordinator);
+            self.lead = Some(lead);
+        }
+    }
+
+    fn choose_lead(&mut self, context: &mut Context) {
+        let ranks = self.get_live_peers(context).map(|(member_id, peer)| (peer.heartbeat.demotion_count, member_id));
+        let ranks = ranks.chain([(self.demotion_count, context.member_id)]);
+        // Before a stage has replicas, its members lead, so that they can register.
+        let lead_id = ranks.min_by_key(|rank| (!context.ledger.is_replica(rank.1), *rank)).map(|rank| rank.1);
+        if lead_id == self.lead_id {
+            return;
+        }
+        if let Some(previous) = self.lead_id.and_then(|member_id| self.peers.get_mut(&member_id)) {
+            previous.has_failed_as_lead = true;
+        }
+        (self.lead_id, self.heartbeat_time) = (lead_id, None);
+        self.lead = (lead_id == Some(context.member_id)).then(|| Lead::new(context.now));
+        if self.is_lead() {
+            context.emit_event(Event::BecameLead);
+        }
+    }
+
+    fn send_heartbeats(&mut self, context: &mut Context) {
+        self.heartbeat_time = Some(context.now);
+        let mut recipients = context.ledger.replicas[context.stage_index].clone();
+        match self.lead_id {
+            Some(lead_id) if !self.is_lead() => recipients = [lead_id].into(),
+            _ => recipients.extend(self.get_followers(context)),
+        }
+        recipients.remove(&context.member_id);
+        let heartbeat = Heartbeat {
+            ledger_index: context.ledger.index,
+            coordinator: self.coordinator,
+            is_established_lead: self.is_established_lead(context.now),
+            demotion_count: self.demotion_count,
+            report: self.own_report.clone(),
+        };
+        for recipient in recipients {
+            context.send(recipient, Message::Control(ControlMessage::Heartbeat(Box::new(heartbeat.clone()))));
+        }
+    }
+
+    fn get_stage_view(&self, context: &Context, lead_age: Duration) -> StageView<'_> {
+        let mut reports = BTreeMap::from([(context.member_id, &self.own_report)]);
+        let live_ids: Vec<_> = self.get_live_peers(context).map(|(member_id, _)| member_id).collect();
+        reports.extend(live_ids.into_iter().map(|member_id| (member_id, &self.peers[&member_id].heartbeat.report)));
+        let is_silent = |member_id: &MemberId| {
+            !reports.contains_key(member_id)
+                && (lead_age > TAKEOVER_GRACE || self.peers.get(member_id).is_some_and(|peer| peer.has_failed_as_lead))
+        };
+        let silent_members = context.ledger.replicas[context.stage_index].iter().copied().filter(is_silent).collect();
+        StageView { reports, silent_members }
+    }
+}
+
+/// Whether `current` says something that the coordinator may be waiting for.
+fn has_news(previous: &MemberReport, current: &MemberReport) -> bool {
+    let get_newest_vote = |report: &MemberReport| {
+        report
+            .acknowledgements
+            .last()
+            .map(|acknowledgement| (acknowledgement.record.attempt, acknowledgement.record.version))
+    };
+    let get_registration = |report: &MemberReport| report.registration.as_ref().map(|next| next.registration_count);
+    (get_newest_vote(current).is_some() && get_newest_vote(previous) != get_newest_vote(current))
+        || current.seeds.iter().any(|seed| !previous.seeds.contains(seed))
+        || previous.health != current.health
+        || get_registration(previous) != get_registration(current)
+}

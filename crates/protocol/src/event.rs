@@ -1,0 +1,141 @@
+//! Facts that a node reports for progress displays, histories and fault triggers. They contain no secrets.
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::PublicKey;
+use crate::ledger::{Command, Ledger};
+use crate::version::{Digest, Position, Version, VersionRecord};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The ledger has confirmed this process. `saved` is the position from which it resumes.
+    Registered {
+        stage_index: usize,
+        incarnation: u64,
+        saved: Option<Position>,
+    },
+    BecameLead,
+    BecameCoordinator {
+        term: u64,
+    },
+    /// A replica of stage 0 has begun the forward pass of a step.
+    StepStarted {
+        position: Position,
+        attempt: u64,
+    },
+    /// This node's part of a step has passed a phase. Together these events trace the critical path.
+    StepPhase {
+        position: Position,
+        phase: StepPhase,
+    },
+    /// This node has computed or fetched a version.
+    VersionComputed {
+        record: VersionRecord,
+    },
+    /// The version is on this node's disk.
+    VersionDurable {
+        version: Version,
+    },
+    /// The coordinator has proposed a commit record.
+    SaveProposed {
+        position: Position,
+        is_rotation: bool,
+    },
+    /// The ledger has committed a version. `digest` and `holders` are those of this node's stage.
+    Saved {
+        ledger_index: u64,
+        position: Position,
+        is_rotation: bool,
+        training_loss: Option<f32>,
+        digest: Digest,
+        holders: Vec<PublicKey>,
+        replica_count: usize,
+    },
+    RotationBegun {
+        epoch: u64,
+        after_step: u64,
+    },
+    SeedProposed {
+        epoch: u64,
+        boundary_index: usize,
+    },
+    SeedReceived {
+        epoch: u64,
+        boundary_index: usize,
+    },
+    Aborted {
+        attempt: u64,
+    },
+    /// A replica of this node's stage has become available or unavailable.
+    AvailabilityChanged {
+        member: PublicKey,
+        is_available: bool,
+    },
+    DownloadStarted {
+        version: Version,
+        byte_count: u64,
+    },
+    /// This node holds the saved version again, after it fetched `byte_count` bytes.
+    CaughtUp {
+        version: Version,
+        byte_count: u64,
+    },
+    /// This node has sent weights or an update of `version` to `peer`.
+    StateSent {
+        peer: PublicKey,
+        version: Version,
+    },
+    Rejected {
+        peer: PublicKey,
+        reason: String,
+    },
+    StorageFailed {
+        reason: String,
+    },
+}
+
+/// The phases of a step on one node, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StepPhase {
+    FirstInputReceived,
+    FirstForwardDone,
+    LastInputReceived,
+    LastForwardDone,
+    FirstGradientReceived,
+    FirstBackwardDone,
+    LastGradientReceived,
+    LastBackwardDone,
+    Contributed,
+    Gathered,
+}
+
+impl Event {
+    /// The event that a node of `stage_index` reports for a command that `ledger` has just accepted.
+    pub(crate) fn from_command(ledger: &Ledger, stage_index: usize, command: &Command) -> Option<Self> {
+        let get_key = |member_id| ledger.members.get(member_id).map(|member| member.public_key);
+        match command {
+            Command::Save(save) => {
+                let stage = &save.stages[stage_index];
+                Some(Self::Saved {
+                    ledger_index: ledger.index,
+                    position: save.position,
+                    is_rotation: save.training_loss.is_none() && stage.parent_digest.is_some(),
+                    training_loss: save.training_loss,
+                    digest: stage.digest,
+                    holders: stage.holders.iter().filter_map(get_key).collect(),
+                    replica_count: ledger.replicas[stage_index].len(),
+                })
+            }
+            &Command::BeginRotation { epoch, after_step } => Some(Self::RotationBegun { epoch, after_step }),
+            &Command::Abort { attempt } => Some(Self::Aborted { attempt }),
+            Command::SetAvailability { member_id, is_available, .. }
+                if ledger.get_member_stage(*member_id) == Some(stage_index) =>
+            {
+                Some(Self::AvailabilityChanged { member: get_key(member_id)?, is_available: *is_available })
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The boundary of the state machine: what its driver feeds in and what the driver must carry out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shapeshift_data::Dataset;
+use shapeshift_model::{Seed, StageState};
+
+use crate::event::Event;
+use crate::genesis::Genesis;
+use crate::identity::{PublicKey, SecretKey};
+use crate::ledger::Entry;
+use crate::message::Message;
+use crate::replica::ReplicaJobResult;
+
+/// How often the driver feeds `Input::Tick`.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a node needs to start.
+pub struct NodeOptions {
+    pub secret_key: SecretKey,
+    /// Given to the genesis voters. Other nodes learn it when they join.
+    pub genesis: Option<Arc<Genesis>>,
+    /// Where peers can reach this process.
+    pub addresses: Vec<String>,
+    /// Seeds the generator of transform seeds and incarnations. It must come from the operating system.
+    pub entropy: [u8; 32],
+    /// Wall-clock time at the start. Safety never depends on it.
+    pub unix_time: Duration,
+    /// The memory for forward results that await their backward pass. Beyond it they are recomputed.
+    pub tape_byte_limit: usize,
+}
+
+/// Replaces the random initial weights of this node's stage.
+#[derive(Clone)]
+pub enum InitialWeights {
+    Seed(Seed),
+    Imported(Arc<StageState>),
+}
+
+/// The files and logs of the node's directory at the start.
+#[derive(Default)]
+pub struct StoredContents {
+    pub files: BTreeMap<String, Bytes>,
+    pub logs: BTreeMap<String, Vec<Bytes>>,
+}
+
+/// Something that happened.
+pub enum Input {
+    Tick,
+    /// A message from an authenticated peer.
+    Message {
+        peer: PublicKey,
+        message: Message,
+    },
+    JobFinished(JobResult),
+    /// Every storage request is answered, in order. The error text is shown to the user.
+    StorageFinished {
+        request_id: u64,
+        result: Result<(), String>,
+    },
+    Consensus(ConsensusEvent),
+    /// The state of the transport, a few times a second.
+    Links {
+        peers: BTreeMap<PublicKey, LinkState>,
+        uplink_bytes_per_second: Option<u64>,
+    },
+    AddressesChanged(Vec<String>),
+    /// The verified corpus. A replica of stage 0 takes no work without it.
+    Dataset(Arc<Dataset>),
+    /// Must directly follow `Output::Admitted`, if the run was created with a seed or an imported model.
+    InitialWeights(InitialWeights),
+    /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
+    Leave,
+}
+
+/// The transport's view of one peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkState {
+    pub round_trip_time: Duration,
+    pub queued_tensor_bytes: usize,
+    /// For how long messages to the peer have been undeliverable.
+    pub unreachable_duration: Duration,
+    pub is_relayed: bool,
+}
+
+/// An output of the consensus module, which runs on the members of stage 0.
+#[derive(Clone, Debug)]
+pub enum ConsensusEvent {
+    Committed(Entry),
+    /// The bytes of `Ledger::to_bytes`.
+    Restored(Bytes),
+    /// A node is named as leader to itself only after every earlier entry was delivered.
+    Leader {
+        peer: Option<PublicKey>,
+        term: u64,
+    },
+}
+
+/// An input of the consensus module.
+#[derive(Clone, Debug)]
+pub enum ConsensusRequest {
+    Propose(Bytes),
+    SetVoters(BTreeSet<PublicKey>),
+    /// Some node has applied the entry with this index.
+    SetWitnessedIndex(u64),
+}
+
+/// Something that the driver must do.
+pub enum Output {
+    /// Best effort, and in order for one peer and `Message::get_priority`.
+    Send {
+        peer: PublicKey,
+        message: Message,
+    },
+    SetAddresses {
+        peer: PublicKey,
+        addresses: Vec<String>,
+    },
+    /// Opens a connection that will be needed soon.
+    Connect(PublicKey),
+    RunJob(Job),
+    /// Storage requests run in order.
+    Store {
+        request_id: u64,
+        request: StorageRequest,
+    },
+    Consensus(ConsensusRequest),
+    /// The node knows its run and stage, once per process. At stage 0 the driver starts consensus.
+    Admitted {
+        genesis: Arc<Genesis>,
+        stage_index: usize,
+    },
+    Event(Event),
+    Exit(ExitReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExitReason {
+    #[error("the node has left the run")]
+    Left,
+    #[error("a newer process with the same identity has registered")]
+    Fenced,
+    #[error("the identity was removed from the run")]
+    Removed,
+}
+
+/// Transport classes, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Control,
+    Serving,
+    Tensor,
+    Bulk,
+}
+
+/// A change to the node's directory. Names that end in `.log` are logs of checksummed records.
+pub enum StorageRequest {
+    /// Atomic and synced.
+    WriteFile {
+        name: String,
+        contents: Bytes,
+    },
+    /// Atomic and synced.
+    ReplaceLog {
+        name: String,
+        records: Vec<Bytes>,
+    },
+    AppendLog {
+        name: String,
+        record: Bytes,
+        sync: bool,
+    },
+    Delete {
+        name: String,
+    },
+}
+
+/// Jobs of one lane run one at a time. Lanes run in parallel, so that a long fold does not delay a forward pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobLane {
+    /// Forward and backward passes.
+    Pipeline,
+    /// Reductions, updates, folds and snapshots.
+    State,
+    /// Snapshots for learners, which must not wait for a long update.
+    Transfer,
+}
+
+/// Within a lane, the first priority runs first, and equal priorities run in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobPriority {
+    Interactive,
+    CriticalPath,
+    Deferred,
+}
+
+/// A computation without I/O.
+pub struct Job {
+    pub lane: JobLane,
+    pub priority: JobPriority,
+    pub(crate) task: Box<dyn FnOnce() -> JobOutput + Send>,
+}
+
+impl Job {
+    /// Runs the job. The driver then sets `JobResult::duration`.
+    pub fn run(self) -> JobResult {
+        JobResult { output: (self.task)(), duration: Duration::ZERO }
+    }
+}
+
+pub struct JobResult {
+    pub(crate) output: JobOutput,
+    /// How long the job ran, without its time in the queue. The planner derives the node's speed from it.
+    pub duration: Duration,
+}
+
+pub(crate) enum JobOutput {
+    Replica(ReplicaJobResult),
+}

@@ -1,0 +1,380 @@
+//! An admitted node: routes inputs to its roles (replica, stage group, coordinator) and tells them when the ledger
+//! changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use shapeshift_model::StageState;
+
+use crate::context::{Context, Environment};
+use crate::control::{ControlMessage, Coordinator, CoordinatorHint, StageGroup};
+use crate::event::Event;
+use crate::identity::PublicKey;
+use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
+use crate::ledger::{Command, Entry, FeedMessage, Ledger, LedgerFeed, MemberId, Registration};
+use crate::message::Message;
+use crate::replica::Replica;
+use crate::status::Status;
+use crate::version::Version;
+
+/// A leaving node exits after this long even if its stage cannot replace it.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Messages must be undeliverable for this long before the link is reported as broken.
+const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REPORTED_LINK_COUNT: usize = 8;
+/// How long a due rotation may take before `status` calls it overdue.
+const ROTATION_TOLERANCE: Duration = Duration::from_secs(30);
+
+/// Who this process is. It is separate from the roles so that a context can borrow the ledger while they change.
+struct Process {
+    feed: LedgerFeed,
+    member_id: MemberId,
+    stage_index: usize,
+    incarnation: u64,
+}
+
+impl Process {
+    fn get_context<'a>(&'a self, environment: &'a mut Environment) -> Context<'a> {
+        let Self { member_id, stage_index, incarnation, .. } = *self;
+        Context {
+            now: environment.now,
+            environment,
+            ledger: self.feed.get_ledger(),
+            member_id,
+            stage_index,
+            incarnation,
+        }
+    }
+}
+
+pub(crate) struct Participant {
+    process: Process,
+    replica: Replica,
+    group: StageGroup,
+    coordinator: Option<Coordinator>,
+    is_registered: bool,
+    registration: Option<Registration>,
+    /// The `registration_count` of each member when its addresses were last given to the transport.
+    announced_members: BTreeMap<MemberId, u64>,
+    witnessed_index: u64,
+    /// The number of committed rotations, and when this process saw it change.
+    last_rotation: (Option<u64>, Instant),
+    leave_deadline: Option<Instant>,
+    has_exited: bool,
+}
+
+impl Participant {
+    /// Returns `None` if `ledger` does not name this node.
+    pub fn new(environment: &mut Environment, ledger: Ledger, contents: StoredContents) -> Option<Self> {
+        let member_id = ledger.find_member_id(&environment.public_key)?;
+        let stage_index = ledger.members[&member_id].stage_index;
+        environment.outputs.push_back(Output::Admitted { genesis: ledger.genesis.clone(), stage_index });
+        let incarnation = environment.rng.random_range(1..=u64::MAX);
+        let mut participant = Self {
+            replica: Replica::new(contents),
+            process: Process { feed: LedgerFeed::new(environment, ledger), member_id, stage_index, incarnation },
+            group: StageGroup::new(environment.now),
+            coordinator: None,
+            is_registered: false,
+            registration: None,
+            announced_members: BTreeMap::new(),
+            witnessed_index: 0,
+            last_rotation: (None, environment.now),
+            leave_deadline: None,
+            has_exited: false,
+        };
+        participant.handle_ledger_change(environment);
+        Some(participant)
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        self.process.feed.get_ledger()
+    }
+
+    pub fn get_saved_state(&self) -> Option<(Version, Arc<StageState>)> {
+        let version = self.get_ledger().get_saved_version(self.process.stage_index)?;
+        Some((version, self.replica.find_state(version)?))
+    }
+
+    pub fn handle(&mut self, environment: &mut Environment, input: Input) {
+        if self.has_exited {
+            return;
+        }
+        let context = &mut self.process.get_context(environment);
+        match input {
+            Input::Tick => {
+                self.replica.handle_tick(context, self.group.is_established_lead(context.now));
+                self.advance_control(environment);
+            }
+            Input::Message { peer, message } => self.handle_message(environment, peer, message),
+            Input::JobFinished(result) => match result.output {
+                JobOutput::Replica(output) => self.replica.handle_job_result(context, output, result.duration),
+            },
+            Input::StorageFinished { request_id, result } => {
+                self.replica.handle_storage_result(context, request_id, result);
+            }
+            Input::Consensus(event) => self.handle_consensus_event(environment, event),
+            Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
+            Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
+            Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
+            Input::Links { .. } | Input::AddressesChanged(_) => {}
+        }
+        if self.replica.take_news() || !environment.proposals.is_empty() {
+            self.advance_control(environment);
+        }
+    }
+
+    fn handle_message(&mut self, environment: &mut Environment, peer: PublicKey, message: Message) {
+        let context = &mut self.process.get_context(environment);
+        // The sender may have joined after this node's newest entry. It will retry.
+        let Some(sender) = context.ledger.find_member_id(&peer) else { return };
+        match message {
+            Message::Control(message) => self.handle_control_message(environment, peer, sender, message),
+            Message::Feed(message) => self.handle_feed_message(environment, peer, sender, message),
+            Message::Step(message) => self.replica.handle_step_message(context, sender, message),
+            Message::Seed(message) => self.replica.handle_seed_message(context, sender, message),
+            Message::Transfer(message) => self.replica.handle_transfer_message(context, sender, message),
+        }
+    }
+
+    fn handle_control_message(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        sender: MemberId,
+        message: ControlMessage,
+    ) {
+        let context = &mut self.process.get_context(environment);
+        let sender_stage = context.ledger.members[&sender].stage_index;
+        match message {
+            ControlMessage::Heartbeat(heartbeat) if sender_stage == context.stage_index => {
+                let peer_index = heartbeat.ledger_index;
+                self.group.handle_heartbeat(context, sender, *heartbeat);
+                self.process.feed.observe_peer_index(environment, peer, peer_index);
+            }
+            ControlMessage::Report(report) if context.stage_index == 0 => {
+                let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue());
+                let (ledger_index, coordinator) = (context.ledger.index, self.group.coordinator);
+                let reply = ControlMessage::ReportReply { ledger_index, coordinator, is_accepted };
+                context.send(sender, Message::Control(reply));
+                let peer_index = report.ledger_index;
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.handle_report(context, sender, *report);
+                    self.advance_coordinator(environment);
+                }
+                self.record_witness(environment, peer_index);
+            }
+            ControlMessage::ReportReply { ledger_index, coordinator, is_accepted } if sender_stage == 0 => {
+                self.group.handle_report_reply(context, coordinator, is_accepted);
+                self.process.feed.observe_peer_index(environment, peer, ledger_index);
+            }
+            ControlMessage::Proposals(commands) => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    let is_accepted = |command: &Command| command.accepts_proposer(context.ledger, sender);
+                    coordinator.queue_commands(commands.into_iter().filter(is_accepted));
+                    self.advance_coordinator(environment);
+                }
+            }
+            _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this control message")),
+        }
+    }
+
+    fn handle_feed_message(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        sender: MemberId,
+        message: FeedMessage,
+    ) {
+        let sender_stage = self.get_ledger().members[&sender].stage_index;
+        match message {
+            FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, index),
+            _ if sender_stage != 0 && sender_stage != self.process.stage_index => {
+                environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
+            }
+            FeedMessage::Entries(entries) => {
+                let peer_index = entries.last().map_or(0, |entry| entry.index);
+                entries.into_iter().for_each(|entry| self.append_entry(environment, entry));
+                self.process.feed.observe_peer_index(environment, peer, peer_index);
+            }
+            FeedMessage::Snapshot(bytes) => self.install_snapshot(environment, peer, &bytes),
+        }
+    }
+
+    fn handle_consensus_event(&mut self, environment: &mut Environment, event: ConsensusEvent) {
+        match event {
+            ConsensusEvent::Committed(entry) => self.append_entry(environment, entry),
+            ConsensusEvent::Restored(bytes) => self.install_snapshot(environment, environment.public_key, &bytes),
+            ConsensusEvent::Leader { peer, term } => {
+                let ledger = self.process.feed.get_ledger();
+                let member_id = peer.and_then(|peer| ledger.find_member_id(&peer));
+                let hint = member_id.map(|member_id| CoordinatorHint { term, member_id });
+                self.group.coordinator = self.group.coordinator.max(hint);
+                self.coordinator = (member_id == Some(self.process.member_id)).then(|| {
+                    environment.emit_event(Event::BecameCoordinator { term });
+                    Coordinator::new(ledger, environment.now, self.last_rotation.1)
+                });
+                self.advance_control(environment);
+            }
+        }
+    }
+
+    fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, bytes: &[u8]) {
+        match self.process.feed.install_snapshot(environment, bytes) {
+            Ok(true) => self.handle_ledger_change(environment),
+            Ok(false) => {}
+            Err(error) => environment.reject_message(peer, error),
+        }
+    }
+
+    fn append_entry(&mut self, environment: &mut Environment, entry: Entry) {
+        let Some(results) = self.process.feed.append_entry(environment, &entry, self.group.is_lead()) else { return };
+        let context = &mut self.process.get_context(environment);
+        let mut recipients = self.group.get_followers(context);
+        recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
+        for recipient in recipients {
+            context.send(recipient, Message::Feed(FeedMessage::Entries(vec![entry.clone()])));
+        }
+        for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
+            if let Some(event) = Event::from_command(context.ledger, context.stage_index, command) {
+                context.emit_event(event);
+            }
+        }
+        self.handle_ledger_change(environment);
+    }
+
+    fn handle_ledger_change(&mut self, environment: &mut Environment) {
+        if self.has_exited {
+            return;
+        }
+        let context = &mut self.process.get_context(environment);
+        let ledger = context.ledger;
+        if !ledger.members.contains_key(&context.member_id) {
+            return self.exit(environment, ExitReason::Removed);
+        }
+        match (self.is_registered, context.is_registered()) {
+            (true, false) => return self.exit(environment, ExitReason::Fenced),
+            (false, true) => {
+                self.is_registered = true;
+                let Context { stage_index, incarnation, .. } = *context;
+                context.emit_event(Event::Registered { stage_index, incarnation, saved: ledger.get_saved_position() });
+            }
+            _ => {}
+        }
+        announce_addresses(context, &mut self.announced_members);
+        let rotation_count = ledger.saved.as_ref().map(|_| ledger.rotation_count);
+        if self.last_rotation.0 != rotation_count {
+            self.last_rotation = (rotation_count, context.now);
+        }
+        self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_ledger_change(context);
+        }
+        let ledger_index = ledger.index;
+        self.record_witness(environment, ledger_index);
+        self.advance_control(environment);
+    }
+
+    /// Tells consensus that an entry is committed, so that a voter with an old disk cannot help to lose it.
+    fn record_witness(&mut self, environment: &mut Environment, index: u64) {
+        if self.process.stage_index == 0 && index > self.witnessed_index {
+            self.witnessed_index = index;
+            environment.outputs.push_back(Output::Consensus(ConsensusRequest::SetWitnessedIndex(index)));
+        }
+    }
+
+    /// Refreshes this node's report, and lets the lead and the coordinator act.
+    fn advance_control(&mut self, environment: &mut Environment) {
+        if self.has_exited {
+            return;
+        }
+        let context = &mut self.process.get_context(environment);
+        let is_replica = context.ledger.is_replica(context.member_id);
+        if self.leave_deadline.is_some_and(|deadline| !is_replica || context.now >= deadline) {
+            return self.exit(environment, ExitReason::Left);
+        }
+        refresh_registration(context, &mut self.registration);
+        let mut report = self.replica.get_report(context);
+        report.registration.clone_from(&self.registration);
+        report.health.is_leaving = self.leave_deadline.is_some();
+        report.unreachable_members = find_unreachable_members(context);
+        self.group.set_own_report(context, report);
+        let proposals = std::mem::take(&mut context.environment.proposals);
+        match (&mut self.coordinator, self.group.coordinator) {
+            (Some(coordinator), _) => coordinator.queue_commands(proposals),
+            (None, Some(hint)) if !proposals.is_empty() => {
+                context.send(hint.member_id, Message::Control(ControlMessage::Proposals(proposals)));
+            }
+            (None, _) => {}
+        }
+        self.advance_coordinator(environment);
+    }
+
+    fn advance_coordinator(&mut self, environment: &mut Environment) {
+        if let Some(coordinator) = &mut self.coordinator {
+            let held_step = self.replica.get_held_position().map_or(0, |position| position.step);
+            coordinator.advance(&mut self.process.get_context(environment), held_step, false);
+        }
+    }
+
+    fn exit(&mut self, environment: &mut Environment, reason: ExitReason) {
+        self.has_exited = true;
+        environment.outputs.push_back(Output::Exit(reason));
+    }
+
+    pub fn get_status(&self, environment: &Environment) -> Status {
+        let ledger = self.get_ledger();
+        let coordinator = self.group.coordinator.and_then(|hint| ledger.members.get(&hint.member_id));
+        let mut status = Status {
+            stage_index: Some(self.process.stage_index),
+            is_registered: self.is_registered,
+            is_lead: self.group.is_lead(),
+            is_coordinator: self.coordinator.is_some(),
+            coordinator: coordinator.map(|member| member.public_key),
+            ..Status::from_ledger(ledger)
+        };
+        if !self.group.has_coordinator_contact(environment.now) {
+            let reason = "no coordinator is reachable; it needs a majority of the replicas of stage 0";
+            status.wait_reasons.insert(0, reason.to_owned());
+        }
+        let rotation_age = environment.now - self.last_rotation.1;
+        if ledger.saved.is_some() && rotation_age > ledger.rotation_interval + ROTATION_TOLERANCE {
+            let (epoch, seconds) = (status.epoch, rotation_age.as_secs());
+            status.wait_reasons.push(format!("rotation is overdue: epoch {epoch} has lasted at least {seconds} s"));
+        }
+        self.replica.describe_activity(ledger, environment.now, &mut status);
+        if self.leave_deadline.is_some() {
+            "leaving: handing work to the other replicas".clone_into(&mut status.activity);
+        }
+        status
+    }
+}
+
+/// Gives the transport the addresses of members that are new or have registered again.
+fn announce_addresses(context: &mut Context, announced_members: &mut BTreeMap<MemberId, u64>) {
+    for (member_id, member) in &context.ledger.members {
+        if announced_members.insert(*member_id, member.registration_count) != Some(member.registration_count) {
+            let output = Output::SetAddresses { peer: member.public_key, addresses: member.addresses.clone() };
+            context.environment.outputs.push_back(output);
+        }
+    }
+}
+
+/// Keeps a signed registration ready for as long as the ledger lacks this process or its addresses.
+fn refresh_registration(context: &Context, registration: &mut Option<Registration>) {
+    let Context { ledger, member_id, incarnation, .. } = *context;
+    let Environment { addresses, secret_key, .. } = &*context.environment;
+    if context.is_registered() && ledger.members[&member_id].addresses == *addresses {
+        *registration = None;
+    } else if registration.as_ref().is_none_or(|next| !next.is_next(ledger) || next.addresses != *addresses) {
+        *registration = Some(Registration::new(ledger, member_id, incarnation, addresses, secret_key));
+    }
+}
+
+fn find_unreachable_members(context: &Context) -> Vec<MemberId> {
+    let links = context.environment.links.iter().filter(|(_, link)| link.unreachable_duration > BROKEN_LINK_TIMEOUT);
+    let members = links.filter_map(|(peer, _)| context.ledger.find_member_id(peer));
+    members.filter(|member_id| context.ledger.is_available(*member_id)).take(MAX_REPORTED_LINK_COUNT).collect()
+}

@@ -1,0 +1,132 @@
+//! How versions are laid out on disk.
+//!
+//! A *segment* is a snapshot, `stage-STEP-EPOCH-DIGEST.safetensors`, and a log of later updates with the same stem.
+//! A fold always starts a new segment, because its seeds must not reach the disk.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shapeshift_model::{ModelError, StageState};
+
+use crate::config::RunConfig;
+use crate::encoding::decode_versioned;
+use crate::io::StoredContents;
+use crate::version::{Digest, Position, Version};
+
+/// One record of a segment's log. After an abort, several records may have the same parent.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct StoredUpdate<'a> {
+    pub parent: Version,
+    pub version: Version,
+    pub learning_rate_scale: f32,
+    #[serde(with = "serde_bytes")]
+    pub gradient: &'a [u8],
+}
+
+/// Why a version cannot be read back.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the directory does not hold step {} of epoch {}", .0.position.step, .0.position.epoch)]
+    Missing(Version),
+    #[error("the data of step {} of epoch {} does not match its digest", .0.position.step, .0.position.epoch)]
+    Corrupt(Version),
+    #[error(transparent)]
+    Model(#[from] ModelError),
+}
+
+fn get_stem(base: Version) -> String {
+    format!("stage-{}-{}-{}", base.position.step, base.position.epoch, hex::encode(base.digest.0))
+}
+
+pub(super) fn get_snapshot_name(base: Version) -> String {
+    get_stem(base) + ".safetensors"
+}
+
+pub(super) fn get_log_name(base: Version) -> String {
+    get_stem(base) + ".log"
+}
+
+/// The base version that a segment's file name stands for.
+pub(super) fn parse_segment_name(name: &str) -> Option<Version> {
+    let mut parts = name.strip_prefix("stage-")?.split(['-', '.']);
+    let position = Position { step: parts.next()?.parse().ok()?, epoch: parts.next()?.parse().ok()? };
+    Some(Version { position, digest: Digest(hex::FromHex::from_hex(parts.next()?).ok()?) })
+}
+
+/// Decodes a snapshot and checks that it is `version`.
+pub(super) fn decode_snapshot(
+    config: &RunConfig,
+    stage_index: usize,
+    version: Version,
+    bytes: &[u8],
+) -> Result<StageState, RestoreError> {
+    check_digest(StageState::from_safetensors(&config.model, stage_index, bytes)?, version)
+}
+
+fn check_digest(state: StageState, version: Version) -> Result<StageState, RestoreError> {
+    if state.get_digest() == version.digest.0 { Ok(state) } else { Err(RestoreError::Corrupt(version)) }
+}
+
+/// A segment as it was found at the start.
+pub(super) struct StoredSegment {
+    pub base: Version,
+    snapshot: Bytes,
+    pub records: Vec<Bytes>,
+}
+
+pub(super) fn read_segments(contents: &StoredContents) -> Vec<StoredSegment> {
+    let segments = contents.files.iter().filter_map(|(name, snapshot)| {
+        let base = parse_segment_name(name)?;
+        let records = contents.logs.get(&get_log_name(base)).cloned().unwrap_or_default();
+        Some(StoredSegment { base, snapshot: snapshot.clone(), records })
+    });
+    segments.collect()
+}
+
+impl StoredSegment {
+    /// The updates that descend from the base, by the version that each produces.
+    fn get_updates(&self) -> BTreeMap<Version, StoredUpdate<'_>> {
+        let mut updates = BTreeMap::new();
+        for update in self.records.iter().filter_map(|record| decode_versioned::<StoredUpdate>(record).ok()) {
+            let has_parent = update.parent == self.base || updates.contains_key(&update.parent);
+            if has_parent && update.parent.position < update.version.position {
+                updates.insert(update.version, update);
+            }
+        }
+        updates
+    }
+
+    pub fn get_versions(&self) -> Vec<Version> {
+        [self.base].into_iter().chain(self.get_updates().into_keys()).collect()
+    }
+
+    /// Replays the log up to `version`, and checks the digest after every update.
+    pub fn restore(
+        &self,
+        config: &RunConfig,
+        stage_index: usize,
+        version: Version,
+    ) -> Result<StageState, RestoreError> {
+        let updates = self.get_updates();
+        let path: Vec<_> = std::iter::successors(updates.get(&version), |update| updates.get(&update.parent)).collect();
+        let mut state = decode_snapshot(config, stage_index, self.base, &self.snapshot)?;
+        for update in path.into_iter().rev() {
+            state =
+                state.apply_update(&config.optimizer, &config.codec, update.learning_rate_scale, update.gradient)?;
+            state = check_digest(state, update.version)?;
+        }
+        check_digest(state, version)
+    }
+}
+
+/// Reads `version` from the directory of a node that is not running.
+pub fn restore_stored_version(
+    contents: &StoredContents,
+    config: &RunConfig,
+    stage_index: usize,
+    version: Version,
+) -> Result<StageState, RestoreError> {
+    let segment = read_segments(contents).into_iter().find(|segment| segment.get_versions().contains(&version));
+    segment.ok_or(RestoreError::Missing(version))?.restore(config, stage_index, version)
+}

@@ -1,0 +1,256 @@
+//! One node's copy of a stage: a replicated state machine whose operations are updates and folds.
+//!
+//! The parts are level-triggered. After any change, `Replica::advance` compares what the node holds with what the
+//! ledger schedules and starts whatever is missing, so that recovery has no code path of its own.
+
+mod blob;
+mod catch_up;
+mod chain;
+mod checked_message;
+mod disk_format;
+mod download;
+mod pass;
+mod persistence;
+mod pipeline;
+mod reduction;
+mod routes;
+mod seeds;
+mod step;
+mod step_message;
+mod trainer;
+mod transfer;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shapeshift_data::Dataset;
+use shapeshift_model::StageState;
+
+use self::catch_up::CatchUp;
+use self::chain::{Chain, Derived};
+pub use self::disk_format::{RestoreError, restore_stored_version};
+use self::persistence::{EncodedVersion, Persistence};
+use self::seeds::SeedExchange;
+pub use self::seeds::SeedMessage;
+use self::step::StepJobResult;
+pub use self::step_message::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
+use self::trainer::Trainer;
+pub use self::transfer::{OperationOffer, TransferMessage};
+use self::transfer::{PinnedSnapshot, TransferSource};
+use crate::context::Context;
+use crate::control::{Health, MemberReport, Performance};
+use crate::io::{InitialWeights, StoredContents};
+use crate::ledger::{Ledger, MemberId};
+use crate::status::Status;
+use crate::version::{Position, Version};
+
+pub(crate) enum ReplicaJobResult {
+    Step(StepJobResult),
+    Derived(Box<Derived>),
+    Encoded(EncodedVersion),
+    Pinned(PinnedSnapshot),
+}
+
+pub(crate) struct Replica {
+    chain: Chain,
+    persistence: Persistence,
+    trainer: Trainer,
+    seeds: SeedExchange,
+    source: TransferSource,
+    catch_up: CatchUp,
+    is_current: bool,
+    /// The report has changed in a way that a commit may be waiting for.
+    has_news: bool,
+}
+
+impl Replica {
+    pub fn new(contents: StoredContents) -> Self {
+        Self {
+            chain: Chain::default(),
+            persistence: Persistence::new(&contents),
+            trainer: Trainer::default(),
+            seeds: SeedExchange::default(),
+            source: TransferSource::default(),
+            catch_up: CatchUp::new(&contents),
+            is_current: false,
+            has_news: false,
+        }
+    }
+
+    pub fn set_dataset(&mut self, context: &mut Context, dataset: Arc<Dataset>) {
+        self.trainer.dataset = Some(dataset);
+        self.advance(context);
+    }
+
+    pub fn set_initial_weights(&mut self, weights: InitialWeights) {
+        self.seeds.initial_weights = Some(weights);
+    }
+
+    pub fn find_state(&self, version: Version) -> Option<Arc<StageState>> {
+        self.chain.find(version).map(|held| held.state.clone())
+    }
+
+    pub fn get_held_position(&self) -> Option<Position> {
+        self.chain.get_tip_version().map(|version| version.position)
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, is_lead: bool) {
+        self.seeds.exchange_seeds(context, is_lead);
+        self.advance(context);
+        self.trainer.handle_tick(context);
+    }
+
+    pub fn handle_ledger_change(&mut self, context: &mut Context, is_lead: bool) {
+        self.seeds.observe_ledger(context);
+        self.seeds.exchange_seeds(context, is_lead);
+        self.advance(context);
+        self.trainer.retry_deferred_messages(context, &mut self.chain);
+    }
+
+    pub fn handle_step_message(&mut self, context: &mut Context, sender: MemberId, message: StepMessage) {
+        if context.is_registered() {
+            self.trainer.handle_message(context, &mut self.chain, sender, message);
+        }
+    }
+
+    pub fn handle_seed_message(&mut self, context: &mut Context, sender: MemberId, message: SeedMessage) {
+        self.has_news |= self.seeds.handle_message(context, sender, message);
+        self.advance(context);
+    }
+
+    pub fn handle_transfer_message(&mut self, context: &mut Context, sender: MemberId, message: TransferMessage) {
+        if context.ledger.get_member_stage(sender) != Some(context.stage_index) {
+            let stage_index = context.stage_index;
+            return context.reject_message(sender, format_args!("the sender is not a member of stage {stage_index}"));
+        }
+        if !context.is_registered() {
+            return;
+        }
+        match message {
+            TransferMessage::SuccessorRequest { parent } => {
+                self.source.offer_successor(context, &self.chain, sender, parent);
+            }
+            TransferMessage::SnapshotRequest { version } => {
+                self.source.offer_snapshot(context, &self.chain, sender, version);
+            }
+            TransferMessage::ChunkRequest { blob_id, chunk_index } => {
+                self.source.send_chunk(context, &self.chain, sender, blob_id, chunk_index);
+            }
+            answer => {
+                self.catch_up.handle_answer(context, &self.chain, sender, answer);
+                self.advance(context);
+            }
+        }
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, result: ReplicaJobResult, duration: Duration) {
+        match result {
+            ReplicaJobResult::Step(result) => return self.trainer.handle_job_result(context, result, duration),
+            ReplicaJobResult::Derived(derived) => {
+                let is_valid = self.chain.finish_derivation(context, *derived);
+                if self.persistence.is_restoring() {
+                    self.persistence.finish_restoration(is_valid);
+                } else if !is_valid {
+                    self.catch_up.discard_operations();
+                }
+            }
+            ReplicaJobResult::Encoded(encoded) => self.persistence.write_version(context, encoded),
+            ReplicaJobResult::Pinned(snapshot) => self.source.finish_pin(context, snapshot),
+        }
+        self.advance(context);
+    }
+
+    pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, result: Result<(), String>) {
+        if self.persistence.handle_storage_result(context, &mut self.chain, request_id, result) {
+            self.has_news = true;
+            self.advance(context);
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context) {
+        // A restarted node trusts no version until a ledger that names this process confirms it.
+        if !context.is_registered() {
+            return;
+        }
+        for (record, operation) in self.chain.reconcile(context) {
+            self.source.record_operation(record, operation);
+        }
+        self.source.release_expired(context);
+        self.persistence.start_restoration(context, &mut self.chain);
+        if !self.persistence.is_restoring() {
+            self.seeds.advance_fold(context, &mut self.chain);
+            self.trainer.advance(context, &mut self.chain);
+            self.persistence.advance(context, &mut self.chain);
+            for (waiter, parent) in self.trainer.take_successor_waiters() {
+                self.source.offer_successor(context, &self.chain, waiter, parent);
+            }
+            self.catch_up.advance(context, &mut self.chain, self.trainer.get_last_shard_time());
+        }
+        let has_data = context.stage_index > 0 || self.trainer.dataset.is_some() || !context.ledger.is_training();
+        let follows_ledger =
+            self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context.now));
+        self.has_news |= self.is_current != (has_data && follows_ledger);
+        self.is_current = has_data && follows_ledger;
+    }
+
+    pub fn get_report(&self, context: &Context) -> MemberReport {
+        MemberReport {
+            incarnation: context.incarnation,
+            durable_version: self.chain.get_base_version().filter(|base| self.persistence.is_durable(*base)),
+            acknowledgements: self.chain.iter().filter_map(|held| held.acknowledgement.clone()).collect(),
+            seeds: self.seeds.get_seed_names(),
+            missing_seed_epoch: self.seeds.get_missing_seed_epoch(context.now),
+            health: Health {
+                is_current: self.is_current,
+                has_storage_failed: self.persistence.get_failure().is_some(),
+                is_leaving: false,
+            },
+            performance: Performance {
+                seconds_per_token: self.trainer.get_seconds_per_token(),
+                uplink_bytes_per_second: context.environment.uplink_bytes_per_second.map(|rate| rate as f32),
+            },
+            ..MemberReport::default()
+        }
+    }
+
+    /// Fills in what this replica is doing. `status` already has the fields that follow from the ledger.
+    pub fn describe_activity(&self, ledger: &Ledger, now: Instant, status: &mut Status) {
+        status.held_position = self.get_held_position();
+        status.download = self.catch_up.get_progress(now);
+        if let Some(reason) = self.persistence.get_failure() {
+            status.wait_reasons.push(format!("this node cannot write to its disk: {reason}"));
+        }
+        if self.catch_up.is_too_slow() {
+            let reason = "this node downloads or computes more slowly than its stage advances, so it cannot catch up";
+            status.wait_reasons.push(reason.to_owned());
+        }
+        let Status { saved_step, total_steps, epoch, .. } = *status;
+        status.activity = if let Some(progress) = status.download.as_ref().filter(|_| status.is_registered) {
+            let get_megabytes = |bytes: u64| bytes as f64 / 1e6;
+            let (received, total) = (get_megabytes(progress.received_bytes), get_megabytes(progress.total_bytes));
+            let estimate = progress.remaining_seconds.map(|seconds| format!(", about {seconds:.0} s left"));
+            format!("downloading the stage: {received:.1} of {total:.1} MB{}", estimate.unwrap_or_default())
+        } else if status.is_registered && self.persistence.is_restoring() {
+            "reading the stage from disk".to_owned()
+        } else if let Some(reason) = status.wait_reasons.first() {
+            format!("waiting: {reason}")
+        } else if !status.is_registered {
+            "registering this process with the coordinator".to_owned()
+        } else if ledger.saved.is_none() {
+            "creating the initial weights".to_owned()
+        } else if status.stage_index == Some(0) && self.trainer.dataset.is_none() && ledger.is_training() {
+            "waiting for the training data".to_owned()
+        } else if !self.is_current {
+            format!("catching up to step {saved_step} of epoch {epoch}")
+        } else if ledger.is_training() {
+            format!("training step {} of {total_steps} in epoch {epoch}", saved_step + 1)
+        } else {
+            let reason = if ledger.is_paused { "is paused" } else { "has ended" };
+            format!("holding step {saved_step} of epoch {epoch}; training {reason}")
+        };
+    }
+}

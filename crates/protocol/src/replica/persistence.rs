@@ -1,0 +1,198 @@
+//! Writes the chain's versions to disk, one at a time and oldest first, and reads them back after a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::ReplicaJobResult;
+use super::chain::{Chain, Operation};
+use super::disk_format::{
+    StoredSegment, StoredUpdate, get_log_name, get_snapshot_name, parse_segment_name, read_segments,
+};
+use crate::context::Context;
+use crate::encoding::encode_versioned;
+use crate::event::Event;
+use crate::io::{JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::version::Version;
+
+/// Bounds a segment's size and the replay time of a restart.
+const MAX_SEGMENT_UPDATE_COUNT: usize = 8;
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A version in its stored form: a snapshot if it is the base of `segment`, else a log record.
+pub(crate) struct EncodedVersion {
+    version: Version,
+    segment: Version,
+    bytes: Bytes,
+}
+
+enum Activity {
+    Idle,
+    /// Segments from before the restart that are still candidates, and the version and segment being read.
+    Restoring {
+        candidates: Vec<StoredSegment>,
+        running: Option<(Version, Version)>,
+    },
+    Encoding,
+    Writing {
+        request_id: u64,
+        version: Version,
+        segment: Version,
+    },
+}
+
+pub(super) struct Persistence {
+    activity: Activity,
+    /// Every segment on disk, by its base, with the number of records in its log.
+    segments: BTreeMap<Version, usize>,
+    /// The segment of each durable version that is still needed.
+    durable_versions: BTreeMap<Version, Version>,
+    failure: Option<(Instant, String)>,
+}
+
+impl Persistence {
+    pub fn new(contents: &StoredContents) -> Self {
+        let candidates = read_segments(contents);
+        let names = contents.files.keys().chain(contents.logs.keys());
+        let mut segments: BTreeMap<_, _> = names.filter_map(|name| Some((parse_segment_name(name)?, 0))).collect();
+        segments.extend(candidates.iter().map(|segment| (segment.base, segment.records.len())));
+        let activity = Activity::Restoring { candidates, running: None };
+        Self { activity, segments, durable_versions: BTreeMap::new(), failure: None }
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        matches!(self.activity, Activity::Restoring { .. })
+    }
+
+    pub fn is_durable(&self, version: Version) -> bool {
+        self.durable_versions.contains_key(&version)
+    }
+
+    pub fn get_failure(&self) -> Option<&str> {
+        self.failure.as_ref().map(|(_, reason)| reason.as_str())
+    }
+
+    pub fn advance(&mut self, context: &mut Context, chain: &mut Chain) {
+        if matches!(self.activity, Activity::Idle) {
+            self.delete_unused_segments(context, chain);
+            if self.failure.as_ref().is_none_or(|(time, _)| context.now - *time >= RETRY_INTERVAL) {
+                self.encode_next_version(context, chain);
+            }
+        }
+    }
+
+    /// Reads the saved version, or else the newest earlier one. Unsaved versions are ignored, because the
+    /// registration of this process has withdrawn the votes for them.
+    pub fn start_restoration(&mut self, context: &mut Context, chain: &mut Chain) {
+        let Activity::Restoring { candidates, running: running @ None } = &mut self.activity else { return };
+        let saved = context.ledger.get_saved_version(context.stage_index);
+        let is_usable =
+            |version: &Version| saved.is_some_and(|saved| *version == saved || version.position < saved.position);
+        let versions = candidates.iter().enumerate().flat_map(|(index, segment)| {
+            segment.get_versions().into_iter().filter(is_usable).map(move |version| (version, index))
+        });
+        let Some((version, index)) = versions.max() else {
+            self.activity = Activity::Idle;
+            return;
+        };
+        let segment = candidates.swap_remove(index);
+        *running = Some((version, segment.base));
+        let (genesis, stage_index) = (context.ledger.genesis.clone(), context.stage_index);
+        chain.load_base(context, version, move || {
+            segment.restore(&genesis.config, stage_index, version).map_err(|error| error.to_string())
+        });
+    }
+
+    /// After a corrupt segment, the next candidate is tried; without any, the stage is fetched from peers.
+    pub fn finish_restoration(&mut self, is_valid: bool) {
+        if let Activity::Restoring { running, .. } = &mut self.activity
+            && let Some((version, segment)) = running.take().filter(|_| is_valid)
+        {
+            self.durable_versions.insert(version, segment);
+            self.activity = Activity::Idle;
+        }
+    }
+
+    fn delete_unused_segments(&mut self, context: &mut Context, chain: &Chain) {
+        // With an empty chain, what is on disk may be the best that this node has.
+        let Some(base) = chain.iter().next() else { return };
+        let base_parent = base.record.as_ref().and_then(|record| record.parent);
+        let needed_parent = base_parent.filter(|_| !self.is_durable(base.version) && self.failure.is_none());
+        self.durable_versions.retain(|version, _| chain.find(*version).is_some() || Some(*version) == needed_parent);
+        let used_segments: BTreeSet<_> = self.durable_versions.values().copied().collect();
+        for (segment, _) in self.segments.extract_if(.., |segment, _| !used_segments.contains(segment)) {
+            context.environment.store(StorageRequest::Delete { name: get_log_name(segment) });
+            context.environment.store(StorageRequest::Delete { name: get_snapshot_name(segment) });
+        }
+    }
+
+    fn encode_next_version(&mut self, context: &mut Context, chain: &mut Chain) {
+        // A version may be computed again after an abort while its earlier copy is still on disk.
+        self.durable_versions.keys().for_each(|version| acknowledge_version(context, chain, *version));
+        let Some(held) = chain.iter().find(|held| !self.is_durable(held.version)) else {
+            self.failure = None;
+            return;
+        };
+        let (version, state) = (held.version, held.state.clone());
+        let parent = held.record.as_ref().and_then(|record| record.parent);
+        let segment = parent.and_then(|parent| self.durable_versions.get(&parent).copied());
+        let segment = segment.filter(|segment| self.segments[segment] < MAX_SEGMENT_UPDATE_COUNT);
+        let appendable = parent.zip(segment).zip(held.operation.clone());
+        self.activity = Activity::Encoding;
+        context.submit_job(JobLane::State, JobPriority::Deferred, move || {
+            let (segment, bytes) = match appendable {
+                Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) => {
+                    let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &gradient.bytes };
+                    (segment, encode_versioned(&update))
+                }
+                _ => (version, state.to_safetensors(version.position.step, version.position.epoch)),
+            };
+            JobOutput::Replica(ReplicaJobResult::Encoded(EncodedVersion { version, segment, bytes: bytes.into() }))
+        });
+    }
+
+    pub fn write_version(&mut self, context: &mut Context, EncodedVersion { version, segment, bytes }: EncodedVersion) {
+        let record_count = self.segments.entry(segment).or_default();
+        let request = if segment == version {
+            StorageRequest::WriteFile { name: get_snapshot_name(segment), contents: bytes }
+        } else {
+            *record_count += 1;
+            StorageRequest::AppendLog { name: get_log_name(segment), record: bytes, sync: true }
+        };
+        self.activity = Activity::Writing { request_id: context.environment.store(request), version, segment };
+    }
+
+    /// Returns whether the result was that of a version.
+    pub fn handle_storage_result(
+        &mut self,
+        context: &mut Context,
+        chain: &mut Chain,
+        finished_id: u64,
+        result: Result<(), String>,
+    ) -> bool {
+        let Activity::Writing { request_id, version, segment } = self.activity else { return false };
+        if request_id != finished_id {
+            return false;
+        }
+        self.activity = Activity::Idle;
+        self.failure = result.err().map(|reason| (context.now, reason));
+        if let Some((_, reason)) = &self.failure {
+            context.emit_event(Event::StorageFailed { reason: reason.clone() });
+        } else {
+            self.durable_versions.insert(version, segment);
+            context.emit_event(Event::VersionDurable { version });
+            acknowledge_version(context, chain, version);
+        }
+        true
+    }
+}
+
+/// Signs the vote for a durable version that is not yet saved.
+fn acknowledge_version(context: &Context, chain: &mut Chain, version: Version) {
+    let is_unsaved = Some(version.position) > context.ledger.get_saved_position();
+    if let Some(held) = chain.find_mut(version).filter(|held| is_unsaved && held.acknowledgement.is_none()) {
+        let secret_key = &context.environment.secret_key;
+        held.acknowledgement = held.record.as_ref().map(|record| record.acknowledge(secret_key, context.incarnation));
+    }
+}

@@ -1,0 +1,350 @@
+//! The microbatches of one step on one replica.
+//!
+//! The replica keeps every tensor that it receives or produces until the step is saved. When the plan moves a
+//! microbatch, its neighbors send those tensors to the new owner, which redoes that microbatch alone.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Instant;
+
+use bytes::Bytes;
+use shapeshift_model::{GradientSum, Tape, WeightTape};
+
+use super::pass::{BackwardResult, ForwardResult, Pass, PassError, PassInput};
+use super::step::{StepJobOutput, StepScope};
+use super::step_message::{StepBody, TensorKind};
+use crate::context::Context;
+use crate::event::{Event, StepPhase};
+use crate::io::{JobLane, JobPriority};
+use crate::ledger::MemberId;
+
+/// Bounds the size of one request.
+const MAX_REQUESTED_TENSOR_COUNT: usize = 1024;
+
+/// The sum of this replica's weight gradients. The first job that adds to it allocates it.
+pub(super) type SharedSum = Arc<Mutex<Option<GradientSum>>>;
+
+#[derive(Default)]
+enum Progress {
+    #[default]
+    Waiting,
+    Running,
+    /// The forward pass is done. The tape is dropped if memory is short.
+    Taped(Option<Box<Tape>>),
+    Accumulating,
+    Summed,
+    /// A local error, such as an unreadable corpus. The next retry tries again.
+    Failed,
+}
+
+struct ProducedTensor {
+    bytes: Bytes,
+    delivery: Option<(MemberId, Instant)>,
+}
+
+#[derive(Default)]
+struct Microbatch {
+    /// By `TensorKind`, with the sender.
+    received: [Option<(MemberId, Bytes)>; 3],
+    produced: [Option<ProducedTensor>; 3],
+    progress: Progress,
+    loss: f64,
+}
+
+impl Microbatch {
+    fn get_received(&self, kind: TensorKind) -> Option<Bytes> {
+        self.received[kind as usize].as_ref().map(|(_, bytes)| bytes.clone())
+    }
+
+    fn has_output(&self) -> bool {
+        self.produced[TensorKind::Activation as usize].is_some()
+    }
+
+    fn set_produced(&mut self, kind: TensorKind, bytes: Option<Bytes>) {
+        let slot = &mut self.produced[kind as usize];
+        if slot.is_none() {
+            *slot = bytes.map(|bytes| ProducedTensor { bytes, delivery: None });
+        }
+    }
+}
+
+pub(crate) enum PipelineJobOutput {
+    Forward(Box<Result<ForwardResult, PassError>>),
+    Backward(Box<Result<BackwardResult, PassError>>),
+    Accumulated { sum_generation: u32 },
+}
+
+#[derive(Default)]
+pub(super) struct Pipeline {
+    microbatches: BTreeMap<u32, Microbatch>,
+    /// `None` once the update is known, so that repairs for the neighbors add nothing.
+    sum: Option<SharedSum>,
+    sum_generation: u32,
+    tape_byte_count: usize,
+    /// How many microbatches have passed each phase, by the phase's first event.
+    phase_counts: BTreeMap<StepPhase, usize>,
+}
+
+impl Pipeline {
+    pub fn new() -> Self {
+        Self { sum: Some(SharedSum::default()), ..Self::default() }
+    }
+
+    pub fn release_sum(&mut self) {
+        self.sum = None;
+    }
+
+    /// The sum and its loss, once it contains exactly the microbatches that this node owns.
+    pub fn get_finished_sum(&self, scope: &StepScope) -> Option<(SharedSum, f64)> {
+        let mut loss = 0.0;
+        for index in scope.routes.owned_indices.iter().rev() {
+            loss += self.microbatches.get(index).filter(|batch| matches!(batch.progress, Progress::Summed))?.loss;
+        }
+        Some((self.sum.clone()?, loss))
+    }
+
+    /// Follows a change of the routes or of the parent version.
+    pub fn advance_all(&mut self, context: &mut Context, scope: &StepScope) {
+        let is_in_sum = |batch: &Microbatch| matches!(batch.progress, Progress::Accumulating | Progress::Summed);
+        let has_foreign_part =
+            self.microbatches.iter().any(|(index, batch)| is_in_sum(batch) && !scope.routes.is_owned(*index));
+        // A sum cannot be split, so it is rebuilt from the retained tensors when it loses a microbatch.
+        if has_foreign_part && self.sum.is_some() {
+            (self.sum, self.sum_generation) = (Some(SharedSum::default()), self.sum_generation + 1);
+            self.microbatches
+                .values_mut()
+                .filter(|batch| is_in_sum(batch))
+                .for_each(|batch| batch.progress = Progress::Waiting);
+        }
+        for index in &scope.routes.owned_indices {
+            self.advance_microbatch(context, scope, *index);
+        }
+    }
+
+    pub fn receive_tensor(
+        &mut self,
+        context: &mut Context,
+        scope: &StepScope,
+        sender: MemberId,
+        kind: TensorKind,
+        index: u32,
+        bytes: Bytes,
+    ) {
+        let config = context.ledger.get_config();
+        let row_count = config.training.microbatch_sequences * config.model.sequence_length;
+        // No codec needs more than five bytes a value, plus a scale a row.
+        let max_byte_count = row_count * (5 * config.model.get_boundary_width() + 16);
+        if index >= config.get_microbatch_count() || bytes.len() > max_byte_count {
+            let byte_count = bytes.len();
+            return context
+                .reject_message(sender, format_args!("microbatch {index} of {byte_count} bytes is out of range"));
+        }
+        let slot = &mut self.microbatches.entry(index).or_default().received[kind as usize];
+        if slot.is_some() {
+            return;
+        }
+        *slot = Some((sender, bytes));
+        match kind {
+            TensorKind::Activation => {
+                self.record_phase(context, scope, StepPhase::FirstInputReceived, StepPhase::LastInputReceived)
+            }
+            TensorKind::Gradient => {
+                self.record_phase(context, scope, StepPhase::FirstGradientReceived, StepPhase::LastGradientReceived)
+            }
+            TensorKind::Targets => {}
+        }
+        self.advance_microbatch(context, scope, index);
+    }
+
+    fn record_phase(&mut self, context: &mut Context, scope: &StepScope, first: StepPhase, last: StepPhase) {
+        let count = self.phase_counts.entry(first).or_default();
+        *count += 1;
+        for (phase, threshold) in [(first, 1), (last, scope.routes.owned_indices.len())] {
+            if *count == threshold {
+                context.emit_event(Event::StepPhase { position: scope.tag.position, phase });
+            }
+        }
+    }
+
+    /// Sends what the microbatch's present neighbors lack, and starts its next pass if the inputs are here.
+    fn advance_microbatch(&mut self, context: &mut Context, scope: &StepScope, index: u32) {
+        if !scope.routes.is_owned(index) {
+            return;
+        }
+        let batch = self.microbatches.entry(index).or_default();
+        for (kind, tensor) in TensorKind::ALL.into_iter().zip(&mut batch.produced) {
+            if let Some((tensor, destination)) = tensor.as_mut().zip(scope.routes.get_destination(context, kind, index))
+                && tensor.delivery.is_none_or(|(recipient, _)| recipient != destination)
+            {
+                tensor.delivery = Some((destination, context.now));
+                scope.send(
+                    context,
+                    destination,
+                    StepBody::Tensor { kind, microbatch_index: index, bytes: tensor.bytes.clone() },
+                );
+            }
+        }
+
+        let gradient = batch.get_received(TensorKind::Gradient).filter(|_| batch.has_output());
+        if !matches!((&batch.progress, &gradient), (Progress::Waiting, _) | (Progress::Taped(_), Some(_))) {
+            return;
+        }
+        let activation = batch.get_received(TensorKind::Activation);
+        let corpus = scope.dataset.clone().filter(|_| context.stage_index == 0).map(PassInput::Corpus);
+        let Some((input, (_, state))) =
+            corpus.or(activation.clone().map(PassInput::Activation)).zip(scope.parent.clone())
+        else {
+            return;
+        };
+        let sequences = context.ledger.get_config().get_microbatch_sequences(scope.tag.position.step, index);
+        let pass = Pass { genesis: context.ledger.genesis.clone(), state, sequences, input };
+        let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
+        let run: Box<dyn FnOnce() -> PipelineJobOutput + Send> = if is_last_stage {
+            let Some((activation, targets)) = activation.zip(batch.get_received(TensorKind::Targets)) else { return };
+            Box::new(move || PipelineJobOutput::Backward(Box::new(pass.run_loss(&activation, &targets))))
+        } else if let Some(gradient) = gradient {
+            let tape = match &mut batch.progress {
+                Progress::Taped(tape) => tape.take().map(|tape| *tape),
+                _ => None,
+            };
+            self.tape_byte_count -= tape.as_ref().map_or(0, Tape::get_byte_count);
+            Box::new(move || PipelineJobOutput::Backward(Box::new(pass.run_backward(tape, &gradient))))
+        } else {
+            Box::new(move || PipelineJobOutput::Forward(Box::new(pass.run_forward())))
+        };
+        batch.progress = Progress::Running;
+        scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || {
+            StepJobOutput::Pipeline(index, run())
+        });
+    }
+
+    pub fn handle_job_output(
+        &mut self,
+        context: &mut Context,
+        scope: &StepScope,
+        index: u32,
+        output: PipelineJobOutput,
+    ) {
+        let result = match output {
+            PipelineJobOutput::Forward(result) => {
+                result.map(|result| self.finish_forward(context, scope, index, result))
+            }
+            PipelineJobOutput::Backward(result) => {
+                result.map(|result| self.finish_backward(context, scope, index, result))
+            }
+            PipelineJobOutput::Accumulated { sum_generation } => {
+                if sum_generation == self.sum_generation {
+                    self.microbatches.entry(index).or_default().progress = Progress::Summed;
+                }
+                return;
+            }
+        };
+        if let Err(error) = result {
+            self.handle_pass_error(context, index, &error);
+        }
+        self.advance_microbatch(context, scope, index);
+    }
+
+    fn finish_forward(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: ForwardResult) {
+        let batch = self.microbatches.entry(index).or_default();
+        batch.set_produced(TensorKind::Activation, Some(result.activation));
+        batch.set_produced(TensorKind::Targets, result.targets);
+        let byte_count = self.tape_byte_count + result.tape.get_byte_count();
+        let has_memory = byte_count <= context.environment.tape_byte_limit;
+        batch.progress = Progress::Taped(has_memory.then(|| Box::new(result.tape)));
+        if has_memory {
+            self.tape_byte_count = byte_count;
+        }
+        self.record_phase(context, scope, StepPhase::FirstForwardDone, StepPhase::LastForwardDone);
+    }
+
+    fn finish_backward(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: BackwardResult) {
+        let batch = self.microbatches.entry(index).or_default();
+        batch.set_produced(TensorKind::Gradient, result.gradient);
+        batch.loss = result.loss;
+        batch.progress = match &self.sum {
+            None => Progress::Summed,
+            Some(_) if !scope.routes.is_owned(index) => Progress::Waiting,
+            Some(sum) => {
+                submit_accumulation(context, scope, index, result.weight_tape, sum.clone(), self.sum_generation);
+                Progress::Accumulating
+            }
+        };
+        self.record_phase(context, scope, StepPhase::FirstBackwardDone, StepPhase::LastBackwardDone);
+    }
+
+    /// Drops an invalid tensor, so that it is requested again.
+    fn handle_pass_error(&mut self, context: &mut Context, index: u32, error: &PassError) {
+        let batch = self.microbatches.entry(index).or_default();
+        let invalid_tensor = match error {
+            PassError::InvalidTensor(kind, _) => batch.received[*kind as usize].take(),
+            _ => None,
+        };
+        batch.progress = if invalid_tensor.is_some() { Progress::Waiting } else { Progress::Failed };
+        context.reject_message(invalid_tensor.map_or(context.member_id, |(sender, _)| sender), error);
+    }
+
+    /// Asks the present owners in the neighboring stages for the tensors that this node is waiting for.
+    pub fn request_missing_tensors(&mut self, context: &mut Context, scope: &StepScope) {
+        let mut requests = BTreeMap::<(MemberId, TensorKind), Vec<u32>>::new();
+        for &index in &scope.routes.owned_indices {
+            let batch = self.microbatches.entry(index).or_default();
+            let is_missing = |kind: &TensorKind| {
+                batch.received[*kind as usize].is_none() && (*kind != TensorKind::Gradient || batch.has_output())
+            };
+            for kind in TensorKind::ALL.into_iter().filter(is_missing) {
+                if let Some(source) = scope.routes.get_source(context, kind, index) {
+                    requests.entry((source, kind)).or_default().push(index);
+                }
+            }
+            if matches!(batch.progress, Progress::Failed) {
+                batch.progress = Progress::Waiting;
+                self.advance_microbatch(context, scope, index);
+            }
+        }
+        for ((source, kind), mut microbatch_indices) in requests {
+            microbatch_indices.truncate(MAX_REQUESTED_TENSOR_COUNT);
+            scope.send(context, source, StepBody::TensorRequest { kind, microbatch_indices });
+        }
+    }
+
+    /// Sends again what was sent to `requester` and cannot still be in transit.
+    pub fn resend_tensors(
+        &mut self,
+        context: &mut Context,
+        scope: &StepScope,
+        requester: MemberId,
+        kind: TensorKind,
+        indices: &[u32],
+    ) {
+        for &index in indices.iter().take(MAX_REQUESTED_TENSOR_COUNT) {
+            if let Some(tensor) =
+                self.microbatches.get_mut(&index).and_then(|batch| batch.produced[kind as usize].as_mut())
+                && tensor.delivery.is_some_and(|(recipient, time)| {
+                    recipient == requester && context.is_delivery_overdue(recipient, time)
+                })
+            {
+                tensor.delivery = None;
+                self.advance_microbatch(context, scope, index);
+            }
+        }
+    }
+}
+
+/// The weight gradient is deferred, so that the input gradient leaves first.
+fn submit_accumulation(
+    context: &mut Context,
+    scope: &StepScope,
+    index: u32,
+    weight_tape: WeightTape,
+    sum: SharedSum,
+    sum_generation: u32,
+) {
+    let Some((_, state)) = scope.parent.clone() else { return };
+    scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, move || {
+        let weights = state.get_weights();
+        let mut sum = sum.lock().unwrap_or_else(PoisonError::into_inner);
+        weights.accumulate_gradient(weight_tape, sum.get_or_insert_with(|| GradientSum::new(weights)));
+        StepJobOutput::Pipeline(index, PipelineJobOutput::Accumulated { sum_generation })
+    });
+}

@@ -1,0 +1,278 @@
+//! Sums a stage's gradient exactly once, in two network rounds: reduce-scatter, then all-gather.
+//!
+//! One `Reduction` exists per revision of the stage's plan, which is its immutable manifest. An owner encodes its
+//! shard once and every replica, the owner too, applies those bytes, so replicas stay bit-identical.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::PoisonError;
+use std::time::Instant;
+
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
+use shapeshift_model::{GradientCodec, ModelError};
+
+use super::pipeline::SharedSum;
+use super::step::{StepJobOutput, StepScope};
+use super::step_message::{GradientPart, StepBody};
+use crate::context::Context;
+use crate::event::{Event, StepPhase};
+use crate::io::{JobLane, JobPriority};
+use crate::ledger::{MemberId, StagePlan};
+use crate::version::Digest;
+
+/// Larger shards are split, so that the two rounds overlap and no message is large.
+const MAX_SHARD_BYTES: usize = 512 << 10;
+
+pub(crate) enum ReductionJobOutput {
+    Encoded {
+        parts: Vec<Bytes>,
+        loss: f64,
+    },
+    /// An error names the contributor of an invalid part, if there is one.
+    Reduced {
+        shard_index: usize,
+        loss: f64,
+        result: Result<Bytes, (Option<MemberId>, ModelError)>,
+    },
+}
+
+struct Shard {
+    owner: MemberId,
+    blocks: Range<usize>,
+    /// At the owner: the parts received so far.
+    contributions: BTreeMap<MemberId, GradientPart>,
+    is_reducing: bool,
+    /// What this node sent to the owner, and when.
+    own_contribution: Option<(GradientPart, Instant)>,
+    /// The owner's result, and when it arrived.
+    sum: Option<(GradientPart, Instant)>,
+}
+
+impl Shard {
+    fn get_sum(&self, parent_digest: Option<Digest>) -> Option<&GradientPart> {
+        self.sum.as_ref().map(|(part, _)| part).filter(|part| Some(part.parent_digest) == parent_digest)
+    }
+}
+
+pub(super) struct Reduction {
+    pub revision: u64,
+    codec: GradientCodec,
+    contributors: BTreeSet<MemberId>,
+    shards: Vec<Shard>,
+    /// Whether this node has sent or received a part, so that the missing ones are due.
+    has_started: bool,
+    has_contributed: bool,
+}
+
+impl Reduction {
+    pub fn new(context: &Context, scope: &StepScope, plan: &StagePlan) -> Self {
+        let config = context.ledger.get_config();
+        let codec = GradientCodec::new(&config.model, context.stage_index, &config.codec);
+        let block_count = codec.get_block_count();
+        let max_shard_blocks = MAX_SHARD_BYTES / codec.get_byte_count(0..block_count.min(1)).max(1);
+        let mut ranges = plan.get_shards(block_count, max_shard_blocks);
+        // A stage without trainable weights still needs one shard, to agree that the step is done.
+        if ranges.is_empty() {
+            ranges.extend(plan.get_active_shares().next().map(|share| (share.member_id, 0..0)));
+        }
+        let shards = ranges.into_iter().map(|(owner, blocks)| Shard {
+            owner,
+            blocks,
+            contributions: BTreeMap::new(),
+            is_reducing: false,
+            own_contribution: None,
+            sum: None,
+        });
+        Self {
+            revision: plan.revision,
+            codec,
+            contributors: scope.routes.get_owners(context.stage_index).iter().copied().collect(),
+            shards: shards.collect(),
+            has_started: false,
+            has_contributed: false,
+        }
+    }
+
+    /// The members without which this reduction cannot finish.
+    pub fn get_participants(&self) -> BTreeSet<MemberId> {
+        self.shards.iter().map(|shard| shard.owner).chain(self.contributors.iter().copied()).collect()
+    }
+
+    pub fn awaits_contribution(&self, context: &Context) -> bool {
+        !self.has_contributed && self.contributors.contains(&context.member_id)
+    }
+
+    pub fn contribute(&mut self, context: &mut Context, scope: &StepScope, sum: SharedSum, loss: f64) {
+        self.has_contributed = true;
+        let (codec, revision) = (self.codec.clone(), self.revision);
+        let ranges: Vec<_> = self.shards.iter().map(|shard| shard.blocks.clone()).collect();
+        scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || {
+            let sum = sum.lock().unwrap_or_else(PoisonError::into_inner);
+            let sum = sum.as_ref().expect("a contributor has summed at least one microbatch");
+            let parts = ranges.into_iter().map(|blocks| codec.encode(sum, blocks).into()).collect();
+            StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { parts, loss })
+        });
+    }
+
+    pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: ReductionJobOutput) {
+        let Some(parent_digest) = scope.get_parent_digest() else { return };
+        let revision = self.revision;
+        let build_part = |shard_index, loss, bytes| GradientPart { revision, parent_digest, shard_index, loss, bytes };
+        match output {
+            ReductionJobOutput::Encoded { parts, loss } => {
+                self.has_started = true;
+                context.emit_event(Event::StepPhase { position: scope.tag.position, phase: StepPhase::Contributed });
+                for (shard_index, (shard, bytes)) in self.shards.iter_mut().zip(parts).enumerate() {
+                    let part = build_part(shard_index, loss, bytes);
+                    scope.send(context, shard.owner, StepBody::Contribution(part.clone()));
+                    shard.own_contribution = Some((part, context.now));
+                }
+            }
+            ReductionJobOutput::Reduced { shard_index, loss, result: Ok(bytes) } => {
+                self.shards[shard_index].contributions.clear();
+                let mut recipients = self.get_participants();
+                recipients.extend(context.ledger.get_available_replicas(context.stage_index));
+                let part = build_part(shard_index, loss, bytes);
+                for recipient in recipients {
+                    scope.send(context, recipient, StepBody::Shard(part.clone()));
+                }
+            }
+            ReductionJobOutput::Reduced { shard_index, result: Err((culprit, error)), .. } => {
+                let shard = &mut self.shards[shard_index];
+                shard.is_reducing = false;
+                shard.contributions.retain(|contributor, _| culprit.is_some_and(|culprit| culprit != *contributor));
+                context.reject_message(culprit.unwrap_or(context.member_id), error);
+            }
+        }
+    }
+
+    /// Whether `part` fits a shard of this reduction. A part of another revision is merely obsolete.
+    fn check_part(&self, context: &mut Context, sender: MemberId, part: &GradientPart) -> bool {
+        let Some(shard) = self.shards.get(part.shard_index).filter(|_| part.revision == self.revision) else {
+            return false;
+        };
+        let (expected, received, loss) = (self.codec.get_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss);
+        let is_valid = expected == received && loss.is_finite();
+        if !is_valid {
+            context.reject_message(
+                sender,
+                format_args!("a gradient part has loss {loss} and {received} of {expected} bytes"),
+            );
+        }
+        is_valid
+    }
+
+    pub fn receive_contribution(
+        &mut self,
+        context: &mut Context,
+        scope: &StepScope,
+        sender: MemberId,
+        part: GradientPart,
+    ) {
+        if !self.check_part(context, sender, &part) || !self.contributors.contains(&sender) {
+            return;
+        }
+        let shard_index = part.shard_index;
+        let shard = &mut self.shards[shard_index];
+        if shard.owner == context.member_id && !shard.is_reducing {
+            shard.contributions.insert(sender, part);
+            self.reduce_shard(context, scope, shard_index);
+        }
+    }
+
+    /// Follows the arrival of the parent version, without which contributions cannot be checked.
+    pub fn reduce_ready_shards(&mut self, context: &mut Context, scope: &StepScope) {
+        (0..self.shards.len()).for_each(|shard_index| self.reduce_shard(context, scope, shard_index));
+    }
+
+    fn reduce_shard(&mut self, context: &mut Context, scope: &StepScope, shard_index: usize) {
+        let shard = &mut self.shards[shard_index];
+        let Some(parent_digest) = scope.get_parent_digest().filter(|_| !shard.is_reducing) else { return };
+        shard.contributions.retain(|_, part| part.parent_digest == parent_digest);
+        if shard.contributions.len() < self.contributors.len() {
+            return;
+        }
+        shard.is_reducing = true;
+        let (codec, revision) = (self.codec.clone(), self.revision);
+        let (blocks, parts) = (shard.blocks.clone(), shard.contributions.clone());
+        scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, move || {
+            let contributions: Vec<_> = parts.values().map(|part| &part.bytes[..]).collect();
+            let result = codec.reduce(&contributions, blocks.clone()).map(Bytes::from).map_err(|error| {
+                let invalid = parts.iter().find(|(_, part)| codec.validate(&part.bytes, blocks.clone()).is_err());
+                (invalid.map(|(contributor, _)| *contributor), error)
+            });
+            let loss = parts.values().map(|part| part.loss).sum();
+            StepJobOutput::Reduction(revision, ReductionJobOutput::Reduced { shard_index, loss, result })
+        });
+    }
+
+    pub fn receive_sum(&mut self, context: &mut Context, sender: MemberId, part: GradientPart) {
+        if !self.check_part(context, sender, &part) || self.shards[part.shard_index].owner != sender {
+            return;
+        }
+        let shard = &mut self.shards[part.shard_index];
+        match self.codec.validate(&part.bytes, shard.blocks.clone()) {
+            Ok(()) => (shard.sum, self.has_started) = (Some((part, context.now)), true),
+            Err(error) => context.reject_message(sender, error),
+        }
+    }
+
+    /// The shards of the update and the step's summed loss, once all were computed at `parent_digest`.
+    pub fn get_update(&self, parent_digest: Digest) -> Option<(Vec<Bytes>, f64)> {
+        let parts: Vec<_> =
+            self.shards.iter().map(|shard| shard.get_sum(Some(parent_digest))).collect::<Option<_>>()?;
+        Some((parts.iter().map(|part| part.bytes.clone()).collect(), parts.first()?.loss))
+    }
+
+    /// Asks for the parts that are due. A member that contributes nothing also subscribes to one participant.
+    pub fn request_missing_parts(&self, context: &mut Context, scope: &StepScope) {
+        let mut requests = BTreeMap::<MemberId, (Vec<usize>, Vec<usize>)>::new();
+        let is_contributor = self.contributors.contains(&context.member_id);
+        if !is_contributor {
+            let participant = self.get_participants().into_iter().choose(&mut context.environment.rng);
+            requests.extend(participant.map(|participant| (participant, Default::default())));
+        }
+        for (shard_index, shard) in self.shards.iter().enumerate() {
+            if shard.owner != context.member_id {
+                if self.has_started && shard.get_sum(scope.get_parent_digest()).is_none() {
+                    requests.entry(shard.owner).or_default().1.push(shard_index);
+                }
+            } else if (self.has_started || !is_contributor) && !shard.is_reducing {
+                for contributor in self.contributors.iter().filter(|id| !shard.contributions.contains_key(id)) {
+                    requests.entry(*contributor).or_default().0.push(shard_index);
+                }
+            }
+        }
+        for (peer, (contribution_indices, shard_indices)) in requests {
+            scope.send(
+                context,
+                peer,
+                StepBody::ReductionRequest { revision: self.revision, contribution_indices, shard_indices },
+            );
+        }
+    }
+
+    pub fn resend_parts(
+        &self,
+        context: &mut Context,
+        scope: &StepScope,
+        requester: MemberId,
+        contribution_indices: &[usize],
+        shard_indices: &[usize],
+    ) {
+        for (shard_index, shard) in self.shards.iter().enumerate() {
+            let contribution = shard
+                .own_contribution
+                .as_ref()
+                .filter(|_| shard.owner == requester && contribution_indices.contains(&shard_index));
+            let sum =
+                shard.sum.as_ref().filter(|_| shard.owner == context.member_id && shard_indices.contains(&shard_index));
+            for (sent, build_body) in [(contribution, StepBody::Contribution as fn(_) -> _), (sum, StepBody::Shard)] {
+                if let Some((part, _)) = sent.filter(|(_, time)| context.is_delivery_overdue(requester, *time)) {
+                    scope.send(context, requester, build_body(part.clone()));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Distributes the secret seeds of a rotation and starts the fold.
+//!
+//! The lead of the stage after a boundary draws its seed. Several leads may propose; the ledger records the first
+//! commitment that a quorum on both sides holds, and only that seed is folded.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+use shapeshift_model::{Seed, StageState};
+
+use super::chain::{Chain, Derivation, Operation};
+use crate::context::Context;
+use crate::control::SeedName;
+use crate::event::Event;
+use crate::io::InitialWeights;
+use crate::ledger::{Ledger, MemberId};
+use crate::message::Message;
+use crate::version::{Digest, Position};
+
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+const REQUESTED_PEER_COUNT: usize = 4;
+/// An agreed seed that no peer supplies for this long is reported as lost.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SeedMessage {
+    Seed { epoch: u64, boundary_index: usize, seed: Seed },
+    Request { epoch: u64, boundary_index: usize },
+}
+
+/// This stage's part of a rotation. It outlives the ledger's record of it if this replica folds late.
+struct PendingFold {
+    position: Position,
+    attempt: u64,
+    is_initial: bool,
+    is_frozen: bool,
+    commitments: Option<Vec<Digest>>,
+    resend_time: Option<Instant>,
+    missing_since: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct SeedExchange {
+    pub initial_weights: Option<InitialWeights>,
+    fold: Option<PendingFold>,
+    /// At most one seed for each epoch, boundary and sender. Dropping a seed zeroizes it.
+    seeds: BTreeMap<(u64, usize, MemberId), (Digest, Seed)>,
+}
+
+impl SeedExchange {
+    pub fn observe_ledger(&mut self, context: &Context) {
+        let ledger = context.ledger;
+        if let Some(rotation) = &ledger.rotation {
+            let position = Position { step: rotation.after_step, epoch: rotation.epoch };
+            let fold = self.fold.take().filter(|fold| fold.position == position).unwrap_or(PendingFold {
+                position,
+                attempt: ledger.attempt,
+                is_initial: ledger.saved.is_none(),
+                is_frozen: rotation.is_frozen,
+                commitments: None,
+                resend_time: None,
+                missing_since: None,
+            });
+            self.fold = Some(PendingFold { commitments: ledger.get_seed_commitments(context.stage_index), ..fold });
+        }
+    }
+
+    /// Returns whether a new seed has arrived.
+    pub fn handle_message(&mut self, context: &mut Context, sender: MemberId, message: SeedMessage) -> bool {
+        let ledger = context.ledger;
+        let (SeedMessage::Seed { epoch, boundary_index, .. } | SeedMessage::Request { epoch, boundary_index }) =
+            message;
+        let is_pending = ledger.rotation.as_ref().is_some_and(|rotation| rotation.epoch == epoch);
+        // A seed may overtake the entry that begins its rotation.
+        if !is_pending && epoch != ledger.next_epoch {
+            return false;
+        }
+        let stages = ledger.get_seed_stages(boundary_index);
+        if !stages.contains(&context.stage_index) || !stages.contains(&ledger.members[&sender].stage_index) {
+            if is_pending {
+                context.reject_message(sender, format_args!("the sender does not share boundary {boundary_index}"));
+            }
+            return false;
+        }
+        match message {
+            SeedMessage::Seed { seed, .. } => {
+                let commitment = Digest(seed.get_commitment());
+                let is_new = self.find_seed(epoch, boundary_index, commitment).is_none();
+                if is_new {
+                    self.seeds.insert((epoch, boundary_index, sender), (commitment, seed));
+                    context.emit_event(Event::SeedReceived { epoch, boundary_index });
+                }
+                is_new
+            }
+            SeedMessage::Request { .. } => {
+                let commitment = get_agreed_commitment(ledger, boundary_index).filter(|_| is_pending);
+                if let Some(seed) = commitment.and_then(|agreed| self.find_seed(epoch, boundary_index, agreed)) {
+                    context.send(sender, Message::Seed(SeedMessage::Seed { epoch, boundary_index, seed }));
+                }
+                false
+            }
+        }
+    }
+
+    fn find_seed(&self, epoch: u64, boundary_index: usize, commitment: Digest) -> Option<Seed> {
+        let keys = (epoch, boundary_index, MemberId(0))..=(epoch, boundary_index, MemberId(u32::MAX));
+        self.seeds.range(keys).find(|(_, held)| held.0 == commitment).map(|(_, held)| held.1.clone())
+    }
+
+    /// As lead, proposes the incoming boundary's seed. As any member, requests agreed seeds that it lacks.
+    pub fn exchange_seeds(&mut self, context: &mut Context, is_lead: bool) {
+        let (ledger, now) = (context.ledger, context.now);
+        let Some(epoch) = ledger.rotation.as_ref().map(|rotation| rotation.epoch) else { return };
+        let is_missing = |boundary_index: &usize| {
+            let commitment = get_agreed_commitment(ledger, *boundary_index);
+            commitment.is_some_and(|agreed| self.find_seed(epoch, *boundary_index, agreed).is_none())
+        };
+        let missing_boundaries: Vec<_> = ledger.get_seed_boundaries(context.stage_index).filter(is_missing).collect();
+        let must_propose = is_lead && get_agreed_commitment(ledger, context.stage_index).is_none();
+        let Some(fold) = self.fold.as_mut().filter(|_| context.is_registered()) else { return };
+        fold.missing_since = (!missing_boundaries.is_empty()).then(|| fold.missing_since.unwrap_or(now));
+        let is_due = fold.resend_time.is_none_or(|time| now - time >= RESEND_INTERVAL);
+        if !is_due || (!must_propose && missing_boundaries.is_empty()) {
+            return;
+        }
+        fold.resend_time = Some(now);
+        for boundary_index in missing_boundaries {
+            let holders = get_seed_recipients(ledger, boundary_index).filter(|holder| *holder != context.member_id);
+            let holders: Vec<_> = holders.collect();
+            for holder in holders.into_iter().choose_multiple(&mut context.environment.rng, REQUESTED_PEER_COUNT) {
+                context.send(holder, Message::Seed(SeedMessage::Request { epoch, boundary_index }));
+            }
+        }
+        if must_propose {
+            self.propose_seed(context, epoch);
+        }
+    }
+
+    fn propose_seed(&mut self, context: &mut Context, epoch: u64) {
+        let boundary_index = context.stage_index;
+        let (_, seed) = self.seeds.entry((epoch, boundary_index, context.member_id)).or_insert_with(|| {
+            let rng = &mut context.environment.rng;
+            let seed = Seed::from_bytes(rng.random());
+            // Rekeying makes the seed unrecoverable from the generator's later state.
+            *rng = ChaCha20Rng::from_seed(rng.random());
+            context.emit_event(Event::SeedProposed { epoch, boundary_index });
+            (Digest(seed.get_commitment()), seed)
+        });
+        for recipient in get_seed_recipients(context.ledger, boundary_index) {
+            context.send(recipient, Message::Seed(SeedMessage::Seed { epoch, boundary_index, seed: seed.clone() }));
+        }
+    }
+
+    /// Starts the fold once its parent and seeds are here, and drops seeds that can no longer be needed.
+    pub fn advance_fold(&mut self, context: &mut Context, chain: &mut Chain) {
+        let ledger = context.ledger;
+        let tip = chain.get_tip_version().map(|tip| tip.position);
+        self.fold.take_if(|fold| {
+            let is_committed = ledger.get_saved_position().is_some_and(|saved| saved.epoch == fold.position.epoch);
+            let can_fold_late = is_committed && (tip.is_some() || fold.is_initial) && tip < Some(fold.position);
+            ledger.rotation.is_none() && !can_fold_late
+        });
+        let fold_epoch = self.fold.as_ref().map(|fold| fold.position.epoch);
+        self.seeds.retain(|(epoch, ..), _| Some(*epoch) == fold_epoch || *epoch >= ledger.next_epoch);
+        if ledger.saved.is_some() && self.fold.is_none() {
+            self.initial_weights = None;
+        }
+
+        let Some(fold) = self.fold.as_ref().filter(|_| !chain.is_deriving()) else { return };
+        let PendingFold { position, attempt, is_initial, is_frozen, .. } = *fold;
+        let has_parent = tip.map_or(is_initial, |tip| tip.step == position.step && tip.epoch < position.epoch);
+        let Some(seed_commitments) = fold.commitments.clone().filter(|_| has_parent) else { return };
+        let boundaries = (context.stage_index..).zip(&seed_commitments);
+        let seeds = boundaries.map(|(boundary_index, agreed)| self.find_seed(position.epoch, boundary_index, *agreed));
+        let Some(mut seeds) = seeds.collect::<Option<Vec<_>>>() else { return };
+        // A late fold gets one try: if its parent was wrong, the result is dropped and must not be computed again.
+        if ledger.rotation.is_none() {
+            self.fold = None;
+        } else if !chain.is_anchored(context) {
+            return;
+        }
+        let derivation = Derivation { position, attempt, seed_commitments, training_loss: None, expected_digest: None };
+        if !is_initial {
+            return chain.apply_operation(context, derivation, move || Operation::Fold { seeds, is_frozen });
+        }
+        let weights = self.initial_weights.clone().unwrap_or(InitialWeights::Seed(seeds.remove(0)));
+        let (genesis, stage_index) = (ledger.genesis.clone(), context.stage_index);
+        chain.derive_version(context, derivation, move || match weights {
+            InitialWeights::Seed(seed) => {
+                Ok((Arc::new(StageState::initialize(&genesis.config.model, stage_index, &seed)), None))
+            }
+            InitialWeights::Imported(state) => Ok((state, None)),
+        });
+    }
+
+    pub fn get_seed_names(&self) -> Vec<SeedName> {
+        let names = self.seeds.iter();
+        names
+            .map(|(&(epoch, boundary_index, _), &(commitment, _))| SeedName { epoch, boundary_index, commitment })
+            .collect()
+    }
+
+    pub fn get_missing_seed_epoch(&self, now: Instant) -> Option<u64> {
+        let fold = self.fold.as_ref()?;
+        (now - fold.missing_since? > LOSS_TIMEOUT).then_some(fold.position.epoch)
+    }
+}
+
+fn get_agreed_commitment(ledger: &Ledger, boundary_index: usize) -> Option<Digest> {
+    *ledger.rotation.as_ref()?.seed_commitments.get(boundary_index)?
+}
+
+fn get_seed_recipients(ledger: &Ledger, boundary_index: usize) -> impl Iterator<Item = MemberId> + '_ {
+    ledger.replicas[ledger.get_seed_stages(boundary_index)].iter().flatten().copied()
+}

@@ -1,0 +1,242 @@
+//! One replica's work on one step: its microbatches, then its part of the reduction, then the update.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shapeshift_data::Dataset;
+use shapeshift_model::StageState;
+
+use super::ReplicaJobResult;
+use super::blob::Blob;
+use super::chain::{Chain, Derivation, Operation};
+use super::checked_message::CheckedMessage;
+use super::pipeline::{Pipeline, PipelineJobOutput};
+use super::reduction::{Reduction, ReductionJobOutput};
+use super::routes::Routes;
+use super::step_message::{StepBody, StepMessage, StepTag};
+use crate::context::Context;
+use crate::event::{Event, StepPhase};
+use crate::io::{JobLane, JobOutput, JobPriority};
+use crate::ledger::MemberId;
+use crate::message::Message;
+use crate::version::{Digest, Position, Version};
+
+/// After this long without progress, missing parts are requested. Requests are small, and a sender ignores those
+/// for data that it has not produced or that may be in transit.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) enum StepJobOutput {
+    /// With the microbatch index.
+    Pipeline(u32, PipelineJobOutput),
+    /// With the plan revision.
+    Reduction(u64, ReductionJobOutput),
+}
+
+pub(crate) struct StepJobResult {
+    /// Distinguishes work on one step before and after a rollback.
+    pub work_id: u64,
+    pub output: StepJobOutput,
+}
+
+/// What the pipeline and the reduction of one step share.
+pub(super) struct StepScope {
+    pub work_id: u64,
+    pub tag: StepTag,
+    /// The weights of the step. Tensors that arrive before them wait.
+    pub parent: Option<(Version, Arc<StageState>)>,
+    pub dataset: Option<Arc<Dataset>>,
+    pub routes: Routes,
+}
+
+impl StepScope {
+    pub fn get_parent_digest(&self) -> Option<Digest> {
+        self.parent.as_ref().map(|(version, _)| version.digest)
+    }
+
+    pub fn send(&self, context: &mut Context, recipient: MemberId, body: StepBody) {
+        context.send(recipient, Message::Step(StepMessage { tag: self.tag, ledger_index: context.ledger.index, body }));
+    }
+
+    pub fn submit_job(
+        &self,
+        context: &mut Context,
+        lane: JobLane,
+        priority: JobPriority,
+        run: impl FnOnce() -> StepJobOutput + Send + 'static,
+    ) {
+        let work_id = self.work_id;
+        context.submit_job(lane, priority, move || {
+            JobOutput::Replica(ReplicaJobResult::Step(StepJobResult { work_id, output: run() }))
+        });
+    }
+}
+
+pub(super) struct StepWork {
+    pub scope: StepScope,
+    pipeline: Pipeline,
+    reduction: Option<Reduction>,
+    /// The update is being applied, or the chain has the step's version.
+    is_update_known: bool,
+    /// Members to which the update is offered once the chain has it.
+    pub successor_waiters: BTreeSet<MemberId>,
+    progress_time: Instant,
+    pub last_shard_time: Option<Instant>,
+}
+
+impl StepWork {
+    pub fn new(work_id: u64, tag: StepTag, now: Instant) -> Self {
+        Self {
+            scope: StepScope { work_id, tag, parent: None, dataset: None, routes: Routes::default() },
+            pipeline: Pipeline::new(),
+            reduction: None,
+            is_update_known: false,
+            successor_waiters: BTreeSet::new(),
+            progress_time: now,
+            last_shard_time: None,
+        }
+    }
+
+    /// Follows the plan of an unsaved step, and starts work when `parent` or `dataset` arrive.
+    pub fn follow_ledger(
+        &mut self,
+        context: &mut Context,
+        parent: Option<(Version, Arc<StageState>)>,
+        dataset: Option<&Arc<Dataset>>,
+    ) {
+        let StepTag { position, attempt } = self.scope.tag;
+        let Some(plan) = context.ledger.get_plan(position.step) else { return };
+        let has_new_parent = self.scope.parent.is_none() && parent.is_some();
+        let has_new_dataset = self.scope.dataset.is_none() && dataset.is_some();
+        (self.scope.parent, self.scope.dataset) = (parent, dataset.cloned());
+        if has_new_parent && context.stage_index == 0 {
+            context.emit_event(Event::StepStarted { position, attempt });
+        }
+        if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_dataset) {
+            return;
+        }
+        self.pipeline.advance_all(context, &self.scope);
+        let stage_plan = &plan.stages[context.stage_index];
+        if !self.is_update_known && self.reduction.as_ref().is_none_or(|old| old.revision != stage_plan.revision) {
+            let reduction = Reduction::new(context, &self.scope, stage_plan);
+            // A participant that finished the previous revision will not join this one, so its update is adopted.
+            if self.reduction.is_some() {
+                let revision = reduction.revision;
+                for peer in reduction.get_participants() {
+                    let (contribution_indices, shard_indices) = Default::default();
+                    self.scope.send(
+                        context,
+                        peer,
+                        StepBody::ReductionRequest { revision, contribution_indices, shard_indices },
+                    );
+                }
+            }
+            self.reduction = Some(reduction);
+        }
+        self.reduction.iter_mut().for_each(|reduction| reduction.reduce_ready_shards(context, &self.scope));
+        self.contribute_finished_sum(context);
+    }
+
+    /// Frees the sum. Microbatches stay, because a neighboring stage may need a repair.
+    fn mark_update_known(&mut self) {
+        self.is_update_known = true;
+        self.pipeline.release_sum();
+    }
+
+    /// Called once the chain has the step's version, from which peers can fetch the whole update.
+    pub fn release_reduction(&mut self) {
+        self.mark_update_known();
+        self.reduction = None;
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, message: CheckedMessage) {
+        let scope = &self.scope;
+        let (sender, body) = message.into_parts();
+        match (body, &mut self.reduction) {
+            (StepBody::Tensor { kind, microbatch_index, bytes }, _) => {
+                self.progress_time = context.now;
+                self.pipeline.receive_tensor(context, scope, sender, kind, microbatch_index, bytes);
+            }
+            (StepBody::TensorRequest { kind, microbatch_indices }, _) => {
+                self.pipeline.resend_tensors(context, scope, sender, kind, &microbatch_indices);
+            }
+            (StepBody::Contribution(part), Some(reduction)) => {
+                self.progress_time = context.now;
+                reduction.receive_contribution(context, scope, sender, part);
+            }
+            (StepBody::Shard(part), Some(reduction)) => {
+                (self.progress_time, self.last_shard_time) = (context.now, Some(context.now));
+                reduction.receive_sum(context, sender, part);
+            }
+            (StepBody::ReductionRequest { revision, contribution_indices, shard_indices }, reduction) => {
+                self.successor_waiters.insert(sender);
+                if let Some(reduction) = reduction.as_ref().filter(|reduction| reduction.revision == revision) {
+                    reduction.resend_parts(context, scope, sender, &contribution_indices, &shard_indices);
+                }
+            }
+            (StepBody::Contribution(_) | StepBody::Shard(_), None) => {}
+        }
+    }
+
+    pub fn handle_job_output(&mut self, context: &mut Context, output: StepJobOutput) {
+        self.progress_time = context.now;
+        match output {
+            StepJobOutput::Pipeline(index, output) => {
+                self.pipeline.handle_job_output(context, &self.scope, index, output);
+                self.contribute_finished_sum(context);
+            }
+            StepJobOutput::Reduction(revision, output) => {
+                if let Some(reduction) = self.reduction.as_mut().filter(|reduction| reduction.revision == revision) {
+                    reduction.handle_job_output(context, &self.scope, output);
+                }
+            }
+        }
+    }
+
+    fn contribute_finished_sum(&mut self, context: &mut Context) {
+        if let Some(reduction) = self.reduction.as_mut().filter(|reduction| reduction.awaits_contribution(context))
+            && let Some((sum, loss)) = self.pipeline.get_finished_sum(&self.scope)
+        {
+            reduction.contribute(context, &self.scope, sum, loss);
+        }
+    }
+
+    /// Applies the update once all shards are here and the chain's tip is the version at which they were computed.
+    pub fn apply_finished_update(&mut self, context: &mut Context, chain: &mut Chain) {
+        let StepTag { position, attempt } = self.scope.tag;
+        let parent = chain.get_tip_version().filter(|tip| tip.position == get_parent_position(position));
+        let Some((parent, reduction)) = parent.zip(self.reduction.as_ref()) else { return };
+        if self.is_update_known || chain.is_deriving() {
+            return;
+        }
+        let Some((shards, loss)) = reduction.get_update(parent.digest) else { return };
+        self.mark_update_known();
+        context.emit_event(Event::StepPhase { position, phase: StepPhase::Gathered });
+        let config = context.ledger.get_config();
+        let is_last_stage = context.stage_index + 1 == config.model.stage_count;
+        let training_loss = is_last_stage.then(|| (loss / config.training.batch_tokens as f64) as f32);
+        let learning_rate_scale = config.optimizer.get_learning_rate_scale(position.step, context.ledger.total_steps);
+        let derivation =
+            Derivation { position, attempt, seed_commitments: Vec::new(), training_loss, expected_digest: None };
+        chain.apply_operation(context, derivation, move || Operation::Update {
+            learning_rate_scale,
+            gradient: Blob::new(shards.concat().into()),
+        });
+    }
+
+    pub fn retry_missing_parts(&mut self, context: &mut Context) {
+        if context.now - self.progress_time < RETRY_INTERVAL || self.scope.parent.is_none() {
+            return;
+        }
+        self.progress_time = context.now;
+        self.pipeline.request_missing_tensors(context, &self.scope);
+        if let Some(reduction) = self.reduction.as_ref().filter(|_| !self.is_update_known) {
+            reduction.request_missing_parts(context, &self.scope);
+        }
+    }
+}
+
+/// The position of the weights on which the step that produces `position` runs.
+pub(super) fn get_parent_position(position: Position) -> Position {
+    Position { step: position.step - 1, epoch: position.epoch }
+}

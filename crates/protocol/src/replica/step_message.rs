@@ -1,0 +1,101 @@
+//! The messages of a training step.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::version::{Digest, Position};
+
+/// What a message belongs to. All of it must match the receiver's ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepTag {
+    /// The position that the step produces.
+    pub position: Position,
+    pub attempt: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepMessage {
+    pub tag: StepTag,
+    /// The sender's ledger index. A receiver that is behind it defers a mismatch instead of rejecting it.
+    pub ledger_index: u64,
+    pub body: StepBody,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TensorKind {
+    Activation,
+    Gradient,
+    /// Token IDs, from stage 0 straight to the last stage.
+    Targets,
+}
+
+/// A part of a stage's gradient.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GradientPart {
+    /// The revision of the stage's plan, which fixes contributors, microbatches and shard owners.
+    pub revision: u64,
+    /// The version at which the gradient was computed.
+    pub parent_digest: Digest,
+    pub shard_index: usize,
+    /// The summed loss of the microbatches in this part; zero before the last stage.
+    pub loss: f64,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StepBody {
+    Tensor {
+        kind: TensorKind,
+        microbatch_index: u32,
+        bytes: Bytes,
+    },
+    /// Asks for tensors that have not arrived.
+    TensorRequest {
+        kind: TensorKind,
+        microbatch_indices: Vec<u32>,
+    },
+    /// One replica's sum, sent to the shard's owner.
+    Contribution(GradientPart),
+    /// The stage's sum, broadcast by the shard's owner.
+    Shard(GradientPart),
+    /// Asks for parts that have not arrived, and for the whole update once the recipient has one.
+    ReductionRequest {
+        revision: u64,
+        contribution_indices: Vec<usize>,
+        shard_indices: Vec<usize>,
+    },
+}
+
+impl TensorKind {
+    pub(super) const ALL: [Self; 3] = [Self::Activation, Self::Gradient, Self::Targets];
+
+    /// The stage from which `stage_index` receives this kind.
+    pub(super) fn get_source_stage(self, stage_index: usize, stage_count: usize) -> Option<usize> {
+        let is_last = stage_index + 1 == stage_count;
+        match self {
+            Self::Activation => stage_index.checked_sub(1),
+            Self::Gradient => (!is_last).then_some(stage_index + 1),
+            Self::Targets => is_last.then_some(0),
+        }
+    }
+
+    /// The stage to which `stage_index` sends this kind.
+    pub(super) fn get_destination_stage(self, stage_index: usize, stage_count: usize) -> Option<usize> {
+        match self {
+            Self::Activation => Self::Gradient.get_source_stage(stage_index, stage_count),
+            Self::Gradient => Self::Activation.get_source_stage(stage_index, stage_count),
+            Self::Targets => (stage_index == 0).then_some(stage_count - 1),
+        }
+    }
+}
+
+impl StepMessage {
+    /// The activations, gradients or targets in the message. A request has none.
+    pub fn get_payload(&self) -> Option<&Bytes> {
+        match &self.body {
+            StepBody::Tensor { bytes, .. } => Some(bytes),
+            StepBody::Contribution(part) | StepBody::Shard(part) => Some(&part.bytes),
+            StepBody::TensorRequest { .. } | StepBody::ReductionRequest { .. } => None,
+        }
+    }
+}

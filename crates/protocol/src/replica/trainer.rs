@@ -1,0 +1,177 @@
+//! The steps that a replica has open, and the messages that are ahead of its ledger.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use shapeshift_data::Dataset;
+
+use super::chain::Chain;
+use super::checked_message::{Verdict, check_message};
+use super::pipeline::PipelineJobOutput;
+use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
+use super::step_message::{StepMessage, StepTag};
+use crate::context::Context;
+use crate::ledger::{MemberId, Transition};
+use crate::version::Version;
+
+const MAX_DEFERRED_BYTES: usize = 64 << 20;
+const MAX_DEFERRED_COUNT: usize = 4096;
+/// A message is rejected if the ledger that it claims does not arrive in this time.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The weight of the past in the speed estimate, per microbatch.
+const SPEED_DECAY: f64 = 0.995;
+
+#[derive(Default)]
+pub(super) struct Trainer {
+    pub dataset: Option<Arc<Dataset>>,
+    steps: BTreeMap<u64, StepWork>,
+    next_work_id: u64,
+    deferred_messages: VecDeque<(Instant, MemberId, StepMessage)>,
+    deferred_byte_count: usize,
+    successor_waiters: Vec<(MemberId, Version)>,
+    /// Decayed sums of compute seconds and of tokens.
+    compute_totals: (f64, f64),
+}
+
+impl Trainer {
+    pub fn get_seconds_per_token(&self) -> Option<f32> {
+        let (seconds, token_count) = self.compute_totals;
+        (token_count > 0.0).then(|| (seconds / token_count) as f32)
+    }
+
+    pub fn get_last_shard_time(&self) -> Option<Instant> {
+        self.steps.values().next()?.last_shard_time
+    }
+
+    /// Members that asked for an update which the chain now has, each with the update's parent.
+    pub fn take_successor_waiters(&mut self) -> Vec<(MemberId, Version)> {
+        std::mem::take(&mut self.successor_waiters)
+    }
+
+    /// Closes the steps that the ledger has saved or invalidated, and opens those whose weights the chain has.
+    pub fn advance(&mut self, context: &mut Context, chain: &mut Chain) {
+        let ledger = context.ledger;
+        let saved_step = ledger.get_saved_step();
+        let max_step = saved_step + ledger.get_config().training.max_unsaved_steps;
+        self.steps.retain(|step, work| {
+            let StepTag { position, attempt } = work.scope.tag;
+            if *step <= saved_step {
+                // Only a replica that is just behind still completes the step from the broadcast.
+                return chain.get_tip_version().is_some_and(|tip| tip.position.step < *step && *step + 1 >= saved_step);
+            }
+            let has_parent = work.scope.parent.as_ref().is_none_or(|(parent, _)| chain.find(*parent).is_some());
+            has_parent && attempt == ledger.attempt && ledger.get_step_epoch(*step) == Some(position.epoch)
+        });
+        if chain.is_anchored(context) {
+            for held in chain.iter() {
+                if let Some(Transition::Update(position)) = ledger.get_transition(Some(held.version.position))
+                    && position.step <= max_step
+                {
+                    self.open_step(StepTag { position, attempt: ledger.attempt }, context.now);
+                }
+            }
+        }
+        for step in self.steps.keys().copied().collect::<Vec<_>>() {
+            self.advance_step(context, chain, step);
+        }
+    }
+
+    fn open_step(&mut self, tag: StepTag, now: Instant) -> &mut StepWork {
+        self.steps.entry(tag.position.step).or_insert_with(|| {
+            self.next_work_id += 1;
+            StepWork::new(self.next_work_id, tag, now)
+        })
+    }
+
+    fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
+        let Some(work) = self.steps.get_mut(&step) else { return };
+        let position = work.scope.tag.position;
+        let find_held = |position| chain.iter().find(|held| held.version.position == position);
+        let parent = find_held(get_parent_position(position)).filter(|_| chain.is_anchored(context));
+        let parent = parent.map(|held| (held.version, held.state.clone()));
+        if let Some((version, _)) = parent.as_ref().filter(|_| find_held(position).is_some()) {
+            work.release_reduction();
+            let waiters = std::mem::take(&mut work.successor_waiters).into_iter();
+            self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
+        }
+        if step > context.ledger.get_saved_step() {
+            work.follow_ledger(context, parent, self.dataset.as_ref());
+        }
+        work.apply_finished_update(context, chain);
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, chain: &mut Chain, sender: MemberId, message: StepMessage) {
+        self.handle_message_since(context, chain, context.now, sender, message);
+    }
+
+    /// Checks the deferred messages against a newer ledger.
+    pub fn retry_deferred_messages(&mut self, context: &mut Context, chain: &mut Chain) {
+        self.deferred_byte_count = 0;
+        for (arrival_time, sender, message) in std::mem::take(&mut self.deferred_messages) {
+            self.handle_message_since(context, chain, arrival_time, sender, message);
+        }
+    }
+
+    fn handle_message_since(
+        &mut self,
+        context: &mut Context,
+        chain: &mut Chain,
+        arrival_time: Instant,
+        sender: MemberId,
+        message: StepMessage,
+    ) {
+        let step = message.tag.position.step;
+        let open_tag = self.steps.get(&step).map(|work| work.scope.tag);
+        match check_message(context, sender, message, open_tag) {
+            Verdict::Accept(message) => {
+                if open_tag.is_none() {
+                    self.open_step(message.get_tag(), context.now);
+                    self.advance_step(context, chain, step);
+                }
+                if let Some(work) = self.steps.get_mut(&step).filter(|work| work.scope.tag == message.get_tag()) {
+                    work.handle_message(context, message);
+                    work.apply_finished_update(context, chain);
+                }
+            }
+            Verdict::Defer(message) => {
+                let byte_count = self.deferred_byte_count + message.get_payload().map_or(0, Bytes::len);
+                if byte_count <= MAX_DEFERRED_BYTES && self.deferred_messages.len() < MAX_DEFERRED_COUNT {
+                    self.deferred_byte_count = byte_count;
+                    self.deferred_messages.push_back((arrival_time, sender, message));
+                }
+            }
+            Verdict::Discard => {}
+            Verdict::Reject(mismatch) => context.reject_message(sender, mismatch),
+        }
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, result: StepJobResult, duration: Duration) {
+        if let StepJobOutput::Pipeline(_, output) = &result.output {
+            self.compute_totals.0 += duration.as_secs_f64();
+            if matches!(output, PipelineJobOutput::Accumulated { .. }) {
+                let config = context.ledger.get_config();
+                let token_count = (config.training.microbatch_sequences * config.model.sequence_length) as f64;
+                let (seconds, tokens) = self.compute_totals;
+                self.compute_totals = (seconds * SPEED_DECAY, (tokens + token_count) * SPEED_DECAY);
+            }
+        }
+        if let Some(work) = self.steps.values_mut().find(|work| work.scope.work_id == result.work_id) {
+            work.handle_job_output(context, result.output);
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        while let Some((_, sender, message)) =
+            self.deferred_messages.pop_front_if(|(time, ..)| now - *time > DEFERRAL_TIMEOUT)
+        {
+            self.deferred_byte_count -= message.get_payload().map_or(0, Bytes::len);
+            let (tag, index) = (message.tag, message.ledger_index);
+            context.reject_message(sender, format_args!("ledger entry {index}, which {tag:?} needs, has not arrived"));
+        }
+        let unsaved_steps = self.steps.range_mut(context.ledger.get_saved_step() + 1..);
+        unsaved_steps.for_each(|(_, work)| work.retry_missing_parts(context));
+    }
+}

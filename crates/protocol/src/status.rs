@@ -1,0 +1,132 @@
+//! A node's account of the run and of itself, for `status`, the dashboard and metrics. It contains no secrets.
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::PublicKey;
+use crate::ledger::Ledger;
+use crate::version::Position;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// This node's stage; `None` until it is admitted.
+    pub stage_index: Option<usize>,
+    /// One line that says what this node is doing or waiting for.
+    pub activity: String,
+    /// Whether the ledger has confirmed this process. If not, the fields about the run may be outdated.
+    pub is_registered: bool,
+    pub is_lead: bool,
+    pub is_coordinator: bool,
+    pub coordinator: Option<PublicKey>,
+    /// The newest position that this node holds, saved or not.
+    pub held_position: Option<Position>,
+    pub download: Option<DownloadProgress>,
+    pub rejected_message_count: u64,
+    pub ledger_index: u64,
+    /// Whether the initial weights are saved.
+    pub is_initialized: bool,
+    pub saved_step: u64,
+    pub saved_tokens: u64,
+    pub total_steps: u64,
+    pub epoch: u64,
+    pub rotation_count: u64,
+    /// The epoch of the rotation in progress.
+    pub pending_epoch: Option<u64>,
+    pub is_paused: bool,
+    pub training_loss: Option<f32>,
+    pub stages: Vec<StageStatus>,
+    /// Why the run or this node is not making progress. Empty when all is well.
+    pub wait_reasons: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DownloadProgress {
+    pub received_bytes: u64,
+    pub total_bytes: u64,
+    pub remaining_seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StageStatus {
+    pub stage_index: usize,
+    pub replica_count: usize,
+    pub available_replica_count: usize,
+    pub guarded: bool,
+    pub members: Vec<MemberStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub identity: PublicKey,
+    /// False for a learner and for an evicted member.
+    pub is_replica: bool,
+    pub is_available: bool,
+    /// The member's part of the next step.
+    pub microbatch_count: u32,
+}
+
+impl Status {
+    /// The fields that follow from the ledger alone.
+    pub fn from_ledger(ledger: &Ledger) -> Self {
+        let saved_step = ledger.get_saved_step();
+        let stages: Vec<_> = (0..ledger.get_stage_count()).map(|index| get_stage_status(ledger, index)).collect();
+        Self {
+            ledger_index: ledger.index,
+            is_initialized: ledger.saved.is_some(),
+            saved_step,
+            saved_tokens: saved_step * ledger.get_config().training.batch_tokens as u64,
+            total_steps: ledger.total_steps,
+            epoch: ledger.get_saved_position().map_or(0, |position| position.epoch),
+            rotation_count: ledger.rotation_count,
+            pending_epoch: ledger.rotation.as_ref().map(|rotation| rotation.epoch),
+            is_paused: ledger.is_paused,
+            training_loss: ledger.saved.as_ref().and_then(|saved| saved.training_loss),
+            wait_reasons: stages.iter().filter_map(|stage| get_wait_reason(ledger, stage)).collect(),
+            stages,
+            ..Self::default()
+        }
+    }
+}
+
+fn get_stage_status(ledger: &Ledger, stage_index: usize) -> StageStatus {
+    let plan = ledger.get_plan(ledger.get_saved_step() + 1);
+    let owners = plan.map(|plan| plan.stages[stage_index].get_microbatch_owners()).unwrap_or_default();
+    let members = ledger.members.iter().filter(|(_, member)| member.stage_index == stage_index);
+    let members = members.map(|(member_id, member)| MemberStatus {
+        identity: member.public_key,
+        is_replica: ledger.is_replica(*member_id),
+        is_available: member.is_available,
+        microbatch_count: owners.iter().filter(|owner| *owner == member_id).count() as u32,
+    });
+    StageStatus {
+        stage_index,
+        replica_count: ledger.replicas[stage_index].len(),
+        available_replica_count: ledger.get_available_replicas(stage_index).count(),
+        guarded: ledger.get_config().placement.is_guarded(stage_index, ledger.get_stage_count()),
+        members: members.collect(),
+    }
+}
+
+fn get_wait_reason(ledger: &Ledger, stage: &StageStatus) -> Option<String> {
+    let StageStatus { stage_index, replica_count, available_replica_count, .. } = *stage;
+    let Some(saved) = ledger.get_saved_position() else {
+        let required_count = ledger.get_config().placement.get_formation_size(stage_index);
+        return (available_replica_count < required_count).then(|| {
+            format!(
+                "stage {stage_index} has {available_replica_count} of the {required_count} replicas needed to start"
+            )
+        });
+    };
+    let quorum_size = ledger.get_quorum_size(stage_index);
+    match available_replica_count {
+        0 => Some(format!(
+            "stage {stage_index} has no reachable replica that holds step {} of epoch {}; the run is stopped until one \
+             returns",
+            saved.step, saved.epoch
+        )),
+        count if count < quorum_size => Some(format!(
+            "stage {stage_index} has {count} of {replica_count} replicas available; saves and rotation need a majority \
+             of {quorum_size}"
+        )),
+        _ => None,
+    }
+}

@@ -1,0 +1,72 @@
+//! Names for stage states, and the signed statement that a replica holds one durably.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{PublicKey, SecretKey, Signature};
+
+/// A BLAKE3 hash.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "crate::identity::hex_bytes")] pub [u8; 32]);
+
+impl Digest {
+    pub fn from_content(content: &[u8]) -> Self {
+        Self(blake3::hash(content).into())
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0[..8]))
+    }
+}
+
+/// A point in the history of a run. An update raises `step` and a fold raises `epoch`, so the order is total.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub step: u64,
+    pub epoch: u64,
+}
+
+/// One state of one stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version {
+    pub position: Position,
+    pub digest: Digest,
+}
+
+/// A version and how it was derived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionRecord {
+    pub version: Version,
+    /// `None` for the initial weights.
+    pub parent: Option<Version>,
+    /// The ledger's attempt number under which the version was computed.
+    pub attempt: u64,
+    /// The commitments to the folded seeds, incoming boundary first. Empty after an update.
+    pub seed_commitments: Vec<Digest>,
+    /// The step's mean loss in nats per token. Only an update of the last stage has one.
+    pub training_loss: Option<f32>,
+}
+
+/// A prepare vote: the signer keeps `record.version` on disk until the ledger aborts it or saves a later one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    pub record: VersionRecord,
+    pub signature: Signature,
+}
+
+const ACKNOWLEDGEMENT_DOMAIN: &str = "shapeshift acknowledgement";
+
+impl VersionRecord {
+    /// Signs for one process incarnation, so that a restart withdraws every vote that the ledger has not counted.
+    pub fn acknowledge(&self, secret_key: &SecretKey, incarnation: u64) -> Acknowledgement {
+        let signature = secret_key.sign(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation));
+        Acknowledgement { record: self.clone(), signature }
+    }
+
+    pub fn verify_acknowledgement(&self, signer: &PublicKey, incarnation: u64, signature: &Signature) -> bool {
+        signer.verify(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation), signature)
+    }
+}
