@@ -8,12 +8,16 @@ use openraft::SnapshotPolicy;
 
 use crate::{ConsensusError, PeerId};
 
+/// Votes, appends and snapshots wait for the peer's disk, so they get this multiple of the request timeout.
+pub(crate) const WRITE_TIMEOUT_FACTOR: u32 = 3;
+
 /// A state machine's snapshot and its position in the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredState {
     /// Index of the last command that `snapshot` includes.
     pub index: u64,
-    /// The highest known term. A generation that starts from this state uses only higher terms.
+    /// Term of the last entry. A generation that starts from this state uses only higher terms, so a recovery raises
+    /// it to the highest term that any node has seen.
     pub term: u64,
     /// The result of [`StateMachine::snapshot`](crate::StateMachine::snapshot).
     pub snapshot: Bytes,
@@ -77,7 +81,7 @@ impl ConsensusConfig {
         Err(ConsensusError::InvalidConfig(reason))
     }
 
-    /// Returns the deadline of a vote, a heartbeat or a leadership transfer.
+    /// Returns the deadline of a request that needs no sync: a pre-vote, a heartbeat or a leadership transfer.
     pub(crate) fn get_request_timeout(&self) -> Duration {
         self.election_timeout * 2 / 3
     }

@@ -54,7 +54,7 @@ impl<F: FileSystem> Disk<F> {
     /// Writes the queued requests, several per sync, until the queue closes or a write fails.
     pub async fn run_writer(
         self,
-        mut requests: mpsc::UnboundedReceiver<WriteRequest>,
+        mut requests: mpsc::Receiver<WriteRequest>,
         transport: Arc<Transport>,
     ) -> Result<(), ConsensusError> {
         let mut batch = Vec::new();

@@ -12,6 +12,7 @@ use crate::types::RaftId;
 /// Ticks per election timeout.
 pub(crate) const TICKS_PER_TIMEOUT: u32 = 30;
 const TICKS_PER_STEP: f64 = 5.0;
+const MAX_BACKOFF_FACTOR: u32 = 8;
 
 fn compute_delay_ticks(rank: usize) -> u32 {
     (TICKS_PER_STEP * (1.0 + rank as f64).log2()).round() as u32
@@ -23,17 +24,28 @@ pub(crate) struct ElectionTimer {
     voters: BTreeSet<RaftId>,
     remaining_ticks: u32,
     ticks_since_leader_contact: u32,
+    term: u64,
+    /// Grows with each term that has no leader, so that an election can finish on disks slower than the timeout.
+    backoff_factor: u32,
 }
 
 impl ElectionTimer {
     /// Creates a timer that waits `initial_ticks` and the delay of this member's rank.
-    pub fn new(own_id: RaftId, voters: BTreeSet<RaftId>, initial_ticks: u32) -> Self {
+    pub fn new(own_id: RaftId, voters: BTreeSet<RaftId>, term: u64, initial_ticks: u32) -> Self {
         let remaining_ticks = initial_ticks + compute_delay_ticks(voters.range(..own_id).count());
-        Self { own_id, voters, remaining_ticks, ticks_since_leader_contact: u32::MAX }
+        Self { own_id, voters, remaining_ticks, ticks_since_leader_contact: u32::MAX, term, backoff_factor: 1 }
     }
 
     pub fn set_voters(&mut self, voters: BTreeSet<RaftId>) {
         self.voters = voters;
+    }
+
+    pub fn set_term(&mut self, term: u64) {
+        if term > self.term {
+            self.term = term;
+            self.postpone_campaign();
+            self.backoff_factor = (self.backoff_factor * 2).min(MAX_BACKOFF_FACTOR);
+        }
     }
 
     /// Restarts the timer. Rank 0 is the voter that follows `leader` in ID order.
@@ -42,6 +54,7 @@ impl ElectionTimer {
         let rank = cycle.filter(|id| **id != leader).take_while(|id| **id != self.own_id).count();
         self.remaining_ticks = TICKS_PER_TIMEOUT + compute_delay_ticks(rank);
         self.ticks_since_leader_contact = 0;
+        self.backoff_factor = 1;
     }
 
     /// Gives a candidate that this member supports time to win.
@@ -66,6 +79,6 @@ impl ElectionTimer {
 
     /// Uses a random rank, so that a voter that cannot win does not always go first.
     fn draw_retry_ticks(&self) -> u32 {
-        TICKS_PER_TIMEOUT * 2 / 3 + compute_delay_ticks(rand::random_range(0..=self.voters.len()))
+        self.backoff_factor * TICKS_PER_TIMEOUT * 2 / 3 + compute_delay_ticks(rand::random_range(0..=self.voters.len()))
     }
 }

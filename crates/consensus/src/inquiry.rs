@@ -10,13 +10,14 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::PeerId;
+use crate::config::WRITE_TIMEOUT_FACTOR;
 use crate::durable_state::DurableState;
 use crate::message::Report;
 use crate::types::{LogId, RaftId, StoredMembership, get_index};
 
-/// Inquiry rounds per request timeout. A campaign that counted a forgotten vote has ended by this round, so its
-/// result is visible in the reports.
 pub(crate) const ROUNDS_PER_REQUEST_TIMEOUT: u32 = 2;
+/// A campaign that counted a forgotten vote has timed out by this round, so its result is visible in the reports.
+const FIRST_CONCLUSIVE_ROUND_INDEX: u32 = ROUNDS_PER_REQUEST_TIMEOUT * WRITE_TIMEOUT_FACTOR;
 const MAX_CONTACT_COUNT: usize = 256;
 
 /// The oldest log that this member may help elect.
@@ -120,7 +121,7 @@ impl Verification {
     }
 
     fn intersects_every_quorum(&self) -> bool {
-        let has_answered = |id: &&RaftId| self.answered_rounds.get(id) >= Some(&ROUNDS_PER_REQUEST_TIMEOUT);
+        let has_answered = |id: &&RaftId| self.answered_rounds.get(id) >= Some(&FIRST_CONCLUSIVE_ROUND_INDEX);
         let mut voter_sets = self.newest_membership.iter().flat_map(StoredMembership::get_joint_config);
         voter_sets.all(|voters| voters.iter().filter(has_answered).count() * 2 >= voters.len())
     }

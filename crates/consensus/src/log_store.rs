@@ -18,14 +18,15 @@ struct SharedLog {
     /// Includes the queued writes.
     state: DurableState,
     purged: Option<LogId>,
-    /// `None` once the session has ended. The leader's limits on unacknowledged entries bound the queue.
-    writes: Option<mpsc::UnboundedSender<WriteRequest>>,
+    /// `None` once the session has ended.
+    writes: Option<mpsc::Sender<WriteRequest>>,
 }
 
 impl SharedLog {
     fn queue_write(&self, write: Write, on_durable: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        let result = self.writes.as_ref().and_then(|writes| writes.send((write, Box::new(on_durable))).ok());
-        result.ok_or_else(create_closed_error)
+        let writes = self.writes.as_ref().ok_or_else(create_closed_error)?;
+        let result = writes.try_send((write, Box::new(on_durable)));
+        result.map_err(|error| io::Error::other(format!("cannot queue a write to raft.log: {error}")))
     }
 }
 
@@ -46,7 +47,7 @@ pub(crate) struct LogStore {
 }
 
 impl LogStore {
-    pub fn new(state: DurableState, writes: mpsc::UnboundedSender<WriteRequest>) -> Self {
+    pub fn new(state: DurableState, writes: mpsc::Sender<WriteRequest>) -> Self {
         let purged = state.get_snapshot_log_id();
         Self { log: Arc::new(Mutex::new(SharedLog { state, purged, writes: Some(writes) })) }
     }

@@ -103,15 +103,14 @@ impl<F: FileSystem> Member<F> {
         loop {
             log.has_lost_data |= outdated_nonce == Some(log.position.nonce);
             let interruption = self.join_group(log).await;
-            let (role, term) = (self.status.borrow().role.clone(), self.status.borrow().term);
-            self.report_leader(None, term);
+            self.withdraw_leader();
             match interruption {
                 Interruption::OutdatedDisk(_) => {
                     tracing::warn!("rejoining consensus as a learner: {interruption}");
                     outdated_nonce = Some(self.transport.get_position().nonce);
                 }
                 Interruption::Failure(error) => {
-                    if !matches!(role, Role::Suspended(_)) {
+                    if !matches!(self.status.borrow().role, Role::Suspended(_)) {
                         tracing::warn!(%error, "suspended consensus");
                     }
                     self.suspend_member(error).await;
@@ -145,6 +144,12 @@ impl<F: FileSystem> Member<F> {
         if has_changed {
             (self.on_event)(Event::Leader { peer, term });
         }
+    }
+
+    /// Reports that no leader is known.
+    pub fn withdraw_leader(&self) {
+        let term = self.status.borrow().term;
+        self.report_leader(None, term);
     }
 
     /// Decodes `input` and drops what is addressed to another session or Raft ID.

@@ -15,14 +15,13 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
+use crate::config::WRITE_TIMEOUT_FACTOR;
 use crate::message::{CHUNK_BYTE_COUNT, Request, Response, SnapshotChunk};
 use crate::transport::Transport;
 use crate::types::{RaftId, RaftSnapshot, SnapshotData, Types, Vote};
 
 /// Unacknowledged appends per follower. Later entries are batched into the next request.
 const MAX_PIPELINED_APPEND_COUNT: usize = 16;
-/// Appends and snapshots wait for the follower's disk, so they get this multiple of the request timeout.
-const WRITE_TIMEOUT_FACTOR: u32 = 3;
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
@@ -81,7 +80,8 @@ impl Client {
     }
 
     async fn request_vote(&self, is_pre_vote: bool, request: VoteRequest<Types>) -> RpcResult<VoteResponse<Types>> {
-        let response = self.send_request(Request::Vote { is_pre_vote, request }, self.factory.request_timeout).await;
+        let timeout = if is_pre_vote { self.factory.request_timeout } else { self.write_timeout };
+        let response = self.send_request(Request::Vote { is_pre_vote, request }, timeout).await;
         let is_cancelled = is_pre_vote && self.factory.is_campaign_cancelled.load(Ordering::Relaxed);
         match response {
             Some(Response::Vote(response)) if !is_cancelled => Ok(response),

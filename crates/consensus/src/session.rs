@@ -30,6 +30,8 @@ use crate::{ConsensusError, Role};
 
 /// The leader drops proposals while this many entries are uncommitted.
 const MAX_UNCOMMITTED_ENTRY_COUNT: u64 = 1024;
+/// A leader commits without its own disk, so a stalled disk fills this queue, which ends the session.
+const WRITE_QUEUE_CAPACITY: usize = 4096;
 const MAX_PENDING_REQUEST_COUNT: usize = 1024;
 /// A member at most this many entries behind the commit index may become a voter.
 const MAX_VOTER_LAG: u64 = 64;
@@ -68,7 +70,7 @@ pub(crate) async fn run_session<F: FileSystem>(
     state: DurableState,
     floor: VoteFloor,
 ) -> Result<Infallible, Interruption> {
-    let (writes, write_receiver) = mpsc::unbounded_channel();
+    let (writes, write_receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
     let log_store = LogStore::new(state, writes);
     let writer = member.disk.share_store().run_writer(write_receiver, member.transport.clone());
     let mut writer = std::pin::pin!(writer);
@@ -77,6 +79,7 @@ pub(crate) async fn run_session<F: FileSystem>(
         Err(error) = &mut writer => return Err(error.into()),
         Err(interruption) = run_raft(member, log_store.clone(), floor) => interruption,
     };
+    member.withdraw_leader();
     // The next session reads the disk, so the queued writes must finish first.
     log_store.close_queue();
     writer.await.ok();
@@ -100,9 +103,9 @@ async fn run_raft<F: FileSystem>(
     let raft = Raft::new(own_id, config, factory, log_store.clone(), adapter).await;
     let raft = raft.map_err(ConsensusError::from_runtime_error)?;
 
-    let (voters, has_followed_leader) = log_store.read_state(|state| {
+    let (voters, term, has_followed_leader) = log_store.read_state(|state| {
         let voters = state.get_membership().iter().flat_map(|membership| membership.voter_ids()).collect();
-        (voters, state.vote.is_some_and(|vote| vote.committed))
+        (voters, state.get_term(), state.vote.is_some_and(|vote| vote.committed))
     });
     // After a restart openraft honors the previous leader's lease, so an earlier campaign would fail.
     let initial_ticks = if has_followed_leader { TICKS_PER_TIMEOUT } else { TICKS_PER_TIMEOUT / 5 };
@@ -113,7 +116,7 @@ async fn run_raft<F: FileSystem>(
         raft,
         log_store,
         floor,
-        timer: ElectionTimer::new(own_id, voters, initial_ticks),
+        timer: ElectionTimer::new(own_id, voters, term, initial_ticks),
         is_campaign_cancelled,
         replies: FuturesUnordered::new(),
         membership_changes: JoinSet::new(),
@@ -215,6 +218,7 @@ impl<F: FileSystem> Session<'_, F> {
         let is_committed_voter = metrics.committed_membership_config.voter_ids().any(|id| id == self.own_id);
         let may_campaign = is_committed_voter || voters.contains(&self.own_id);
         self.timer.set_voters(voters);
+        self.timer.set_term(metrics.current_term);
         let is_leader = metrics.state == ServerState::Leader;
         if is_leader {
             self.timer.record_leader_contact(self.own_id);

@@ -12,7 +12,9 @@ use shapeshift_storage::{FileSystem, read_contents};
 use crate::durable_state::StoredLog;
 use crate::event::EventHandler;
 use crate::log_store::{LogStore, create_closed_error};
-use crate::types::{Entry, LogId, RaftSnapshot, SnapshotData, SnapshotMeta, StoredMembership, Types, lock_mutex};
+use crate::types::{
+    Entry, LogId, RaftSnapshot, SnapshotData, SnapshotMeta, StoredMembership, Types, get_term, lock_mutex,
+};
 use crate::{ConsensusError, Event, StoredState};
 
 /// A deterministic state machine. A member keeps its own instance, from which it takes snapshots.
@@ -101,7 +103,7 @@ pub fn read_stored_state(
     applier.restore_snapshot(meta, data)?;
     state.get_entries_after_snapshot().for_each(|entry| applier.apply_entry(entry.clone()));
     let SnapshotData { command_index: index, bytes: snapshot } = applier.create_snapshot();
-    let term = state.get_last_log_id().as_ref().map_or(0, crate::types::get_term);
+    let term = state.get_last_log_id().as_ref().map_or(0, get_term);
     Ok(Some(StoredState { index, term, snapshot }))
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, PeerId, Role, StateMachine, Status};
-use shapeshift_storage::MemoryFileSystem;
+use shapeshift_storage::{DiskEmulator, MemoryFileSystem};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -140,6 +140,8 @@ pub struct Cluster {
     pub command_byte_count: usize,
     /// Whether members run on their own threads, which requires a real clock.
     pub uses_threads: bool,
+    /// Slows all disks in real time.
+    pub disk_emulator: DiskEmulator,
     world: Arc<Mutex<World>>,
     desired_voters: BTreeSet<PeerId>,
     proposal_count: u64,
@@ -171,6 +173,7 @@ impl Cluster {
             padding_byte_count: 0,
             command_byte_count: 8,
             uses_threads: false,
+            disk_emulator: DiskEmulator::default(),
             world: Arc::new(Mutex::new(world)),
             desired_voters: BTreeSet::new(),
             proposal_count: 0,
@@ -212,6 +215,7 @@ impl Cluster {
             let (config, disk) = (self.configs[node].clone(), self.disks[node].clone());
             // Opening a disk on which every operation fails is an error by design.
             disk.set_operation_limit(None);
+            let disk = self.disk_emulator.wrap_file_system(disk);
             let state_machine = HashChain { hash: 0, padding_byte_count: self.padding_byte_count };
             let on_event = self.create_event_handler(node);
             let handle = if self.uses_threads {
@@ -253,15 +257,14 @@ impl Cluster {
 
     /// Cuts the power of `nodes`: their messages in flight still arrive, and their unsynced writes may be lost.
     pub fn crash_nodes(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        // Dropping a handle joins a thread that may be waiting for the lock, so the handles outlive the guard.
+        let mut handles = Vec::new();
+        let mut world = self.world.lock().unwrap();
         for node in nodes {
-            let mut world = self.world.lock().unwrap();
             world.process_numbers[node] += 1;
             self.disks[node] = self.disks[node].duplicate_disk();
             self.disks[node].crash(&mut world.rng);
-            let handle = world.handles[node].take();
-            // Dropping the handle joins a thread that may be waiting for the lock.
-            drop(world);
-            drop(handle);
+            handles.push(world.handles[node].take());
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use shapeshift_consensus::{Consensus, ConsensusConfig, ConsensusError, Event, Generation, Role};
-use shapeshift_storage::{MemoryFileSystem, OsFileSystem};
+use shapeshift_storage::{DiskConditions, MemoryFileSystem, OsFileSystem};
 
 use crate::harness::{Checker, Cluster, HashChain, Observation, get_peer_id};
 
@@ -123,6 +123,18 @@ async fn ignore_undecodable_messages() {
     }
     cluster.wait_for_commit(0..3).await;
     assert_eq!(cluster.lock_world().checker.leaders.len(), 1);
+}
+
+/// Uses real threads and a real clock.
+#[tokio::test]
+async fn elect_leader_when_sync_outlasts_election_timeout() {
+    let mut cluster = Cluster::new(3, 3, 0);
+    cluster.uses_threads = true;
+    cluster.configs.iter_mut().for_each(|config| config.election_timeout = Duration::from_millis(450));
+    cluster
+        .disk_emulator
+        .set_conditions(DiskConditions { sync_latency: Duration::from_millis(500), ..Default::default() });
+    assert!(cluster.start_cluster().await.get_last_index() > 0);
 }
 
 /// Uses a real thread, clock and directory.
