@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use crate::admission::Gate;
 use crate::event::Event;
 use crate::identity::{PublicKey, SecretKey};
 use crate::io::{Job, JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, StorageRequest};
@@ -35,6 +36,7 @@ pub(crate) struct Environment {
     pub loopback: VecDeque<Message>,
     /// Commands on their way to the coordinator.
     pub proposals: Vec<Command>,
+    pub gate: Gate,
     next_request_id: u64,
 }
 
@@ -55,6 +57,7 @@ impl Environment {
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             proposals: Vec::new(),
+            gate: Gate::default(),
             next_request_id: 0,
         }
     }
@@ -70,6 +73,7 @@ impl Environment {
         self.links = links;
     }
 
+    /// Bypasses the admission gate, so it is only for messages without an audience. Otherwise use `Context::send`.
     pub fn send_to_peer(&mut self, peer: PublicKey, message: Message) {
         if peer == self.public_key {
             self.loopback.push_back(message);
@@ -112,10 +116,16 @@ impl Context<'_> {
         self.ledger.members.get(&self.member_id).is_some_and(|member| member.incarnation == self.incarnation)
     }
 
-    /// Sends to a member, which may be this node. Nothing is sent to an identity that was removed.
+    /// Sends to a member, which may be this node. Nothing is sent to an identity that was removed, and state,
+    /// tensors and seeds pass through the admission gate.
     pub fn send(&mut self, recipient: MemberId, message: Message) {
-        if let Some(member) = self.ledger.members.get(&recipient) {
-            self.environment.send_to_peer(member.public_key, message);
+        let member = self.ledger.members.get(&recipient).filter(|_| !self.ledger.admission.is_removed(recipient));
+        match (member, message.get_audience(self.ledger)) {
+            (Some(_), Some(audience)) if recipient != self.member_id => {
+                self.send_restricted(recipient, audience, message)
+            }
+            (Some(member), _) => self.environment.send_to_peer(member.public_key, message),
+            (None, _) => {}
         }
     }
 

@@ -20,6 +20,13 @@ pub struct Contact {
     pub addresses: Vec<String>,
 }
 
+impl Contact {
+    /// Whether the addresses are few and short enough for the ledger.
+    pub fn has_bounded_addresses(&self) -> bool {
+        crate::ledger::are_addresses_bounded(&self.addresses)
+    }
+}
+
 /// Everything that is fixed when a run is created. It contains no weights and no secrets.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Genesis {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use shapeshift_data::Dataset;
 use shapeshift_model::{Seed, StageState};
 
+use crate::admission::{InvitationError, InvitationToken, Proposal};
 use crate::event::Event;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey};
@@ -23,6 +24,8 @@ pub struct NodeOptions {
     pub secret_key: SecretKey,
     /// Given to the genesis voters. Other nodes learn it when they join.
     pub genesis: Option<Arc<Genesis>>,
+    /// Given to every other node at its first start. The node stores it.
+    pub invitation: Option<InvitationToken>,
     /// Where peers can reach this process.
     pub addresses: Vec<String>,
     /// Seeds the generator of transform seeds and incarnations. It must come from the operating system.
@@ -72,6 +75,8 @@ pub enum Input {
     Dataset(Arc<Dataset>),
     /// Must directly follow `Output::Admitted`, if the run was created with a seed or an imported model.
     InitialWeights(InitialWeights),
+    /// Passes a founder proposal toward the ledger. It may be lost, so the caller repeats it until it is executed.
+    SubmitProposal(Box<Proposal>),
     /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
     Leave,
 }
@@ -128,6 +133,8 @@ pub enum Output {
         request: StorageRequest,
     },
     Consensus(ConsensusRequest),
+    /// A joining node has learned its run. The next output spends its invitation.
+    GenesisReceived(Arc<Genesis>),
     /// The node knows its run and stage, once per process. At stage 0 the driver starts consensus.
     Admitted {
         genesis: Arc<Genesis>,
@@ -145,6 +152,8 @@ pub enum ExitReason {
     Fenced,
     #[error("the identity was removed from the run")]
     Removed,
+    #[error("the run refused this node: {0}")]
+    Refused(InvitationError),
 }
 
 /// Transport classes, most urgent first.

@@ -4,11 +4,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::{AdmissionMessage, Audience};
 use crate::control::ControlMessage;
 use crate::encoding::DecodeError;
 use crate::io::Priority;
-use crate::ledger::FeedMessage;
-use crate::replica::{SeedMessage, StepMessage, TransferMessage};
+use crate::ledger::{FeedMessage, Ledger};
+use crate::replica::{SeedMessage, StepBody, StepMessage, TensorKind, TransferMessage};
 
 /// Nodes with different protocol versions do not connect.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -20,6 +21,7 @@ pub enum Message {
     Step(StepMessage),
     Seed(SeedMessage),
     Transfer(TransferMessage),
+    Admission(AdmissionMessage),
 }
 
 impl Message {
@@ -37,7 +39,24 @@ impl Message {
             Self::Step(message) if message.get_payload().is_some() => Priority::Tensor,
             Self::Transfer(TransferMessage::Chunk { .. }) => Priority::Bulk,
             Self::Feed(FeedMessage::Snapshot(_)) => Priority::Serving,
+            Self::Admission(message) => message.get_priority(),
             _ => Priority::Control,
+        }
+    }
+
+    /// The stages that may receive this message, or `None` if it contains nothing derived from weights or seeds.
+    pub(crate) fn get_audience(&self, ledger: &Ledger) -> Option<Audience> {
+        match self {
+            Self::Step(message) => match message.body {
+                StepBody::Tensor { kind: TensorKind::Activation, .. } => Some(Audience::NextStage),
+                StepBody::Tensor { kind: TensorKind::Gradient, .. } => Some(Audience::PreviousStage),
+                StepBody::Tensor { kind: TensorKind::Targets, .. } => Some(Audience::LastStage),
+                _ => message.get_payload().map(|_| Audience::OwnStage),
+            },
+            Self::Seed(SeedMessage::Seed { .. }) if ledger.saved.is_none() => Some(Audience::OwnStage),
+            Self::Seed(SeedMessage::Seed { boundary_index, .. }) => Some(Audience::Boundary(*boundary_index)),
+            Self::Transfer(_) => Some(Audience::OwnStage),
+            Self::Control(_) | Self::Feed(_) | Self::Admission(_) | Self::Seed(SeedMessage::Request { .. }) => None,
         }
     }
 }

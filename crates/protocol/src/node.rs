@@ -5,10 +5,13 @@ use std::time::Instant;
 
 use shapeshift_model::StageState;
 
+use crate::admission::{Applicant, InvitationError, InvitationToken, read_stored_invitation, store_invitation};
 use crate::context::Environment;
 use crate::encoding::DecodeError;
-use crate::io::{Input, NodeOptions, Output, StoredContents};
+use crate::identity::PublicKey;
+use crate::io::{ExitReason, Input, NodeOptions, Output, StoredContents};
 use crate::ledger::{Ledger, read_stored_ledger};
+use crate::message::Message;
 use crate::participant::Participant;
 use crate::status::Status;
 use crate::version::Version;
@@ -18,11 +21,19 @@ use crate::version::Version;
 pub enum StartError {
     #[error("the stored ledger is unreadable: {0}")]
     StoredLedger(#[from] DecodeError),
+    #[error(transparent)]
+    Invitation(#[from] InvitationError),
+    #[error("the invitation is for run {invitation_run_id}, but this node belongs to run {run_id}")]
+    WrongRun { invitation_run_id: String, run_id: String },
+    #[error("identity {0} is not one of the run's first voters, so it needs an invitation")]
+    MissingInvitation(PublicKey),
 }
 
 /// One node. It is deterministic: the same options, contents and inputs give the same outputs.
 pub struct Node {
     environment: Environment,
+    /// Present until a ledger names this node's identity, with the contents that the participant will need.
+    applicant: Option<(Applicant, StoredContents)>,
     /// Present once a ledger names this node's identity.
     participant: Option<Participant>,
 }
@@ -31,8 +42,38 @@ impl Node {
     pub fn new(options: NodeOptions, contents: StoredContents, now: Instant) -> Result<Self, StartError> {
         let mut environment = Environment::new(&options, now);
         let ledger = read_stored_ledger(&contents)?.or_else(|| options.genesis.map(Ledger::new));
-        let participant = ledger.and_then(|ledger| Participant::new(&mut environment, ledger, contents));
-        Ok(Self { environment, participant })
+        let identity = environment.public_key;
+        let stored_invitation = read_stored_invitation(&contents);
+        let stored_terms = stored_invitation.as_ref().map(InvitationToken::get_terms);
+        let Some(invitation) = options.invitation.or(stored_invitation) else {
+            let participant = ledger.and_then(|ledger| Participant::new(&mut environment, ledger, contents, None));
+            let participant = Some(participant.ok_or(StartError::MissingInvitation(identity))?);
+            return Ok(Self { environment, applicant: None, participant });
+        };
+        if let Some(run_id) =
+            ledger.as_ref().map(|ledger| ledger.genesis.get_run_id()).filter(|id| *id != invitation.run_id)
+        {
+            return Err(StartError::WrongRun {
+                invitation_run_id: hex::encode(invitation.run_id),
+                run_id: hex::encode(run_id),
+            });
+        }
+        let redemption = invitation.redeem(identity)?;
+        if stored_terms != Some(redemption.terms) {
+            store_invitation(&mut environment, &invitation);
+        }
+        // A new invitation leads a member back to its run after every peer in its stored ledger has gone.
+        let is_replaced = stored_terms.is_some_and(|terms| terms != redemption.terms);
+        match ledger.filter(|ledger| !is_replaced && ledger.find_member_id(&identity).is_some()) {
+            Some(ledger) => {
+                let participant = Participant::new(&mut environment, ledger, contents, Some(redemption));
+                Ok(Self { environment, applicant: None, participant })
+            }
+            None => {
+                let applicant = Applicant::new(&mut environment, &invitation, redemption);
+                Ok(Self { environment, applicant: Some((applicant, contents)), participant: None })
+            }
+        }
     }
 
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.
@@ -52,8 +93,19 @@ impl Node {
     }
 
     fn dispatch_input(&mut self, input: Input) {
-        if let Some(participant) = &mut self.participant {
-            participant.handle(&mut self.environment, input);
+        let environment = &mut self.environment;
+        match (&mut self.participant, &mut self.applicant, input) {
+            (Some(participant), _, input) => participant.handle(environment, input),
+            (None, Some((applicant, _)), Input::Tick) => applicant.handle_tick(environment),
+            (None, Some((applicant, _)), Input::Leave) => applicant.exit(environment, ExitReason::Left),
+            (None, Some((applicant, _)), Input::Message { peer, message: Message::Admission(message) }) => {
+                if let Some(ledger) = applicant.handle_message(environment, peer, message)
+                    && let Some((applicant, contents)) = self.applicant.take()
+                {
+                    self.participant = Participant::new(environment, ledger, contents, Some(applicant.redemption));
+                }
+            }
+            _ => {}
         }
     }
 
@@ -72,6 +124,7 @@ impl Node {
 
     pub fn get_status(&self) -> Status {
         let status = self.participant.as_ref().map(|participant| participant.get_status(&self.environment));
+        let status = status.or_else(|| self.applicant.as_ref().map(|(applicant, _)| applicant.get_status()));
         Status { rejected_message_count: self.environment.rejected_message_count, ..status.unwrap_or_default() }
     }
 }

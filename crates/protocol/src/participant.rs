@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use shapeshift_model::StageState;
 
+use crate::admission::{AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
 use crate::control::{ControlMessage, Coordinator, CoordinatorHint, StageGroup};
 use crate::event::Event;
@@ -51,6 +52,7 @@ impl Process {
 
 pub(crate) struct Participant {
     process: Process,
+    admission: AdmissionRole,
     replica: Replica,
     group: StageGroup,
     coordinator: Option<Coordinator>,
@@ -67,14 +69,21 @@ pub(crate) struct Participant {
 
 impl Participant {
     /// Returns `None` if `ledger` does not name this node.
-    pub fn new(environment: &mut Environment, ledger: Ledger, contents: StoredContents) -> Option<Self> {
+    pub fn new(
+        environment: &mut Environment,
+        ledger: Ledger,
+        contents: StoredContents,
+        redemption: Option<Redemption>,
+    ) -> Option<Self> {
         let member_id = ledger.find_member_id(&environment.public_key)?;
         let stage_index = ledger.members[&member_id].stage_index;
         environment.outputs.push_back(Output::Admitted { genesis: ledger.genesis.clone(), stage_index });
         let incarnation = environment.rng.random_range(1..=u64::MAX);
+        let process = Process { feed: LedgerFeed::new(environment, ledger), member_id, stage_index, incarnation };
         let mut participant = Self {
+            admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             replica: Replica::new(contents),
-            process: Process { feed: LedgerFeed::new(environment, ledger), member_id, stage_index, incarnation },
+            process,
             group: StageGroup::new(environment.now),
             coordinator: None,
             is_registered: false,
@@ -106,6 +115,8 @@ impl Participant {
         match input {
             Input::Tick => {
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
+                let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
+                self.handle_admission_outcome(environment, outcome);
                 self.advance_control(environment);
             }
             Input::Message { peer, message } => self.handle_message(environment, peer, message),
@@ -113,11 +124,13 @@ impl Participant {
                 JobOutput::Replica(output) => self.replica.handle_job_result(context, output, result.duration),
             },
             Input::StorageFinished { request_id, result } => {
+                self.admission.handle_storage_result(context, request_id, result.is_ok());
                 self.replica.handle_storage_result(context, request_id, result);
             }
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
+            Input::SubmitProposal(proposal) => AdmissionRole::submit_proposal(context, proposal),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
             Input::Links { .. } | Input::AddressesChanged(_) => {}
         }
@@ -128,6 +141,13 @@ impl Participant {
 
     fn handle_message(&mut self, environment: &mut Environment, peer: PublicKey, message: Message) {
         let context = &mut self.process.get_context(environment);
+        if AdmissionRole::refuse_removed_peer(context, peer, &message) {
+            return;
+        }
+        if let Message::Admission(message) = message {
+            let outcome = self.admission.handle_message(context, peer, message);
+            return self.handle_admission_outcome(environment, outcome);
+        }
         // The sender may have joined after this node's newest entry. It will retry.
         let Some(sender) = context.ledger.find_member_id(&peer) else { return };
         match message {
@@ -136,6 +156,17 @@ impl Participant {
             Message::Step(message) => self.replica.handle_step_message(context, sender, message),
             Message::Seed(message) => self.replica.handle_seed_message(context, sender, message),
             Message::Transfer(message) => self.replica.handle_transfer_message(context, sender, message),
+            Message::Admission(_) => {}
+        }
+    }
+
+    fn handle_admission_outcome(&mut self, environment: &mut Environment, outcome: Option<AdmissionOutcome>) {
+        match outcome {
+            Some(AdmissionOutcome::Removed) => self.exit(environment, ExitReason::Removed),
+            Some(AdmissionOutcome::InstallLedger(bytes)) => {
+                self.install_snapshot(environment, environment.public_key, &bytes)
+            }
+            None => {}
         }
     }
 
@@ -172,7 +203,8 @@ impl Participant {
             }
             ControlMessage::Proposals(commands) => {
                 if let Some(coordinator) = &mut self.coordinator {
-                    let is_accepted = |command: &Command| command.accepts_proposer(context.ledger, sender);
+                    let unix_time = context.environment.get_unix_time().as_secs();
+                    let is_accepted = |command: &Command| command.accepts_proposer(context.ledger, sender, unix_time);
                     coordinator.queue_commands(commands.into_iter().filter(is_accepted));
                     self.advance_coordinator(environment);
                 }
@@ -251,7 +283,7 @@ impl Participant {
         }
         let context = &mut self.process.get_context(environment);
         let ledger = context.ledger;
-        if !ledger.members.contains_key(&context.member_id) {
+        if !ledger.members.contains_key(&context.member_id) || ledger.admission.is_removed(context.member_id) {
             return self.exit(environment, ExitReason::Removed);
         }
         match (self.is_registered, context.is_registered()) {
@@ -268,6 +300,7 @@ impl Participant {
         if self.last_rotation.0 != rotation_count {
             self.last_rotation = (rotation_count, context.now);
         }
+        self.admission.handle_ledger_change(context);
         self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_ledger_change(context);
@@ -298,6 +331,7 @@ impl Participant {
         refresh_registration(context, &mut self.registration);
         let mut report = self.replica.get_report(context);
         report.registration.clone_from(&self.registration);
+        report.health.is_current &= self.admission.has_access(context.ledger, context.member_id);
         report.health.is_leaving = self.leave_deadline.is_some();
         report.unreachable_members = find_unreachable_members(context);
         self.group.set_own_report(context, report);
@@ -315,7 +349,9 @@ impl Participant {
     fn advance_coordinator(&mut self, environment: &mut Environment) {
         if let Some(coordinator) = &mut self.coordinator {
             let held_step = self.replica.get_held_position().map_or(0, |position| position.step);
-            coordinator.advance(&mut self.process.get_context(environment), held_step, false);
+            // Joiners that wait for the next epoch trigger a rotation, so that churn cannot outpace it.
+            let has_waiting_members = self.process.feed.get_ledger().admission.get_waiting_count() > 0;
+            coordinator.advance(&mut self.process.get_context(environment), held_step, has_waiting_members);
         }
     }
 
@@ -345,6 +381,7 @@ impl Participant {
             status.wait_reasons.push(format!("rotation is overdue: epoch {epoch} has lasted at least {seconds} s"));
         }
         self.replica.describe_activity(ledger, environment.now, &mut status);
+        self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);
         }

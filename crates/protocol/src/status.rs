@@ -36,6 +36,10 @@ pub struct Status {
     pub stages: Vec<StageStatus>,
     /// Why the run or this node is not making progress. Empty when all is well.
     pub wait_reasons: Vec<String>,
+    /// What the founders should act on although the run makes progress.
+    pub warnings: Vec<String>,
+    /// This node's position among those that wait for admission, counted from 1.
+    pub queue_position: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +85,7 @@ impl Status {
             is_paused: ledger.is_paused,
             training_loss: ledger.saved.as_ref().and_then(|saved| saved.training_loss),
             wait_reasons: stages.iter().filter_map(|stage| get_wait_reason(ledger, stage)).collect(),
+            warnings: ledger.get_admission_warnings(),
             stages,
             ..Self::default()
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::{MemberSummary, Performance, StageReport};
-use crate::admission::MINIMUM_VOTER_COUNT;
+use crate::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
 use crate::ledger::{Command, Ledger, MemberId};
 
 /// A report outranks those of smaller groups in its stage for this long.
@@ -26,12 +26,22 @@ pub(super) struct Membership {
     /// When each member was last heard with a working disk.
     contact_times: BTreeMap<MemberId, Instant>,
     quarantine_deadlines: BTreeMap<MemberId, Instant>,
+    /// Since when each silent learner has been silent.
+    learner_silence_times: BTreeMap<MemberId, Instant>,
+    learner_check_time: Instant,
 }
 
 impl Membership {
     pub fn new(now: Instant) -> Self {
-        let (contact_times, quarantine_deadlines) = Default::default();
-        Self { start_time: now, reports: BTreeMap::new(), contact_times, quarantine_deadlines }
+        let (reports, contact_times, quarantine_deadlines, learner_silence_times) = Default::default();
+        Self {
+            start_time: now,
+            reports,
+            contact_times,
+            quarantine_deadlines,
+            learner_silence_times,
+            learner_check_time: now,
+        }
     }
 
     /// Discards all evidence of silence, after the coordinator itself was stalled or cut off.
@@ -41,6 +51,10 @@ impl Membership {
 
     pub fn record_report(&mut self, ledger: &Ledger, stage_index: usize, mut received: ReceivedReport) {
         received.report.members.retain(|member| ledger.get_member_stage(member.member_id) == Some(stage_index));
+        // A member without access to its stage is neither promoted nor available, whatever it reports.
+        for member in &mut received.report.members {
+            member.health.is_current &= ledger.admission.is_active(member.member_id);
+        }
         let working = received.report.members.iter().filter(|member| !member.health.has_storage_failed);
         self.contact_times.extend(working.map(|member| (member.member_id, received.time)));
         let supersedes = self.reports.get(&stage_index).is_none_or(|previous| {
@@ -66,6 +80,7 @@ impl Membership {
     pub fn decide(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
         self.contact_times.retain(|_, time| now - *time <= ledger.get_config().membership.eviction_timeout);
         self.quarantine_broken_links(ledger, now);
+        self.expire_learners(ledger, now, commands);
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
             let age = now - received.map_or(self.start_time, |received| received.time.max(self.start_time));
@@ -76,6 +91,23 @@ impl Membership {
                 self.decide_stage(ledger, now, stage_index, &received.report, commands);
             }
         }
+    }
+
+    /// Ends the access of learners that have been silent for the eviction timeout, so that the draw replaces them.
+    fn expire_learners(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
+        if now - self.learner_check_time < REPORT_PRECEDENCE {
+            return;
+        }
+        self.learner_check_time = now;
+        let is_silent = |id: &MemberId| {
+            !ledger.is_replica(*id) && self.contact_times.get(id).is_none_or(|time| now - *time > REPORT_PRECEDENCE)
+        };
+        let learners = ledger.members.keys().copied().filter(|id| ledger.admission.is_active(*id) && is_silent(id));
+        self.learner_silence_times =
+            learners.map(|id| (id, self.learner_silence_times.get(&id).copied().unwrap_or(now))).collect();
+        let timeout = ledger.get_config().membership.eviction_timeout;
+        let expired = self.learner_silence_times.iter().filter(|(_, time)| now - self.start_time.max(**time) > timeout);
+        commands.extend(expired.map(|(member_id, _)| AdmissionCommand::ExpireLearner(*member_id).into()));
     }
 
     fn decide_stage(
@@ -133,7 +165,9 @@ impl Membership {
         let can_expire = now - self.start_time > ledger.get_config().membership.eviction_timeout;
         let is_leaving =
             |id: &MemberId| members.iter().any(|member| member.member_id == *id && member.health.is_leaving);
-        let stays = |id: &MemberId| !is_leaving(id) && (!can_expire || self.contact_times.contains_key(id));
+        let stays = |id: &MemberId| {
+            !is_leaving(id) && ledger.admission.is_active(*id) && (!can_expire || self.contact_times.contains_key(id))
+        };
         let reduced: BTreeSet<_> = extended.iter().copied().filter(stays).collect();
 
         let mut holders: BTreeSet<_> = reported_holders.map(|member| member.member_id).collect();
@@ -142,7 +176,13 @@ impl Membership {
         let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
         let candidates = [Some(reduced).filter(|reduced| reduced.len() >= min_size), Some(extended)];
         let has_majority = |replicas: &BTreeSet<_>| replicas.intersection(&holders).count() > replicas.len() / 2;
-        let replicas = candidates.into_iter().flatten().find(has_majority).filter(|replicas| replicas != current)?;
+        let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(stage_index, replicas).is_ok();
+        let replicas = candidates
+            .into_iter()
+            .flatten()
+            .filter(is_admissible)
+            .find(has_majority)
+            .filter(|replicas| replicas != current)?;
         Some((replicas, holders))
     }
 

@@ -6,6 +6,7 @@ use super::{
     Command, Ledger, Member, MemberId, Plan, Refusal, Registration, Rotation, Save, SavedStage, SavedVersion,
     Transition,
 };
+use crate::admission::Standing;
 use crate::encoding::decode_versioned;
 use crate::identity::PublicKey;
 use crate::version::Position;
@@ -21,7 +22,9 @@ impl Ledger {
             let result = self.apply_command(&command);
             (command, result)
         };
-        commands.into_iter().map(apply).collect()
+        let results = commands.into_iter().map(apply).collect();
+        self.release_waiting_members();
+        results
     }
 
     fn apply_command(&mut self, command: &Command) -> Result<(), Refusal> {
@@ -31,7 +34,7 @@ impl Ledger {
                 if !self.is_replica(*member_id) || self.members[member_id].incarnation != *incarnation {
                     return Err(Refusal::UnknownMember(*member_id));
                 }
-                self.set_availability(*member_id, *is_available);
+                self.set_availability(*member_id, *is_available && self.admission.is_active(*member_id));
                 Ok(())
             }
             Command::SetReplicas { stage_index, replicas, position, holders, ledger_index } => {
@@ -47,6 +50,7 @@ impl Ledger {
                 }
                 Ok(())
             }
+            Command::Admission(command) => self.apply_admission_command(command),
             Command::Save(save) => self.save_version(save),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
         }
@@ -133,6 +137,7 @@ impl Ledger {
         if let Some(stranger) = replicas.iter().find(|id| self.get_member_stage(**id) != Some(stage_index)) {
             return Err(Refusal::UnknownMember(*stranger));
         }
+        self.check_replica_admission(stage_index, replicas)?;
         if position != self.get_saved_position() {
             return Err(Refusal::WrongPosition { expected: self.get_saved_position(), received: position });
         }
@@ -143,6 +148,7 @@ impl Ledger {
         let previous = std::mem::replace(&mut self.replicas[stage_index], replicas.clone());
         for evicted in previous.difference(replicas) {
             self.set_availability(*evicted, false);
+            self.deactivate_member(*evicted, Standing::Inactive);
         }
         Ok(())
     }

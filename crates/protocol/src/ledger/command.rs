@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MemberId, Plan};
+use crate::admission::{AdmissionCommand, AdmissionRefusal};
 use crate::identity::{SecretKey, Signature};
 use crate::version::{Digest, Position};
 
@@ -41,13 +42,14 @@ pub enum Command {
     Abort {
         attempt: u64,
     },
+    Admission(AdmissionCommand),
 }
 
 impl Command {
-    /// Whether the coordinator proposes this command on behalf of `_proposer`. It originates the others itself.
-    pub(crate) fn accepts_proposer(&self, ledger: &Ledger, _proposer: MemberId) -> bool {
+    /// Whether the coordinator proposes this command on behalf of `proposer`. It originates the others itself.
+    pub(crate) fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
         match self {
-            Self::Register(registration) => registration.verify(ledger),
+            Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
             _ => false,
         }
     }
@@ -67,6 +69,11 @@ const REGISTRATION_DOMAIN: &str = "shapeshift registration";
 const MAX_ADDRESS_COUNT: usize = 16;
 const MAX_ADDRESS_LENGTH: usize = 256;
 
+/// Whether `addresses` are few and short enough for the ledger.
+pub(crate) fn are_addresses_bounded(addresses: &[String]) -> bool {
+    addresses.len() <= MAX_ADDRESS_COUNT && addresses.iter().all(|address| address.len() <= MAX_ADDRESS_LENGTH)
+}
+
 impl Registration {
     /// Signs the registration that follows the one in `ledger`. `member_id` must be a member.
     pub fn new(ledger: &Ledger, member_id: MemberId, incarnation: u64, addresses: &[String], key: &SecretKey) -> Self {
@@ -82,8 +89,7 @@ impl Registration {
             .members
             .get(&self.member_id)
             .is_some_and(|member| member.registration_count + 1 == self.registration_count)
-            && self.addresses.len() <= MAX_ADDRESS_COUNT
-            && self.addresses.iter().all(|address| address.len() <= MAX_ADDRESS_LENGTH)
+            && are_addresses_bounded(&self.addresses)
     }
 
     /// Only the coordinator checks the signature: on every copy, a restart of all nodes would cost quadratic time.
@@ -115,6 +121,8 @@ pub struct StageSave {
 /// Why the ledger left its state unchanged.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
+    #[error(transparent)]
+    Admission(#[from] AdmissionRefusal),
     #[error("{0:?} is not a member, or not in the required stage or incarnation")]
     UnknownMember(MemberId),
     #[error("registration {registration_count} of {member_id:?} is oversized or does not follow the recorded one")]

@@ -14,10 +14,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
 pub(crate) use self::feed::LedgerFeed;
 pub use self::feed::{Entry, FeedMessage, read_stored_ledger};
 pub use self::plan::{Plan, Share, StagePlan};
+use crate::admission::AdmissionState;
 use crate::config::RunConfig;
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
 use crate::genesis::Genesis;
@@ -113,6 +115,7 @@ pub struct Ledger {
     pub total_steps: u64,
     pub is_paused: bool,
     pub rotation_interval: Duration,
+    pub admission: AdmissionState,
 }
 
 /// The number of durable copies that a save needs: a majority of `replica_count`, and at least two.
@@ -139,6 +142,7 @@ impl Ledger {
             total_steps: config.training.steps,
             is_paused: false,
             rotation_interval: config.rotation.interval,
+            admission: AdmissionState::new(&genesis),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

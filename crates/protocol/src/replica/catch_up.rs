@@ -129,6 +129,9 @@ impl CatchUp {
         let Some(saved) = saved.filter(|_| !chain.is_anchored(context)) else {
             return self.finish(context, saved);
         };
+        if !context.ledger.admission.is_active(context.member_id) {
+            return;
+        }
         let behind_since = *self.behind_since.get_or_insert(context.now);
         let frontier = self.get_frontier(chain);
         let is_busy = match &self.download {

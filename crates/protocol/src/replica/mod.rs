@@ -127,7 +127,7 @@ impl Replica {
             let stage_index = context.stage_index;
             return context.reject_message(sender, format_args!("the sender is not a member of stage {stage_index}"));
         }
-        if !context.is_registered() {
+        if !context.is_registered() || !context.ledger.admission.is_active(sender) {
             return;
         }
         match message {

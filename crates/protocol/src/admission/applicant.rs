@@ -1,0 +1,242 @@
+//! A node that has only a key and an invitation. It ends with a copy of the ledger that names it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::seq::SliceRandom;
+
+use super::invitation::{InvitationError, InvitationToken, Redemption};
+use super::message::AdmissionMessage;
+use crate::context::Environment;
+use crate::encoding::{decode_versioned, encode_versioned};
+use crate::genesis::{Contact, Genesis};
+use crate::identity::PublicKey;
+use crate::io::{ExitReason, Output, StorageRequest, StoredContents};
+use crate::ledger::Ledger;
+use crate::status::Status;
+
+const INVITATION_FILE_NAME: &str = "invitation";
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A source that is itself still joining does not answer, so the ledger request is repeated sooner.
+const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// After this many unanswered ledger requests the applicant asks the voter.
+const MAX_SOURCE_REQUEST_COUNT: usize = 12;
+const MAX_CONTACT_COUNT: usize = 64;
+/// One contact's refusal is final if no other contact contradicts it for this long.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Reads the invitation with which a node joined from its directory.
+pub fn read_stored_invitation(contents: &StoredContents) -> Option<InvitationToken> {
+    decode_versioned(contents.files.get(INVITATION_FILE_NAME)?).ok()
+}
+
+/// Keeps `invitation` for restarts.
+pub(crate) fn store_invitation(environment: &mut Environment, invitation: &InvitationToken) {
+    let contents = encode_versioned(invitation).into();
+    environment.store(StorageRequest::WriteFile { name: INVITATION_FILE_NAME.to_owned(), contents });
+}
+
+enum Progress {
+    Unanswered,
+    Queued { position: Option<usize> },
+    Fetching { sources: Vec<PublicKey>, request_count: usize },
+    Refused { error: InvitationError, refusers: BTreeSet<PublicKey>, deadline: Instant },
+    Exited,
+}
+
+pub(crate) struct Applicant {
+    run_id: [u8; 32],
+    pub redemption: Redemption,
+    genesis: Option<Arc<Genesis>>,
+    /// The first one is being asked.
+    contacts: VecDeque<PublicKey>,
+    progress: Progress,
+    request_time: Instant,
+    is_request_answered: bool,
+}
+
+impl Applicant {
+    pub fn new(environment: &mut Environment, invitation: &InvitationToken, redemption: Redemption) -> Self {
+        let mut applicant = Self {
+            run_id: invitation.run_id,
+            redemption,
+            genesis: None,
+            contacts: VecDeque::new(),
+            progress: Progress::Unanswered,
+            request_time: environment.now,
+            is_request_answered: false,
+        };
+        applicant.add_contacts(environment, invitation.contacts.clone());
+        applicant.send_request(environment);
+        applicant
+    }
+
+    /// Puts `contacts` first, in random order, so that many applicants spread over the voters.
+    fn add_contacts(&mut self, environment: &mut Environment, mut contacts: Vec<Contact>) {
+        contacts.truncate(MAX_CONTACT_COUNT / 2);
+        contacts.shuffle(&mut environment.rng);
+        for peer in announce_contacts(environment, contacts) {
+            self.contacts.retain(|contact| *contact != peer);
+            self.contacts.push_front(peer);
+        }
+        self.contacts.truncate(MAX_CONTACT_COUNT);
+    }
+
+    fn send_request(&mut self, environment: &mut Environment) {
+        (self.request_time, self.is_request_answered) = (environment.now, false);
+        let Some(mut peer) = self.contacts.front().copied() else { return };
+        let message = match &mut self.progress {
+            Progress::Fetching { sources, request_count } => {
+                if *request_count < MAX_SOURCE_REQUEST_COUNT && !sources.is_empty() {
+                    peer = sources[*request_count / 3 % sources.len()];
+                } else {
+                    self.progress = Progress::Unanswered;
+                    return environment.send_to_peer(peer, AdmissionMessage::LedgerRequest.into());
+                }
+                *request_count += 1;
+                AdmissionMessage::LedgerRequest
+            }
+            _ if self.genesis.is_none() => AdmissionMessage::IntroductionRequest,
+            _ => {
+                let (redemption, addresses) = (Box::new(self.redemption.clone()), environment.addresses.clone());
+                AdmissionMessage::JoinRequest { redemption, addresses }
+            }
+        };
+        environment.send_to_peer(peer, message.into());
+    }
+
+    pub fn handle_tick(&mut self, environment: &mut Environment) {
+        let elapsed = environment.now - self.request_time;
+        match self.progress {
+            Progress::Exited => {}
+            Progress::Refused { error, deadline, .. } if environment.now >= deadline => {
+                self.exit(environment, ExitReason::Refused(error));
+            }
+            Progress::Fetching { .. } if elapsed >= LEDGER_POLL_INTERVAL => self.send_request(environment),
+            _ if elapsed >= POLL_INTERVAL => {
+                // A voter that answers but cannot get the applicant into the ledger may be cut off from the others.
+                if !self.is_request_answered || matches!(self.progress, Progress::Queued { position: None }) {
+                    self.select_next_contact();
+                }
+                self.send_request(environment);
+            }
+            _ => {}
+        }
+    }
+
+    fn select_next_contact(&mut self) {
+        self.contacts.rotate_left(self.contacts.len().min(1));
+    }
+
+    pub fn exit(&mut self, environment: &mut Environment, reason: ExitReason) {
+        self.progress = Progress::Exited;
+        environment.outputs.push_back(Output::Exit(reason));
+    }
+
+    /// Returns the ledger once one arrives that names this node.
+    pub fn handle_message(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        message: AdmissionMessage,
+    ) -> Option<Ledger> {
+        let is_contact = self.contacts.contains(&peer);
+        let is_fetching = matches!(self.progress, Progress::Fetching { .. });
+        match message {
+            _ if matches!(self.progress, Progress::Exited) => {}
+            AdmissionMessage::Ledger(bytes) => {
+                let ledger = Ledger::from_bytes(&bytes).ok()?;
+                let is_valid = ledger.genesis.get_run_id() == self.run_id;
+                return (is_valid && ledger.find_member_id(&environment.public_key).is_some()).then_some(ledger);
+            }
+            AdmissionMessage::Removed(proposal) => {
+                let identity = environment.public_key;
+                if self.genesis.as_ref().is_some_and(|genesis| proposal.proves_removal(genesis, identity)) {
+                    self.exit(environment, ExitReason::Removed);
+                }
+            }
+            _ if !is_contact || is_fetching => {}
+            AdmissionMessage::Introduction { genesis, voters } if genesis.get_run_id() == self.run_id => {
+                self.handle_introduction(environment, peer, genesis, voters);
+            }
+            AdmissionMessage::Queued { position } => {
+                (self.progress, self.is_request_answered) = (Progress::Queued { position }, true);
+            }
+            AdmissionMessage::Refused(error) => self.handle_refusal(environment, peer, error),
+            AdmissionMessage::Assigned { mut sources } => {
+                sources.truncate(MAX_SOURCE_REQUEST_COUNT);
+                self.progress =
+                    Progress::Fetching { sources: announce_contacts(environment, sources), request_count: 0 };
+                self.send_request(environment);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn handle_introduction(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        genesis: Arc<Genesis>,
+        voters: Vec<Contact>,
+    ) {
+        let is_voter = voters.iter().any(|voter| voter.public_key == peer);
+        self.add_contacts(environment, voters);
+        if let Some(index) = self.contacts.iter().position(|contact| is_voter && *contact == peer) {
+            self.contacts.swap(0, index);
+        }
+        self.is_request_answered = true;
+        if self.genesis.is_none() {
+            // The driver checks the machine against the genesis before the invitation is spent.
+            environment.outputs.push_back(Output::GenesisReceived(genesis.clone()));
+            self.genesis = Some(genesis);
+            self.send_request(environment);
+        }
+    }
+
+    /// One voter cannot turn an applicant away: the applicant asks another.
+    fn handle_refusal(&mut self, environment: &mut Environment, peer: PublicKey, error: InvitationError) {
+        if let Progress::Refused { refusers, .. } = &mut self.progress {
+            if refusers.insert(peer) {
+                self.exit(environment, ExitReason::Refused(error));
+            }
+            return;
+        }
+        self.progress =
+            Progress::Refused { error, refusers: [peer].into(), deadline: environment.now + REFUSAL_TIMEOUT };
+        self.select_next_contact();
+        self.send_request(environment);
+    }
+
+    pub fn get_status(&self) -> Status {
+        let activity = match &self.progress {
+            Progress::Unanswered if self.genesis.is_none() => {
+                format!("joining: none of the invitation's {} contacts has answered yet", self.contacts.len())
+            }
+            Progress::Unanswered => "joining: waiting for a voter to answer".to_owned(),
+            Progress::Queued { position: None } => {
+                "joining: waiting for a majority of stage 0 to record the invitation".to_owned()
+            }
+            Progress::Queued { position: Some(position) } => {
+                format!("joining: at position {position}, waiting for the voters to draw a stage")
+            }
+            Progress::Fetching { .. } => "joining: assigned, copying the ledger".to_owned(),
+            Progress::Refused { error, .. } => format!("joining: refused, asking another voter: {error}"),
+            Progress::Exited => "not admitted".to_owned(),
+        };
+        let queue_position = if let Progress::Queued { position } = self.progress { position } else { None };
+        Status { wait_reasons: vec![activity.clone()], activity, queue_position, ..Status::default() }
+    }
+}
+
+/// Gives the transport the addresses of `contacts`, and returns their identities without this node's own.
+fn announce_contacts(environment: &mut Environment, contacts: Vec<Contact>) -> Vec<PublicKey> {
+    let others = contacts.into_iter().filter(|contact| contact.public_key != environment.public_key);
+    let announce = |Contact { public_key: peer, addresses }| {
+        environment.outputs.push_back(Output::SetAddresses { peer, addresses });
+        peer
+    };
+    others.map(announce).collect()
+}

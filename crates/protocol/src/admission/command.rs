@@ -1,0 +1,178 @@
+//! Admission's ledger commands, and the rules for the voter chain.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::draw::{Candidate, Contribution};
+use super::proposal::Proposal;
+use super::signatures::{QuorumError, SignatureSet, get_majority_size};
+use super::state::Standing;
+use super::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSetChange};
+use crate::identity::{PublicKey, SecretKey, Signature};
+use crate::ledger::{Command, Ledger, MemberId, Refusal};
+
+const DRAW_VOTE_DOMAIN: &str = "shapeshift draw vote v1";
+
+/// A change to the admission state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdmissionCommand {
+    /// Spends the candidates' invitations. A candidate whose invitation is spent or revoked is skipped.
+    Enqueue(Vec<Candidate>),
+    /// A voter's signed part in a draw.
+    Vote { round: u64, vote: DrawVote, voter: PublicKey, signature: Signature },
+    /// The secret behind a commitment of the sealed draw.
+    Reveal { round: u64, secret: [u8; 32] },
+    /// A voter's signature over the voter set that equals stage 0's replica set.
+    SignVoterSet { voter: PublicKey, signature: Signature },
+    /// Queues an inactive member for its stage.
+    RequestAccess(MemberId),
+    /// Deactivates a learner that has been silent for the eviction timeout.
+    ExpireLearner(MemberId),
+    /// Executes a founder proposal that was submitted at `unix_time`.
+    Execute { proposal: Box<Proposal>, unix_time: u64 },
+}
+
+/// What a voter states about one round of the draw.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum DrawVote {
+    /// The digest of its secret, and its clock, against which invitations expire.
+    Commit { commitment: [u8; 32], unix_time: u64 },
+    /// It has not received this contributor's secret.
+    ReportAbsence(PublicKey),
+    /// Too few of the voters that are not excluded have committed, so the exclusions must end.
+    ClearExclusions,
+}
+
+/// Why the ledger refused an [`AdmissionCommand`] or a replica set.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum AdmissionRefusal {
+    #[error("{0} is not a voter, or its signature is invalid or outdated")]
+    InvalidVote(PublicKey),
+    #[error("the command for draw round {round} does not fit the state of round {current_round}")]
+    StaleDraw { round: u64, current_round: u64 },
+    #[error("{0:?} is not active, so it cannot become a replica")]
+    InactiveMember(MemberId),
+    #[error("the replica set keeps {retained_count} of the {voter_count} voters that must sign the change")]
+    VoterMajorityLost { retained_count: usize, voter_count: usize },
+    #[error("the proposal lacks a majority of this run's founders: {0}")]
+    UnsignedProposal(QuorumError),
+    #[error("proposal {0} was already executed")]
+    ReplayedProposal(String),
+    #[error("the proposal expired at Unix time {expires_at}; the time is {unix_time}")]
+    ExpiredProposal { expires_at: u64, unix_time: u64 },
+    #[error("{name} is {value}, but must be {requirement}")]
+    InvalidValue { name: &'static str, value: String, requirement: String },
+    #[error("identity {0} is not a member of the run")]
+    UnknownIdentity(PublicKey),
+    #[error("invitation {invitation} was already used by identity {identity}; remove that identity instead")]
+    SpentInvitation { invitation: PublicKey, identity: PublicKey },
+}
+
+impl From<AdmissionCommand> for Command {
+    fn from(command: AdmissionCommand) -> Self {
+        Self::Admission(command)
+    }
+}
+
+impl AdmissionCommand {
+    pub(super) fn sign_vote(ledger: &Ledger, vote: DrawVote, secret_key: &SecretKey) -> Self {
+        let round = ledger.admission.draw.round;
+        let signature = secret_key.sign(DRAW_VOTE_DOMAIN, &(ledger.admission.voter_set.run_id, round, vote));
+        Self::Vote { round, vote, voter: secret_key.get_public_key(), signature }
+    }
+
+    /// Whether the coordinator, whose clock shows `unix_time`, proposes this command on behalf of `proposer`.
+    pub(crate) fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
+        match self {
+            Self::RequestAccess(member_id) => *member_id == proposer,
+            Self::ExpireLearner(_) => false,
+            Self::Execute { proposal, .. } => {
+                unix_time <= proposal.terms.expires_at && proposal.verify_signatures(&ledger.genesis).is_ok()
+            }
+            _ => ledger.get_member_stage(proposer) == Some(0),
+        }
+    }
+}
+
+impl Ledger {
+    pub(crate) fn apply_admission_command(&mut self, command: &AdmissionCommand) -> Result<(), Refusal> {
+        match *command {
+            AdmissionCommand::Enqueue(ref candidates) => self.enqueue_candidates(candidates),
+            AdmissionCommand::Vote { round, vote, voter, signature } => {
+                let voter_set = &self.admission.voter_set;
+                if !voter_set.contains(&voter)
+                    || !voter.verify(DRAW_VOTE_DOMAIN, &(voter_set.run_id, round, vote), &signature)
+                {
+                    return Err(AdmissionRefusal::InvalidVote(voter).into());
+                }
+                match vote {
+                    DrawVote::Commit { commitment, unix_time } => {
+                        self.add_contribution(round, voter, Contribution { commitment, unix_time, secret: None })?;
+                    }
+                    DrawVote::ReportAbsence(absent) => self.report_absence(round, voter, absent)?,
+                    DrawVote::ClearExclusions => self.clear_exclusions(round, voter)?,
+                }
+            }
+            AdmissionCommand::Reveal { round, secret } => self.reveal_secret(round, secret)?,
+            AdmissionCommand::SignVoterSet { voter, signature } => self.add_voter_set_signature(voter, signature)?,
+            AdmissionCommand::RequestAccess(member_id) => self.enqueue_member(member_id),
+            AdmissionCommand::ExpireLearner(member_id) if self.is_replica(member_id) => {}
+            AdmissionCommand::ExpireLearner(member_id) => self.deactivate_member(member_id, Standing::Inactive),
+            // A recovery replaces consensus, so it is never an entry.
+            AdmissionCommand::Execute { ref proposal, .. } if proposal.get_recovery_voters().is_some() => {}
+            AdmissionCommand::Execute { ref proposal, unix_time } => self.execute_proposal(proposal, unix_time)?,
+        }
+        Ok(())
+    }
+
+    /// Checks that every new replica is active, and that stage 0 keeps the voters that must sign its change.
+    pub(crate) fn check_replica_admission(
+        &self,
+        stage_index: usize,
+        replicas: &BTreeSet<MemberId>,
+    ) -> Result<(), AdmissionRefusal> {
+        if let Some(member_id) = replicas.iter().find(|id| !self.is_replica(**id) && !self.admission.is_active(**id)) {
+            return Err(AdmissionRefusal::InactiveMember(*member_id));
+        }
+        let voters = self.admission.get_voters();
+        let is_retained = |voter: &&PublicKey| self.find_member_id(voter).is_some_and(|id| replicas.contains(&id));
+        let retained_count = voters.iter().filter(is_retained).count();
+        if stage_index == 0 && retained_count < get_majority_size(voters.len()) {
+            return Err(AdmissionRefusal::VoterMajorityLost { retained_count, voter_count: voters.len() });
+        }
+        Ok(())
+    }
+
+    /// Returns the identities by which the last set of the voter chain differs from stage 0's replica set.
+    pub(super) fn get_voter_set_difference(&self) -> Vec<PublicKey> {
+        let replicas: BTreeSet<_> =
+            self.replicas[0].iter().map(|member_id| self.members[member_id].public_key).collect();
+        replicas.symmetric_difference(&self.admission.get_voters().iter().copied().collect()).copied().collect()
+    }
+
+    fn add_voter_set_signature(&mut self, voter: PublicKey, signature: Signature) -> Result<(), AdmissionRefusal> {
+        let toggled = self.get_voter_set_difference();
+        let admission = &mut self.admission;
+        let next_set = admission.voter_set.derive_next(&toggled);
+        if toggled.is_empty()
+            || !admission.voter_set.contains(&voter)
+            || !voter.verify(VOTER_SET_DOMAIN, &next_set, &signature)
+        {
+            return Err(AdmissionRefusal::InvalidVote(voter));
+        }
+        if admission.pending_change.0 != toggled {
+            admission.pending_change = (toggled, SignatureSet::default());
+        }
+        admission.pending_change.1.insert(&admission.voter_set.voters, voter, signature);
+        if admission.pending_change.1.get_count() >= get_majority_size(admission.voter_set.voters.len()) {
+            let (toggled, signatures) = std::mem::take(&mut admission.pending_change);
+            admission
+                .voter_set_changes
+                .push(VoterSetChange { toggled, authority: ChangeAuthority::Voters(signatures) });
+            admission.voter_set = next_set;
+            admission.draw.handle_voter_set_change();
+        }
+        Ok(())
+    }
+}

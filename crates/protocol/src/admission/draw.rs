@@ -1,0 +1,198 @@
+//! The ledger's rules for the placement draw, a commit-and-reveal round among the voters.
+//!
+//! A majority of voters commits to secrets. The last commitment freezes the candidates and the stage sizes, and the
+//! draw completes when every committed secret is revealed. So nobody knows the outcome while the inputs can change.
+//! A contributor that withholds its secret is excluded from the next round by a majority of voters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::command::AdmissionRefusal;
+use super::invitation::InvitationTerms;
+use super::placement::draw_stage;
+use super::signatures::get_majority_size;
+use super::state::{MemberRecord, Standing};
+use crate::genesis::Contact;
+use crate::identity::{PublicKey, compute_digest};
+use crate::ledger::Ledger;
+
+/// Bounds the identities that have spent an invitation and wait for the draw.
+pub(super) const MAX_CANDIDATE_COUNT: usize = 4096;
+
+/// An identity whose invitation a voter has verified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Candidate {
+    pub(super) contact: Contact,
+    pub(super) terms: InvitationTerms,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Contribution {
+    pub commitment: [u8; 32],
+    pub unix_time: u64,
+    pub secret: Option<[u8; 32]>,
+}
+
+/// The inputs of a draw, fixed before any secret is revealed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct DrawInputs {
+    candidate_count: usize,
+    stage_sizes: Vec<usize>,
+    is_forming: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Draw {
+    pub round: u64,
+    pub contributions: BTreeMap<PublicKey, Contribution>,
+    inputs: Option<DrawInputs>,
+    /// For each contributor, the voters that have not received its secret.
+    pub absence_reports: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
+    /// Voters that withheld a secret since the last completed draw.
+    pub excluded: BTreeSet<PublicKey>,
+}
+
+pub(super) fn compute_commitment(secret: &[u8; 32]) -> [u8; 32] {
+    compute_digest("shapeshift draw commitment v1", secret)
+}
+
+impl Draw {
+    pub fn new(round: u64) -> Self {
+        Self { round, ..Self::default() }
+    }
+
+    /// Whether the contributors are fixed, so that they may reveal their secrets.
+    pub fn is_sealed(&self) -> bool {
+        self.inputs.is_some()
+    }
+
+    /// Forgets the exclusions, and the commitments of an unsealed draw, which counted toward another majority.
+    pub fn handle_voter_set_change(&mut self) {
+        self.excluded.clear();
+        if !self.is_sealed() {
+            self.contributions.clear();
+        }
+    }
+}
+
+impl Ledger {
+    pub(super) fn enqueue_candidates(&mut self, candidates: &[Candidate]) {
+        for candidate in candidates {
+            let admission = &mut self.admission;
+            let identity = candidate.contact.public_key;
+            if admission.candidates.len() < MAX_CANDIDATE_COUNT
+                && candidate.contact.has_bounded_addresses()
+                && admission.candidates.iter().all(|queued| queued.contact.public_key != identity)
+                && admission.check_unspent(candidate.terms.key).is_ok()
+            {
+                admission.candidates.push(candidate.clone());
+            }
+        }
+    }
+
+    fn check_draw(&self, round: u64, is_expected: bool) -> Result<(), AdmissionRefusal> {
+        let current_round = self.admission.draw.round;
+        if round == current_round && is_expected {
+            Ok(())
+        } else {
+            Err(AdmissionRefusal::StaleDraw { round, current_round })
+        }
+    }
+
+    pub(super) fn add_contribution(
+        &mut self,
+        round: u64,
+        voter: PublicKey,
+        contribution: Contribution,
+    ) -> Result<(), AdmissionRefusal> {
+        let (draw, candidate_count) = (&self.admission.draw, self.admission.candidates.len());
+        self.check_draw(round, !draw.is_sealed() && !draw.excluded.contains(&voter) && candidate_count > 0)?;
+        self.admission.draw.contributions.entry(voter).or_insert(contribution);
+        if self.admission.draw.contributions.len() >= get_majority_size(self.admission.get_voters().len()) {
+            let inputs =
+                DrawInputs { candidate_count, stage_sizes: self.get_stage_sizes(), is_forming: self.saved.is_none() };
+            self.admission.draw.inputs = Some(inputs);
+        }
+        Ok(())
+    }
+
+    pub(super) fn reveal_secret(&mut self, round: u64, secret: [u8; 32]) -> Result<(), AdmissionRefusal> {
+        self.check_draw(round, self.admission.draw.is_sealed())?;
+        let (contributions, commitment) = (&mut self.admission.draw.contributions, compute_commitment(&secret));
+        for contribution in contributions.values_mut().filter(|contribution| contribution.commitment == commitment) {
+            contribution.secret = Some(secret);
+        }
+        if contributions.values().all(|contribution| contribution.secret.is_some()) {
+            let draw = std::mem::replace(&mut self.admission.draw, Draw::new(round + 1));
+            self.assign_candidates(draw);
+        }
+        Ok(())
+    }
+
+    pub(super) fn report_absence(
+        &mut self,
+        round: u64,
+        voter: PublicKey,
+        absent: PublicKey,
+    ) -> Result<(), AdmissionRefusal> {
+        let draw = &self.admission.draw;
+        self.check_draw(round, draw.is_sealed() && draw.contributions.contains_key(&absent))?;
+        let voter_count = self.admission.get_voters().len();
+        let draw = &mut self.admission.draw;
+        let reporters = draw.absence_reports.entry(absent).or_default();
+        reporters.insert(voter);
+        if reporters.len() >= get_majority_size(voter_count) {
+            let mut excluded = std::mem::take(&mut draw.excluded);
+            excluded.insert(absent);
+            *draw = Draw { round: round + 1, excluded, ..Draw::default() };
+        }
+        Ok(())
+    }
+
+    pub(super) fn clear_exclusions(&mut self, round: u64, voter: PublicKey) -> Result<(), AdmissionRefusal> {
+        self.check_draw(round, !self.admission.draw.excluded.contains(&voter))?;
+        self.admission.draw.excluded.clear();
+        Ok(())
+    }
+
+    fn assign_candidates(&mut self, draw: Draw) {
+        let Some(DrawInputs { candidate_count, mut stage_sizes, is_forming }) = draw.inputs else { return };
+        let secrets: Vec<_> = draw.contributions.values().map(|contribution| contribution.secret).collect();
+        let randomness = compute_digest("shapeshift draw v1", &secrets);
+        // One voter's clock cannot lower the upper median below every other voter's.
+        let mut unix_times: Vec<u64> = draw.contributions.values().map(|contribution| contribution.unix_time).collect();
+        unix_times.sort_unstable();
+        let unix_time = unix_times.get(unix_times.len() / 2).copied().unwrap_or(0);
+        stage_sizes.resize(self.get_stage_count(), 0);
+
+        let candidate_count = candidate_count.min(self.admission.candidates.len());
+        for Candidate { contact, terms } in self.admission.candidates.drain(..candidate_count).collect::<Vec<_>>() {
+            if terms.check_expiry(unix_time).is_err() || self.admission.revoked_invitations.contains(&terms.key) {
+                continue;
+            }
+            if let Some(member_id) = self.find_member_id(&contact.public_key) {
+                // The identity has lost its first invitation. It keeps its stage.
+                let record = self.admission.records.get_mut(&member_id);
+                if let Some(current) = record.and_then(|record| record.invitation.as_mut())
+                    && (terms.is_vetted || !current.is_vetted)
+                {
+                    self.admission.revoked_invitations.insert(std::mem::replace(current, terms).key);
+                }
+                continue;
+            }
+            let random_bytes = compute_digest("shapeshift stage v1", &(randomness, contact.public_key));
+            let random_value = u64::from_le_bytes(std::array::from_fn(|index| random_bytes[index]));
+            let placement = &self.get_config().placement;
+            let Some(stage_index) = draw_stage(placement, &stage_sizes, is_forming, terms.is_vetted, random_value)
+            else {
+                continue;
+            };
+            stage_sizes[stage_index] += 1;
+            let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
+            let record = MemberRecord { invitation: Some(terms), standing: Standing::Inactive, exposure: Vec::new() };
+            self.admission.records.insert(member_id, record);
+            self.enqueue_member(member_id);
+        }
+    }
+}

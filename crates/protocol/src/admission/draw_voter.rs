@@ -1,0 +1,105 @@
+//! A voter's part in the placement draw. It keeps nothing that a restart would lose: secrets derive from its key.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use super::command::{AdmissionCommand, DrawVote};
+use super::draw::compute_commitment;
+use super::message::VoterMessage;
+use super::role::{RETRY_INTERVAL, send_to_voters};
+use super::signatures::get_majority_size;
+use crate::context::Context;
+use crate::identity::{PublicKey, compute_digest};
+
+/// How long a voter waits for the others before it reports them as absent.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct DrawVoter {
+    /// The round, whether it is sealed, and when this voter first saw that.
+    phase: Option<((u64, bool), Instant)>,
+    proposal_time: Option<Instant>,
+    /// What other voters have sent directly for the current round.
+    committed_voters: BTreeSet<PublicKey>,
+    secrets: BTreeSet<[u8; 32]>,
+}
+
+impl DrawVoter {
+    pub fn handle_commitment(&mut self, context: &Context, voter: PublicKey, round: u64) {
+        if round == context.ledger.admission.draw.round {
+            self.committed_voters.insert(voter);
+        }
+    }
+
+    pub fn handle_secret(&mut self, context: &Context, round: u64, secret: [u8; 32]) {
+        let (draw, commitment) = (&context.ledger.admission.draw, compute_commitment(&secret));
+        if round == draw.round && draw.contributions.values().any(|entry| entry.commitment == commitment) {
+            self.secrets.insert(secret);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let (admission, now) = (&context.ledger.admission, context.now);
+        let phase = (admission.draw.round, admission.draw.is_sealed());
+        if admission.candidates.is_empty() || !context.is_registered() {
+            *self = Self::default();
+            return;
+        }
+        if self.phase.is_none_or(|(previous, _)| previous != phase) {
+            *self = Self { phase: Some((phase, now)), ..Self::default() };
+        }
+        if self.proposal_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
+            return;
+        }
+        self.proposal_time = Some(now);
+        let is_overdue = self.phase.is_some_and(|(_, start_time)| now - start_time >= ABSENCE_TIMEOUT);
+        let secret_key = context.environment.secret_key.to_bytes();
+        let secret = compute_digest("shapeshift draw secret v1", &(secret_key, admission.voter_set.run_id, phase.0));
+        if admission.draw.is_sealed() {
+            self.reveal_secret(context, secret, is_overdue);
+        } else {
+            self.commit_secret(context, secret, is_overdue);
+        }
+    }
+
+    fn commit_secret(&mut self, context: &mut Context, secret: [u8; 32], is_overdue: bool) {
+        let (admission, identity) = (&context.ledger.admission, context.environment.public_key);
+        let draw = &admission.draw;
+        if draw.excluded.contains(&identity) {
+            return;
+        }
+        if !draw.contributions.contains_key(&identity) {
+            let unix_time = context.environment.get_unix_time().as_secs();
+            propose_vote(context, DrawVote::Commit { commitment: compute_commitment(&secret), unix_time });
+        }
+        if !draw.excluded.is_empty() {
+            send_to_voters(context, VoterMessage::Committed { round: draw.round });
+            let committed_count = self.committed_voters.difference(&draw.excluded).count() + 1;
+            if is_overdue && committed_count < get_majority_size(admission.get_voters().len()) {
+                propose_vote(context, DrawVote::ClearExclusions);
+            }
+        }
+    }
+
+    fn reveal_secret(&mut self, context: &mut Context, secret: [u8; 32], is_overdue: bool) {
+        let draw = &context.ledger.admission.draw;
+        let round = draw.round;
+        if draw.contributions.contains_key(&context.environment.public_key) {
+            self.secrets.insert(secret);
+            send_to_voters(context, VoterMessage::Secret { round, secret });
+        }
+        for (voter, contribution) in draw.contributions.iter().filter(|(_, entry)| entry.secret.is_none()) {
+            match self.secrets.iter().find(|secret| compute_commitment(secret) == contribution.commitment) {
+                Some(&secret) => context.propose(AdmissionCommand::Reveal { round, secret }.into()),
+                None if is_overdue => propose_vote(context, DrawVote::ReportAbsence(*voter)),
+                None => {}
+            }
+        }
+    }
+}
+
+fn propose_vote(context: &mut Context, vote: DrawVote) {
+    if context.ledger.admission.voter_set.contains(&context.environment.public_key) {
+        context.propose(AdmissionCommand::sign_vote(context.ledger, vote, &context.environment.secret_key).into());
+    }
+}

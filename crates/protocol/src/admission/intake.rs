@@ -1,0 +1,136 @@
+//! A member's answers to applicants: introductions, join requests and copies of the ledger.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::command::AdmissionCommand;
+use super::draw::{Candidate, MAX_CANDIDATE_COUNT};
+use super::invitation::{InvitationError, Redemption};
+use super::message::AdmissionMessage;
+use crate::context::Context;
+use crate::genesis::Contact;
+use crate::identity::PublicKey;
+use crate::ledger::{Ledger, MemberId};
+
+const MAX_INTRODUCED_VOTER_COUNT: usize = 16;
+/// While a run forms, each member of a stage passes the ledger on to this many later ones.
+const LEDGER_FANOUT: usize = 4;
+/// A requester gets no second copy of the ledger within this time.
+const LEDGER_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Intake {
+    /// Verified applicants for the next `Enqueue` command.
+    candidates: BTreeMap<PublicKey, Candidate>,
+    /// Applicants that are told as soon as the ledger names them.
+    applicants: BTreeSet<PublicKey>,
+    ledger_send_times: BTreeMap<MemberId, Instant>,
+}
+
+impl Intake {
+    pub fn send_introduction(context: &mut Context, peer: PublicKey) {
+        let mut voters = context.ledger.get_voter_contacts();
+        voters.truncate(MAX_INTRODUCED_VOTER_COUNT);
+        let message = AdmissionMessage::Introduction { genesis: context.ledger.genesis.clone(), voters };
+        context.environment.send_to_peer(peer, message.into());
+    }
+
+    pub fn handle_join_request(&mut self, context: &mut Context, contact: Contact, redemption: &Redemption) {
+        let peer = contact.public_key;
+        if context.stage_index != 0 || !context.is_registered() {
+            return Self::send_introduction(context, peer);
+        }
+        let answer = self.admit_applicant(context, contact, redemption).unwrap_or_else(|error| {
+            context.environment.reject_message(peer, error);
+            AdmissionMessage::Refused(error)
+        });
+        context.environment.send_to_peer(peer, answer.into());
+    }
+
+    fn admit_applicant(
+        &mut self,
+        context: &Context,
+        contact: Contact,
+        redemption: &Redemption,
+    ) -> Result<AdmissionMessage, InvitationError> {
+        let (ledger, identity, terms) = (context.ledger, contact.public_key, redemption.terms);
+        let member_id = ledger.find_member_id(&identity);
+        let recorded_terms = member_id.and_then(|member_id| ledger.admission.get_invitation(member_id));
+        if let Some(member_id) = member_id.filter(|_| recorded_terms.is_none_or(|recorded| recorded == terms)) {
+            return Ok(AdmissionMessage::Assigned { sources: choose_ledger_sources(ledger, member_id) });
+        }
+        let candidates = &ledger.admission.candidates;
+        if let Some(index) = candidates.iter().position(|candidate| candidate.contact.public_key == identity) {
+            return Ok(self.queue_applicant(identity, Some(index + 1)));
+        }
+        redemption.verify(&ledger.genesis.founders, ledger.admission.voter_set.run_id, identity)?;
+        ledger.admission.check_unspent(terms.key)?;
+        terms.check_expiry(context.environment.get_unix_time().as_secs())?;
+        let stage_count = ledger.get_stage_count();
+        let is_fully_guarded =
+            (0..stage_count).all(|index| ledger.get_config().placement.is_guarded(index, stage_count));
+        if !terms.is_vetted && (is_fully_guarded || recorded_terms.is_some_and(|recorded| recorded.is_vetted)) {
+            return Err(InvitationError::VettingRequired);
+        }
+        if self.candidates.len() < MAX_CANDIDATE_COUNT && contact.has_bounded_addresses() {
+            self.candidates.insert(identity, Candidate { contact, terms });
+        }
+        Ok(self.queue_applicant(identity, None))
+    }
+
+    fn queue_applicant(&mut self, identity: PublicKey, position: Option<usize>) -> AdmissionMessage {
+        if self.applicants.len() >= MAX_CANDIDATE_COUNT {
+            self.applicants.pop_first();
+        }
+        self.applicants.insert(identity);
+        AdmissionMessage::Queued { position }
+    }
+
+    pub fn handle_ledger_request(&mut self, context: &mut Context, sender: MemberId) {
+        self.ledger_send_times.retain(|_, time| context.now - *time < LEDGER_RESEND_INTERVAL);
+        if let Entry::Vacant(entry) = self.ledger_send_times.entry(sender) {
+            entry.insert(context.now);
+            context.send(sender, AdmissionMessage::Ledger(context.ledger.to_bytes().into()).into());
+        }
+    }
+
+    /// Proposes the applicants of the last tick as one command.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        if !self.candidates.is_empty() {
+            context.propose(
+                AdmissionCommand::Enqueue(std::mem::take(&mut self.candidates).into_values().collect()).into(),
+            );
+        }
+    }
+
+    pub fn handle_ledger_change(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        self.applicants.retain(|identity| {
+            let Some(member_id) = ledger.find_member_id(identity) else { return true };
+            // A member that replaces its invitation learns of the replacement when it asks again.
+            if ledger.members[&member_id].registration_count == 0 {
+                context.send(
+                    member_id,
+                    AdmissionMessage::Assigned { sources: choose_ledger_sources(ledger, member_id) }.into(),
+                );
+            }
+            false
+        });
+    }
+}
+
+/// Returns members of the applicant's own stage, to which it has to connect anyway, so that no voter's uplink carries
+/// more than one copy of the ledger per stage. An empty list means the voter itself.
+fn choose_ledger_sources(ledger: &Ledger, member_id: MemberId) -> Vec<Contact> {
+    let stage_index = ledger.members[&member_id].stage_index;
+    let mut sources: Vec<_> = ledger.get_available_replicas(stage_index).filter(|id| *id != member_id).collect();
+    if sources.is_empty() && ledger.saved.is_none() {
+        let earlier = ledger.members.range(..member_id).filter(|(_, member)| member.stage_index == stage_index);
+        let earlier: Vec<MemberId> = earlier.map(|(member_id, _)| *member_id).collect();
+        sources.extend(earlier.len().checked_sub(1).map(|index| earlier[index / LEDGER_FANOUT]));
+    }
+    let first_index = member_id.0 as usize % sources.len().max(1);
+    sources.rotate_left(first_index);
+    sources.into_iter().take(2).filter_map(|source| ledger.get_contact(source)).collect()
+}

@@ -1,0 +1,113 @@
+//! Admission's messages.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::certificate::{Assignment, Attestation, Certificate};
+use super::invitation::{InvitationError, Redemption};
+use super::proposal::Proposal;
+use crate::genesis::{Contact, Genesis};
+use crate::identity::Signature;
+use crate::io::Priority;
+use crate::ledger::MemberId;
+use crate::message::Message;
+
+/// A message about joining, certificates or the draw.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdmissionMessage {
+    /// From an applicant to any member.
+    IntroductionRequest,
+    /// The genesis, and some current voters.
+    Introduction {
+        genesis: Arc<Genesis>,
+        voters: Vec<Contact>,
+    },
+    /// From an applicant to a voter. It is repeated until the applicant is assigned or refused.
+    JoinRequest {
+        redemption: Box<Redemption>,
+        addresses: Vec<String>,
+    },
+    /// The applicant waits for the draw. `position` counts from 1; it is `None` until the ledger has the applicant.
+    Queued {
+        position: Option<usize>,
+    },
+    Refused(InvitationError),
+    /// The ledger names the applicant, who should copy it from one of `sources`.
+    Assigned {
+        sources: Vec<Contact>,
+    },
+    LedgerRequest,
+    Ledger(Bytes),
+    /// The answer to any message from a removed identity: the proposal that removed it.
+    Removed(Box<Proposal>),
+    /// Asks a voter for the voters' part of the sender's certificate.
+    AttestationRequest,
+    Attestation(Box<Attestation>),
+    /// Asks a peer for its certificate.
+    CertificateRequest,
+    Certificate(Box<Certificate>),
+    /// A recovery proposal, for the first voter that it names.
+    Recover(Box<Proposal>),
+    /// Asks a witness how new its ledger is.
+    LedgerIndexRequest,
+    LedgerIndex(u64),
+    /// A message between members of stage 0.
+    Voter(VoterMessage),
+}
+
+/// A message between voters.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum VoterMessage {
+    /// The sender has proposed its commitment for this round of the draw.
+    Committed {
+        round: u64,
+    },
+    /// The sender's secret, so that the coordinator cannot claim that it was withheld.
+    Secret {
+        round: u64,
+        secret: [u8; 32],
+    },
+    /// Asks for a signature over the assignments that the receiver's ledger has for `member_ids`.
+    SignatureRequest {
+        voter_set_index: usize,
+        member_ids: Vec<MemberId>,
+    },
+    BatchSignature {
+        root: [u8; 32],
+        signature: Signature,
+    },
+    /// The assignments that the sender is about to sign, or with `round` 0, a part of all that it has recorded.
+    Pledge {
+        round: u64,
+        assignments: Vec<Assignment>,
+    },
+    /// The pledged assignments that contradict the sender's records.
+    PledgeReply {
+        round: u64,
+        conflicts: Vec<Assignment>,
+    },
+}
+
+impl AdmissionMessage {
+    pub(crate) fn get_priority(&self) -> Priority {
+        match self {
+            Self::Ledger(_) => Priority::Serving,
+            Self::Voter(VoterMessage::Pledge { round: 0, .. }) => Priority::Bulk,
+            _ => Priority::Control,
+        }
+    }
+}
+
+impl From<AdmissionMessage> for Message {
+    fn from(message: AdmissionMessage) -> Self {
+        Self::Admission(message)
+    }
+}
+
+impl From<VoterMessage> for Message {
+    fn from(message: VoterMessage) -> Self {
+        Self::Admission(AdmissionMessage::Voter(message))
+    }
+}

@@ -1,0 +1,195 @@
+//! The founders' recovery after stage 0 has lost its majority for good.
+//!
+//! The first voter that the proposal names surveys the members, which are the witnesses of every commit record, and
+//! adopts the newest ledger. It then starts a new generation from that ledger. The new generation's index exceeds all
+//! earlier ones, so the ordinary ledger feed carries it to every node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::command::AdmissionRefusal;
+use super::draw::Draw;
+use super::message::AdmissionMessage;
+use super::proposal::{FounderAction, Proposal};
+use super::role::take_timeout;
+use super::signatures::get_majority_size;
+use super::state::Standing;
+use super::voter_chain::{ChangeAuthority, VoterSetChange};
+use crate::context::Context;
+use crate::identity::PublicKey;
+use crate::ledger::{Ledger, MemberId};
+
+/// A generation's first ledger index and consensus term are its number times this.
+const GENERATION_SPAN: u64 = 1 << 40;
+/// The lost voters may have committed entries that no witness saw. Skipping this many epochs and attempts ensures
+/// that no number has two meanings.
+const SKIPPED_NUMBER_COUNT: u64 = 100;
+/// With answers from only a majority of some stage, the survey waits this long for the rest.
+const SURVEY_DURATION: Duration = Duration::from_secs(5);
+/// A survey that cannot finish is dropped. `submit` starts it again.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(60);
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The consensus group that orders a ledger's entries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Generation {
+    /// 0 from the genesis; each recovery adds 1.
+    pub number: u64,
+    /// The first voters.
+    pub voters: Vec<PublicKey>,
+    /// The index of the first ledger, and a term above those of all earlier generations.
+    pub first_index: u64,
+}
+
+impl Ledger {
+    /// Returns the number of recoveries that precede this ledger.
+    pub fn get_generation_number(&self) -> u64 {
+        self.index / GENERATION_SPAN
+    }
+
+    /// Returns the generation that this ledger belongs to.
+    pub fn get_generation(&self) -> Generation {
+        let recovered_voters =
+            self.admission.voter_set_changes.iter().rev().find_map(|change| match &change.authority {
+                ChangeAuthority::Founders(proposal) => proposal.get_recovery_voters().map(<[_]>::to_vec),
+                ChangeAuthority::Voters(_) => None,
+            });
+        let number = self.get_generation_number();
+        let voters = recovered_voters.unwrap_or_else(|| self.genesis.get_voter_keys());
+        Generation { number, voters, first_index: number * GENERATION_SPAN }
+    }
+
+    /// Turns this ledger into the first one of `generation`, in which `voters` are the replicas of stage 0.
+    pub(super) fn begin_generation(
+        &mut self,
+        proposal: &Proposal,
+        generation: u64,
+        voters: &[PublicKey],
+    ) -> Result<(), AdmissionRefusal> {
+        let expected_generation = self.get_generation_number() + 1;
+        if generation != expected_generation {
+            let requirement = format!("{expected_generation}, which follows the run's current generation");
+            return Err(AdmissionRefusal::InvalidValue {
+                name: "generation",
+                value: generation.to_string(),
+                requirement,
+            });
+        }
+        let find_survivor = |voter: &PublicKey| {
+            self.find_member_id(voter).filter(|id| self.replicas[0].contains(id) && self.admission.is_active(*id))
+        };
+        let survivors: Option<BTreeSet<MemberId>> = voters.iter().map(find_survivor).collect();
+        let Some(survivors) = survivors.filter(|survivors| !survivors.is_empty()) else {
+            let requirement = "one or more replicas of stage 0".to_owned();
+            return Err(AdmissionRefusal::InvalidValue { name: "voters", value: format!("{voters:?}"), requirement });
+        };
+
+        self.index = generation.saturating_mul(GENERATION_SPAN);
+        self.next_epoch += SKIPPED_NUMBER_COUNT;
+        self.attempt += SKIPPED_NUMBER_COUNT;
+        self.abort_attempt();
+        if let Some(saved) = &mut self.saved {
+            saved.stages[0].holders.retain(|holder| survivors.contains(holder));
+        }
+        for lost in std::mem::replace(&mut self.replicas[0], survivors.clone()).difference(&survivors) {
+            self.set_availability(*lost, false);
+            self.deactivate_member(*lost, Standing::Inactive);
+        }
+        let toggled = self.get_voter_set_difference();
+        let admission = &mut self.admission;
+        admission.voter_set = admission.voter_set.derive_next(&toggled);
+        admission
+            .voter_set_changes
+            .push(VoterSetChange { toggled, authority: ChangeAuthority::Founders(proposal.clone()) });
+        admission.pending_change = Default::default();
+        admission.draw = Draw::new(admission.draw.round + SKIPPED_NUMBER_COUNT);
+        Ok(())
+    }
+}
+
+impl Proposal {
+    /// Returns the new voters if this is a recovery. The first of them carries it out.
+    pub(super) fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
+        if let FounderAction::Recover { voters, .. } = &self.terms.action { Some(voters) } else { None }
+    }
+}
+
+/// The search for the newest surviving ledger.
+pub(super) struct Survey {
+    proposal: Proposal,
+    start_time: Instant,
+    request_time: Option<Instant>,
+    ledger_indices: BTreeMap<MemberId, u64>,
+}
+
+impl Survey {
+    /// Returns `None` unless `proposal` is a valid recovery that this node has to carry out.
+    pub fn start(context: &Context, proposal: Proposal) -> Option<Self> {
+        let is_responsible = proposal.get_recovery_voters()?.first() == Some(&context.environment.public_key);
+        let is_valid = is_responsible
+            && proposal.verify_signatures(&context.ledger.genesis).is_ok()
+            && context.ledger.check_proposal(&proposal, context.environment.get_unix_time().as_secs()).is_ok();
+        is_valid.then(|| Self {
+            proposal,
+            start_time: context.now,
+            request_time: None,
+            ledger_indices: BTreeMap::new(),
+        })
+    }
+
+    pub fn is_expired(&self, now: Instant) -> bool {
+        now - self.start_time > SURVEY_TIMEOUT
+    }
+
+    pub fn record_index(&mut self, member_id: MemberId, ledger_index: u64) {
+        self.ledger_indices.insert(member_id, ledger_index);
+    }
+
+    /// Whether `member_id` has reported a ledger that is newer than this node's.
+    pub fn is_newer_witness(&self, ledger: &Ledger, member_id: MemberId) -> bool {
+        self.ledger_indices.get(&member_id).is_some_and(|index| *index > ledger.index)
+    }
+
+    /// Returns the new generation's first ledger once this node's ledger is the newest that survives.
+    pub fn advance(&mut self, context: &mut Context) -> Option<Ledger> {
+        let (ledger, now) = (context.ledger, context.now);
+        self.record_index(context.member_id, ledger.index);
+        let newest =
+            self.ledger_indices.iter().max_by_key(|(_, index)| **index).filter(|(_, index)| **index > ledger.index);
+        let newest_witness = newest.map(|(member_id, _)| *member_id);
+        let replicas = ledger.replicas.iter().flatten().copied();
+        if take_timeout(&mut self.request_time, now, REQUEST_INTERVAL) {
+            for member_id in replicas.filter(|member_id| !self.ledger_indices.contains_key(member_id)) {
+                context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
+            }
+            newest_witness
+                .into_iter()
+                .for_each(|witness| context.send(witness, AdmissionMessage::LedgerRequest.into()));
+        }
+        if newest_witness.is_some() || self.describe_wait(ledger, now).is_some() {
+            return None;
+        }
+        let mut recovered = ledger.clone();
+        recovered.execute_proposal(&self.proposal, context.environment.get_unix_time().as_secs()).ok()?;
+        Some(recovered)
+    }
+
+    /// Says whose answers the survey still needs.
+    pub fn describe_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
+        let has_answered = |member_id: &MemberId| self.ledger_indices.contains_key(member_id);
+        let mut voters = self.proposal.get_recovery_voters()?.iter();
+        if let Some(voter) = voters.find(|voter| !ledger.find_member_id(voter).is_some_and(|id| has_answered(&id))) {
+            return Some(format!("the recovery waits for its voter {voter}"));
+        }
+        ledger.replicas.iter().enumerate().skip(1).find_map(|(stage_index, replicas)| {
+            let majority_size = get_majority_size(replicas.len()).min(replicas.len());
+            let required_count = if now - self.start_time < SURVEY_DURATION { replicas.len() } else { majority_size };
+            let answer_count = replicas.iter().filter(|member_id| has_answered(member_id)).count();
+            (answer_count < required_count).then(|| {
+                format!(
+                    "the recovery has {answer_count} of the {required_count} witnesses it needs in stage {stage_index}"
+                )
+            })
+        })
+    }
+}

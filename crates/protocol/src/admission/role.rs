@@ -1,0 +1,361 @@
+//! Admission's role in an admitted node: its own certificate and standing, and at stage 0 the voter's duties.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
+
+use super::certificate::{Attestation, Certificate, CertificateError};
+use super::command::AdmissionCommand;
+use super::draw_voter::DrawVoter;
+use super::intake::Intake;
+use super::invitation::Redemption;
+use super::issuer::Issuer;
+use super::message::{AdmissionMessage, VoterMessage};
+use super::proposal::Proposal;
+use super::recovery::Survey;
+use super::signer::Signer;
+use super::state::Standing;
+use super::voter_chain::VOTER_SET_DOMAIN;
+use crate::context::Context;
+use crate::encoding::{decode_versioned, encode_versioned};
+use crate::genesis::Contact;
+use crate::identity::PublicKey;
+use crate::io::{StorageRequest, StoredContents};
+use crate::ledger::{Ledger, MemberId};
+use crate::message::Message;
+use crate::status::Status;
+
+const CERTIFICATE_FILE_NAME: &str = "certificate";
+/// Proposals and requests can be lost. They are repeated at this interval until they have had their effect.
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Issuing a certificate takes several round trips, and a second when a voter is down.
+const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The duties of a member of stage 0.
+struct Voter {
+    draw: DrawVoter,
+    issuer: Issuer,
+    signer: Signer,
+    /// The change of the voter set that this voter last signed, and when.
+    signed_change: Option<(Vec<PublicKey>, Instant)>,
+}
+
+/// What the rest of the node must do after admission has handled an input.
+pub(crate) enum AdmissionOutcome {
+    /// The founders have removed this identity.
+    Removed,
+    /// A recovery has found or built a newer ledger.
+    InstallLedger(Bytes),
+}
+
+pub(crate) struct AdmissionRole {
+    redemption: Option<Redemption>,
+    certificate: Option<Certificate>,
+    /// Peers that asked for the certificate before this node had it.
+    certificate_requesters: BTreeSet<MemberId>,
+    attestation_request_time: Option<Instant>,
+    access_request_time: Option<Instant>,
+    intake: Intake,
+    voter: Option<Voter>,
+    survey: Option<Survey>,
+}
+
+/// Sends `message` to every other voter of the voter chain's last set.
+pub(super) fn send_to_voters(context: &mut Context, message: VoterMessage) {
+    let (ledger, own_id) = (context.ledger, context.member_id);
+    let voters = ledger.admission.get_voters().iter().filter_map(|voter| ledger.find_member_id(voter));
+    voters.filter(|voter| *voter != own_id).for_each(|voter| context.send(voter, message.clone().into()));
+}
+
+/// Returns true, and restarts `timer`, if `interval` has passed since it was last restarted.
+pub(super) fn take_timeout(timer: &mut Option<Instant>, now: Instant, interval: Duration) -> bool {
+    let is_due = timer.is_none_or(|time| now - time >= interval);
+    if is_due {
+        *timer = Some(now);
+    }
+    is_due
+}
+
+impl AdmissionRole {
+    pub fn new(context: &mut Context, redemption: Option<Redemption>, contents: &StoredContents) -> Self {
+        let stored = contents.files.get(CERTIFICATE_FILE_NAME).and_then(|bytes| decode_versioned(bytes).ok());
+        let stored: Option<Certificate> = stored;
+        let voter = (context.stage_index == 0).then(|| Voter {
+            draw: DrawVoter::default(),
+            issuer: Issuer::default(),
+            signer: Signer::new(context.ledger, contents),
+            signed_change: None,
+        });
+        Self {
+            redemption: stored.as_ref().map(|certificate| certificate.redemption.clone()).or(redemption),
+            certificate: stored
+                .filter(|certificate| context.accept_certificate(context.member_id, certificate).is_ok()),
+            certificate_requesters: BTreeSet::new(),
+            attestation_request_time: None,
+            access_request_time: None,
+            intake: Intake::default(),
+            voter,
+            survey: None,
+        }
+    }
+
+    /// Answers any message from a removed identity with the proof of its removal. Returns whether `peer` is one.
+    ///
+    /// A removed identity that has lost its disk needs the genesis to check that proof, and the genesis is public.
+    pub fn refuse_removed_peer(context: &mut Context, peer: PublicKey, message: &Message) -> bool {
+        let admission = &context.ledger.admission;
+        let Some(proposal) = context.ledger.find_member_id(&peer).and_then(|id| admission.removals.get(&id)) else {
+            return false;
+        };
+        match message {
+            Message::Admission(AdmissionMessage::IntroductionRequest) => Intake::send_introduction(context, peer),
+            Message::Admission(AdmissionMessage::Removed(_)) => {}
+            _ => context.environment.send_to_peer(peer, AdmissionMessage::Removed(Box::new(proposal.clone())).into()),
+        }
+        true
+    }
+
+    /// Handles a message from a member or a stranger.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        peer: PublicKey,
+        message: AdmissionMessage,
+    ) -> Option<AdmissionOutcome> {
+        match (message, context.ledger.find_member_id(&peer)) {
+            (AdmissionMessage::Removed(proposal), _) => {
+                let is_removed = proposal.proves_removal(&context.ledger.genesis, context.environment.public_key);
+                return is_removed.then_some(AdmissionOutcome::Removed);
+            }
+            (AdmissionMessage::IntroductionRequest, _) => Intake::send_introduction(context, peer),
+            (AdmissionMessage::JoinRequest { redemption, addresses }, _) => {
+                self.intake.handle_join_request(context, Contact { public_key: peer, addresses }, &redemption);
+            }
+            (AdmissionMessage::LedgerRequest, Some(sender)) => self.intake.handle_ledger_request(context, sender),
+            (AdmissionMessage::AttestationRequest, Some(sender)) => {
+                self.voter.iter_mut().for_each(|voter| voter.issuer.handle_request(sender));
+            }
+            (AdmissionMessage::Attestation(attestation), Some(sender)) => {
+                self.handle_attestation(context, sender, *attestation)
+            }
+            (AdmissionMessage::CertificateRequest, Some(sender)) => {
+                self.certificate_requesters.insert(sender);
+                self.send_certificates(context);
+            }
+            (AdmissionMessage::Certificate(certificate), Some(sender)) => {
+                let result = context.accept_certificate(sender, &certificate);
+                report_certificate_error(context, sender, result);
+            }
+            (AdmissionMessage::Voter(message), Some(sender)) if context.ledger.get_member_stage(sender) == Some(0) => {
+                if let Some(voter) = &mut self.voter {
+                    voter.handle_message(context, peer, sender, message);
+                }
+            }
+            (AdmissionMessage::Recover(proposal), Some(_)) if self.survey.is_none() => {
+                self.survey = Survey::start(context, *proposal)
+            }
+            (AdmissionMessage::LedgerIndexRequest, Some(sender)) => {
+                context.send(sender, AdmissionMessage::LedgerIndex(context.ledger.index).into());
+            }
+            (AdmissionMessage::LedgerIndex(index), Some(sender)) => {
+                self.survey.iter_mut().for_each(|survey| survey.record_index(sender, index));
+            }
+            (AdmissionMessage::Ledger(bytes), Some(sender)) => {
+                let is_requested =
+                    self.survey.as_ref().is_some_and(|survey| survey.is_newer_witness(context.ledger, sender));
+                return is_requested.then_some(AdmissionOutcome::InstallLedger(bytes));
+            }
+            // Late answers to this node's own application, and members that this ledger does not name yet.
+            _ => {}
+        }
+        None
+    }
+
+    /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
+    pub fn submit_proposal(context: &mut Context, proposal: Box<Proposal>) {
+        match proposal.get_recovery_voters().and_then(<[_]>::first) {
+            Some(&voter) => context.environment.send_to_peer(voter, AdmissionMessage::Recover(proposal).into()),
+            None => {
+                let unix_time = context.environment.get_unix_time().as_secs();
+                context.propose(AdmissionCommand::Execute { proposal, unix_time }.into());
+            }
+        }
+    }
+
+    fn handle_attestation(&mut self, context: &mut Context, sender: MemberId, attestation: Attestation) {
+        let Some(redemption) = self.redemption.clone().filter(|_| self.certificate.is_none()) else { return };
+        let certificate = Certificate { stage_index: context.stage_index, redemption, attestation };
+        let result = context.accept_certificate(context.member_id, &certificate);
+        if result.is_ok() {
+            let contents = encode_versioned(&certificate).into();
+            context.environment.store(StorageRequest::WriteFile { name: CERTIFICATE_FILE_NAME.to_owned(), contents });
+            self.certificate = Some(certificate);
+            self.send_certificates(context);
+        }
+        report_certificate_error(context, sender, result);
+    }
+
+    fn send_certificates(&mut self, context: &mut Context) {
+        let Some(certificate) = &self.certificate else { return };
+        for requester in std::mem::take(&mut self.certificate_requesters) {
+            context.send(requester, AdmissionMessage::Certificate(Box::new(certificate.clone())).into());
+        }
+    }
+
+    /// Whether this node may receive its stage, and can prove that to its peers.
+    pub fn has_access(&self, ledger: &Ledger, member_id: MemberId) -> bool {
+        ledger.admission.is_active(member_id) && !self.lacks_certificate(ledger, member_id)
+    }
+
+    fn lacks_certificate(&self, ledger: &Ledger, member_id: MemberId) -> bool {
+        self.certificate.is_none() && ledger.admission.get_invitation(member_id).is_some()
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, is_leaving: bool) -> Option<AdmissionOutcome> {
+        let (ledger, now) = (context.ledger, context.now);
+        context.advance_gate();
+        self.intake.handle_tick(context);
+        if self.lacks_certificate(ledger, context.member_id)
+            && take_timeout(&mut self.attestation_request_time, now, ATTESTATION_TIMEOUT)
+        {
+            self.request_attestation(context);
+        }
+        let is_inactive = ledger.admission.get_standing(context.member_id) == Some(Standing::Inactive);
+        if is_inactive
+            && !is_leaving
+            && context.is_registered()
+            && take_timeout(&mut self.access_request_time, now, RETRY_INTERVAL)
+        {
+            context.propose(AdmissionCommand::RequestAccess(context.member_id).into());
+        }
+        if let Some(voter) = &mut self.voter {
+            voter.issuer.handle_tick(context, &voter.signer);
+            voter.advance(context);
+        }
+        self.survey.take_if(|survey| survey.is_expired(now));
+        let recovered = self.survey.as_mut()?.advance(context)?;
+        self.survey = None;
+        Some(AdmissionOutcome::InstallLedger(recovered.to_bytes().into()))
+    }
+
+    /// Prefers a voter to which this node is already connected.
+    fn request_attestation(&self, context: &mut Context) {
+        let ledger = context.ledger;
+        let voters = ledger.admission.get_voters().iter().filter_map(|voter| ledger.find_member_id(voter));
+        let get_rank = |voter: &MemberId| {
+            let is_connected = context.get_link(*voter).is_some_and(|link| link.unreachable_duration.is_zero());
+            (ledger.is_available(*voter), is_connected && !context.is_registered())
+        };
+        let best_rank = voters.clone().map(|voter| get_rank(&voter)).max();
+        let best_voters: Vec<_> = voters.filter(|voter| Some(get_rank(voter)) == best_rank).collect();
+        if let Some(voter) = best_voters.into_iter().choose(&mut context.environment.rng) {
+            context.send(voter, AdmissionMessage::AttestationRequest.into());
+        }
+    }
+
+    pub fn handle_ledger_change(&mut self, context: &mut Context) {
+        self.intake.handle_ledger_change(context);
+        self.voter.iter_mut().for_each(|voter| voter.advance(context));
+    }
+
+    pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, is_durable: bool) {
+        self.voter.iter_mut().for_each(|voter| voter.signer.handle_storage_result(context, request_id, is_durable));
+    }
+
+    /// Replaces the activity of a node that may not receive its stage yet.
+    pub fn describe_activity(&self, ledger: &Ledger, member_id: MemberId, now: Instant, status: &mut Status) {
+        status.wait_reasons.extend(self.survey.as_ref().and_then(|survey| survey.describe_wait(ledger, now)));
+        let queue = &ledger.admission.queue;
+        status.queue_position = queue.iter().position(|queued| *queued == member_id).map(|index| index + 1);
+        status.activity = if let Some(position) = status.queue_position {
+            let stage_limit = ledger.get_config().placement.get_newcomer_stage_limit(ledger.get_stage_count());
+            format!(
+                "waiting at position {position} of {}: newcomers have received the limit of {stage_limit} stages in \
+                 epoch {}, so admission continues after the next rotation",
+                queue.len(),
+                status.epoch
+            )
+        } else if !ledger.admission.is_active(member_id) {
+            "evicted: asking to return to the same stage".to_owned()
+        } else if !self.lacks_certificate(ledger, member_id) {
+            return;
+        } else if self.redemption.as_ref().map(|redemption| redemption.terms)
+            == ledger.admission.get_invitation(member_id)
+        {
+            "waiting for a majority of voters to sign this node's certificate".to_owned()
+        } else {
+            "the certificate is lost: restart with the invitation that admitted this identity".to_owned()
+        };
+        status.wait_reasons.push(status.activity.clone());
+    }
+}
+
+/// An unknown voter set only means that this node's ledger is behind. The request is repeated.
+fn report_certificate_error(context: &mut Context, sender: MemberId, result: Result<(), CertificateError>) {
+    match result {
+        Ok(()) | Err(CertificateError::UnknownVoterSet(_)) => {}
+        Err(error) => context.reject_message(sender, format_args!("invalid certificate: {error}")),
+    }
+}
+
+impl Voter {
+    fn handle_message(&mut self, context: &mut Context, peer: PublicKey, sender: MemberId, message: VoterMessage) {
+        let is_voter = context.ledger.admission.voter_set.contains(&peer);
+        match message {
+            VoterMessage::Secret { round, secret } => self.draw.handle_secret(context, round, secret),
+            VoterMessage::SignatureRequest { voter_set_index, member_ids } => {
+                self.signer.handle_request(context, sender, voter_set_index, &member_ids);
+            }
+            _ if !is_voter => {}
+            VoterMessage::Committed { round } => self.draw.handle_commitment(context, peer, round),
+            VoterMessage::BatchSignature { root, signature } => {
+                self.issuer.handle_signature(context, peer, root, signature)
+            }
+            VoterMessage::Pledge { round, assignments } => {
+                self.signer.handle_pledge(context, sender, round, assignments)
+            }
+            VoterMessage::PledgeReply { round, conflicts } => {
+                self.signer.handle_pledge_reply(context, peer, round, &conflicts)
+            }
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context) {
+        self.draw.advance(context);
+        self.signer.advance(context);
+        self.sign_voter_set(context);
+    }
+
+    /// Signs the voter set that equals stage 0's replica set, once every new voter has shown a certificate for stage 0.
+    fn sign_voter_set(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        let voter_set = &ledger.admission.voter_set;
+        // While a run forms, a small voter set keeps the certification of hundreds of members cheap.
+        let is_available = |voter: &PublicKey| ledger.find_member_id(voter).is_some_and(|id| ledger.is_available(id));
+        let is_deferred = ledger.saved.is_none() && voter_set.voters.iter().all(is_available);
+        if is_deferred || !voter_set.contains(&context.environment.public_key) || !context.is_registered() {
+            return;
+        }
+        let toggled = ledger.get_voter_set_difference();
+        let is_signed =
+            |(signed, time): &(Vec<PublicKey>, Instant)| *signed == toggled && context.now - *time < RETRY_INTERVAL;
+        if toggled.is_empty() || self.signed_change.as_ref().is_some_and(is_signed) {
+            return;
+        }
+        let next_set = voter_set.derive_next(&toggled);
+        let is_uncertified = |voter: &&PublicKey| {
+            !voter_set.contains(voter) && context.environment.gate.get_certified_stage(ledger, voter) != Some(0)
+        };
+        let uncertified: Vec<_> =
+            toggled.iter().filter(is_uncertified).filter_map(|key| ledger.find_member_id(key)).collect();
+        // In a set of one, a lying coordinator would be the majority.
+        if uncertified.is_empty() && next_set.voters.len() >= 2 {
+            let signature = context.environment.secret_key.sign(VOTER_SET_DOMAIN, &next_set);
+            context.propose(AdmissionCommand::SignVoterSet { voter: context.environment.public_key, signature }.into());
+            self.signed_change = Some((toggled, context.now));
+        }
+        uncertified.into_iter().for_each(|member_id| context.request_certificate(member_id));
+    }
+}

@@ -1,0 +1,112 @@
+//! The chain of voter sets from the genesis. A majority of each set signs the next.
+//!
+//! The ledger stores the chain, but a node does not trust the ledger for it: [`VerifiedVoterChain`] checks every link.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::proposal::Proposal;
+use super::signatures::SignatureSet;
+use crate::genesis::Genesis;
+use crate::identity::{PublicKey, compute_digest};
+use crate::ledger::Ledger;
+
+pub(super) const VOTER_SET_DOMAIN: &str = "shapeshift voter set v1";
+
+/// One set of voters, bound to the run and to its position in the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterSet {
+    /// The run that the voters belong to.
+    pub run_id: [u8; 32],
+    /// Position in the chain; the genesis voters have index 0.
+    pub index: usize,
+    /// The voters in ascending order.
+    pub voters: Vec<PublicKey>,
+}
+
+/// The difference between one voter set and the next, with the signatures that authorize it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VoterSetChange {
+    /// Identities that enter or leave the set.
+    pub toggled: Vec<PublicKey>,
+    /// Who signed the next set.
+    pub authority: ChangeAuthority,
+}
+
+/// The signers of a [`VoterSetChange`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChangeAuthority {
+    /// A majority of the previous voter set.
+    Voters(SignatureSet),
+    /// A majority of founders, in a recovery that names the next set.
+    Founders(Proposal),
+}
+
+impl VoterSet {
+    /// Returns the first set of the chain.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self { run_id: genesis.get_run_id(), index: 0, voters: genesis.get_voter_keys() }
+    }
+
+    /// Returns whether `identity` is in the set.
+    pub fn contains(&self, identity: &PublicKey) -> bool {
+        self.voters.binary_search(identity).is_ok()
+    }
+
+    /// Returns the next set, in which each of `toggled` has entered or left.
+    pub fn derive_next(&self, toggled: &[PublicKey]) -> Self {
+        let retained = self.voters.iter().filter(|voter| !toggled.contains(voter));
+        let mut voters: Vec<_> = retained.chain(toggled.iter().filter(|key| !self.contains(key))).copied().collect();
+        voters.sort_unstable();
+        voters.dedup();
+        Self { run_id: self.run_id, index: self.index + 1, voters }
+    }
+
+    /// Returns the next set if `change` is authorized.
+    pub fn verify_change(&self, genesis: &Genesis, change: &VoterSetChange) -> Option<Self> {
+        let next = self.derive_next(&change.toggled);
+        let is_authorized = match &change.authority {
+            ChangeAuthority::Voters(signatures) => {
+                signatures.verify_majority(&self.voters, VOTER_SET_DOMAIN, &next).is_ok()
+            }
+            ChangeAuthority::Founders(proposal) => {
+                let named_voters = BTreeSet::from_iter(proposal.get_recovery_voters()?);
+                named_voters.into_iter().eq(&next.voters) && proposal.verify_signatures(genesis).is_ok()
+            }
+        };
+        is_authorized.then_some(next)
+    }
+}
+
+/// The voter sets whose links this node has verified itself.
+pub struct VerifiedVoterChain {
+    sets: Vec<VoterSet>,
+    /// Digests of the verified changes, to notice that a founders' recovery replaced the end of the chain.
+    change_digests: Vec<[u8; 32]>,
+}
+
+impl VerifiedVoterChain {
+    /// Starts with the genesis voters.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { sets: vec![VoterSet::from_genesis(genesis)], change_digests: Vec::new() }
+    }
+
+    /// Returns the set at `index`, after verifying the links in `ledger` that lead to it.
+    pub fn verify_set(&mut self, ledger: &Ledger, index: usize) -> Option<&VoterSet> {
+        let changes = &ledger.admission.voter_set_changes;
+        let get_digest = |change| compute_digest(VOTER_SET_DOMAIN, change);
+        while let Some(last_digest) = self.change_digests.last()
+            && changes.get(self.change_digests.len() - 1).is_none_or(|change| get_digest(change) != *last_digest)
+        {
+            self.change_digests.pop();
+            self.sets.pop();
+        }
+        while self.sets.len() <= index {
+            let change = changes.get(self.sets.len() - 1)?;
+            self.sets.push(self.sets.last()?.verify_change(&ledger.genesis, change)?);
+            self.change_digests.push(get_digest(change));
+        }
+        self.sets.get(index)
+    }
+}
