@@ -62,26 +62,21 @@ impl ReferenceTrainer {
         let stages = (0..model.stage_count)
             .into_par_iter()
             .map(|index| StageState::initialize(model, index, &Seed::derive_stage_seed(user_seed, index)));
-        Self::from_stages(stages.collect(), optimizer, total_steps)
+        Self::from_stages(stages.map(Arc::new).collect(), optimizer, 0, total_steps)
     }
 
-    /// Starts from the given pipeline, such as an imported model.
+    /// Starts from the given pipeline, which has finished `step` steps.
     pub fn from_stages(
-        stages: Vec<StageState>,
+        stages: Vec<Arc<StageState>>,
         optimizer: &OptimizerConfig,
+        step: u64,
         total_steps: u64,
     ) -> Result<Self, ModelError> {
         optimizer.validate()?;
         let stage_count = stages.first().map_or(1, |stage| stage.get_weights().get_config().stage_count);
         ModelError::check_length("stages", stages.len(), stage_count)?;
-        let versions = VecDeque::from([stages.into_iter().map(Arc::new).collect()]);
-        Ok(Self {
-            versions,
-            optimizer: optimizer.clone(),
-            emulation: ClusterEmulation::default(),
-            step: 0,
-            total_steps,
-        })
+        let versions = VecDeque::from([stages]);
+        Ok(Self { versions, optimizer: optimizer.clone(), emulation: ClusterEmulation::default(), step, total_steps })
     }
 
     /// Applies `emulation` to all later steps.
