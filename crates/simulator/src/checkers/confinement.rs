@@ -1,0 +1,65 @@
+//! P3: an identity receives the weights and gradients of one stage only, and a seed stays at its boundary.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use shapeshift_protocol::Message;
+use shapeshift_protocol::io::StorageRequest;
+use shapeshift_protocol::replica::{SeedMessage, StepBody, StepMessage, TransferMessage};
+
+use super::{Checkers, Promise};
+use crate::machine::MachineIndex;
+use crate::world::World;
+
+/// Enough for the rotations that can be in progress or pinned.
+const RECENT_SEED_COUNT: usize = 12;
+
+#[derive(Default)]
+pub(super) struct Exposure {
+    /// The stage of which each identity has held or received state.
+    stages: BTreeMap<MachineIndex, usize>,
+    recent_seeds: VecDeque<[u8; 32]>,
+}
+
+impl Checkers {
+    pub fn contains_seed(&self, request: &StorageRequest) -> bool {
+        let payloads = match request {
+            StorageRequest::WriteFile { contents: bytes, .. } | StorageRequest::AppendLog { record: bytes, .. } => {
+                std::slice::from_ref(bytes)
+            }
+            StorageRequest::ReplaceLog { records, .. } => records,
+            StorageRequest::Delete { .. } => &[],
+        };
+        let seeds = &self.exposure.recent_seeds;
+        payloads.iter().any(|bytes| seeds.iter().any(|seed| memchr::memmem::find(bytes, seed).is_some()))
+    }
+}
+
+impl World {
+    pub(crate) fn check_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: &Message) {
+        let Some(sender_stage) = self.machines[sender].stage_index else { return };
+        let ledger = &self.consensus.ledger;
+        let recipient_stage = ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id));
+        let exposure = &mut self.checkers.exposure;
+        let is_allowed = match message {
+            Message::Step(StepMessage { body: StepBody::Contribution(_) | StepBody::Shard(_), .. })
+            | Message::Transfer(TransferMessage::Chunk { bytes: Some(_), .. } | TransferMessage::Successor { .. }) => {
+                let mut is_only_stage = |index| *exposure.stages.entry(index).or_insert(sender_stage) == sender_stage;
+                is_only_stage(sender) && is_only_stage(recipient) && recipient_stage == Some(sender_stage)
+            }
+            Message::Seed(SeedMessage::Seed { epoch, boundary_index, seed }) => {
+                if !exposure.recent_seeds.contains(seed.as_bytes()) {
+                    exposure.recent_seeds.push_front(*seed.as_bytes());
+                    exposure.recent_seeds.truncate(RECENT_SEED_COUNT);
+                }
+                // The seeds of the first epoch determine initial weights, so they stay within one stage.
+                let is_rotation = self.checkers.saved_models.keys().next().is_some_and(|first| first.epoch < *epoch);
+                recipient_stage.is_some_and(|stage| stage == *boundary_index || (is_rotation && stage + 1 == *boundary_index))
+            }
+            _ => true,
+        };
+        if !is_allowed {
+            let description = format!("stage {sender_stage} sent a secret to machine {recipient} of stage {recipient_stage:?}");
+            self.report_violation(Promise::Confinement, description);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! P2, judged by its outcome: each saved version is what one process would compute from the previous one.
+//!
+//! A tensor from another epoch, a lost or repeated microbatch, or a boundary that only one side folded changes the
+//! result by far more than rounding does.
+
+use std::sync::Arc;
+
+use shapeshift_model::{ReferenceTrainer, StageState, compute_log_probabilities};
+use shapeshift_protocol::version::Position;
+
+use super::Promise;
+use crate::world::World;
+
+/// The largest distance from the exact update, relative to that update's length.
+const UPDATE_TOLERANCE: f64 = 0.02;
+/// The probe tolerance across epochs.
+pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
+
+fn compute_distance(first: &StageState, second: &StageState) -> f64 {
+    let pairs = first.get_weights().as_slice().iter().zip(second.get_weights().as_slice());
+    pairs.map(|(first, second)| f64::from(first - second).powi(2)).sum::<f64>().sqrt()
+}
+
+pub(super) fn compute_max_difference(first: &[f32], second: &[f32]) -> f32 {
+    first.iter().zip(second).map(|(first, second)| (first - second).abs()).fold(0.0, f32::max)
+}
+
+impl World {
+    pub(super) fn check_consistency(&mut self, position: Position, stages: &[Arc<StageState>]) {
+        let Some((parent_position, parents)) = self.checkers.saved_models.last_key_value() else { return };
+        let result = if (position.step, position.epoch) == (parent_position.step + 1, parent_position.epoch) {
+            self.statistics.saved_step_count += 1;
+            self.check_update(position.step, parents, stages)
+        } else if position.step == parent_position.step && position.epoch > parent_position.epoch {
+            self.statistics.rotation_count += 1;
+            self.check_fold(parents, stages)
+        } else {
+            Err(format!("it does not follow {parent_position:?}"))
+        };
+        if let Err(reason) = result {
+            self.report_violation(Promise::Consistency, format!("{position:?} is wrong: {reason}"));
+        }
+    }
+
+    fn check_update(&self, step: u64, parents: &[Arc<StageState>], stages: &[Arc<StageState>]) -> Result<(), String> {
+        let config = &self.scenario.genesis.config;
+        let step_size = config.get_sequences_per_step() as u64;
+        let (data_seed, sequences) = (parents[0].get_data_seed(), (step - 1) * step_size..step * step_size);
+        let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
+        let batch = batch.map_err(|error| error.to_string())?;
+        let total_steps = self.consensus.ledger.total_steps;
+        let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
+            .map_err(|error| error.to_string())?;
+        reference.train_step(&batch.inputs, &batch.targets).map_err(|error| error.to_string())?;
+        for (stage_index, expected) in reference.get_stages().iter().enumerate() {
+            let error = compute_distance(expected, &stages[stage_index]);
+            let update_length = compute_distance(expected, &parents[stage_index]);
+            if error.is_nan() || error > UPDATE_TOLERANCE * update_length {
+                return Err(format!("stage {stage_index} is {error} from the exact update, of length {update_length}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_fold(&self, parents: &[Arc<StageState>], stages: &[Arc<StageState>]) -> Result<(), String> {
+        let sequence_length = self.scenario.genesis.config.model.sequence_length;
+        let probe = self.scenario.dataset.read_validation_sequences(2, sequence_length).map_err(|error| error.to_string())?;
+        let evaluate = |stages| compute_log_probabilities(stages, &probe.inputs, &probe.targets).map_err(|error| error.to_string());
+        let difference = compute_max_difference(&evaluate(parents)?, &evaluate(stages)?);
+        if difference > PROBE_TOLERANCE {
+            return Err(format!("the fold moved a probe output by {difference}"));
+        }
+        match parents.iter().zip(stages).position(|(parent, stage)| compute_distance(parent, stage) < 1.0) {
+            Some(stage_index) => Err(format!("the fold did not rotate stage {stage_index}")),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! P1: a saved version is durable on a majority of each stage, and on at least two replicas.
+
+use std::sync::Arc;
+
+use shapeshift_model::StageState;
+use shapeshift_protocol::ledger::Save;
+use shapeshift_protocol::restore_stored_version;
+use shapeshift_protocol::version::{Digest, Position, Version};
+use shapeshift_storage::read_contents;
+
+use super::Promise;
+use crate::machine::{MachineIndex, convert_contents};
+use crate::world::World;
+
+impl World {
+    /// Reads `version` from what the machine's disk would hold after a power loss.
+    fn restore_after_power_loss(&mut self, index: MachineIndex, version: Version) -> Option<StageState> {
+        let machine = &self.machines[index];
+        let disk = machine.disk.duplicate_disk();
+        disk.crash(&mut self.rng);
+        let contents = convert_contents(read_contents(&disk).ok()?);
+        restore_stored_version(&contents, &self.scenario.genesis.config, machine.stage_index?, version).ok()
+    }
+
+    /// Returns the saved model if enough disks hold each stage. A disk that a fault has destroyed counts, but one
+    /// real copy must remain.
+    pub(super) fn check_durability(&mut self, save: &Save) -> Option<Vec<Arc<StageState>>> {
+        let mut stages = Vec::new();
+        for (stage_index, stage) in save.stages.iter().enumerate() {
+            let version = Version { position: save.position, digest: stage.digest };
+            let ledger = &self.consensus.ledger;
+            let required_count = (ledger.replicas[stage_index].len() / 2 + 1).max(2);
+            let replicas = ledger.replicas[stage_index].iter();
+            let replicas: Vec<_> = replicas.map(|id| self.machine_indices[&ledger.members[id].public_key]).collect();
+            let (mut copy_count, mut state) = (0, None);
+            for index in replicas {
+                if copy_count < required_count || state.is_none() {
+                    let copy = self.restore_after_power_loss(index, version);
+                    copy_count += usize::from(copy.is_some() || self.machines[index].has_damaged_disk);
+                    state = state.or(copy);
+                }
+            }
+            let Some(state) = state.filter(|_| copy_count >= required_count) else {
+                let description = format!("stage {stage_index} has {copy_count} of {required_count} copies of {version:?}");
+                self.report_violation(Promise::Durability, description);
+                return None;
+            };
+            stages.push(Arc::new(state));
+        }
+        Some(stages)
+    }
+
+    /// No node reports a version as saved unless it is the one that committed.
+    pub(super) fn check_reported_save(&mut self, index: MachineIndex, position: Position, digest: Digest) {
+        let stages = self.checkers.saved_models.get(&position).zip(self.machines[index].stage_index);
+        if stages.is_none_or(|(stages, stage_index)| stages[stage_index].get_digest() != digest.0) {
+            self.report_violation(Promise::Durability, format!("machine {index} reports {digest:?} at {position:?}"));
+        }
+    }
+
+    /// A restarted node resumes from a version that was saved.
+    pub(super) fn check_resumption(&mut self, index: MachineIndex, position: Option<Position>) {
+        if position.is_some_and(|position| !self.checkers.saved_models.contains_key(&position)) {
+            self.report_violation(Promise::Durability, format!("machine {index} resumes from unsaved {position:?}"));
+        }
+        let machine = &mut self.machines[index];
+        machine.backup.get_or_insert_with(|| machine.disk.duplicate_disk());
+    }
+
+    /// A damaged disk has recovered once its new process is registered and the saved version is on it again.
+    pub(super) fn record_recovered_disks(&mut self) {
+        for index in 0..self.machines.len() {
+            let machine = &self.machines[index];
+            let Some(process) = machine.process.as_ref().filter(|_| machine.has_damaged_disk) else { continue };
+            let saved = machine.stage_index.and_then(|stage_index| self.consensus.ledger.get_saved_version(stage_index));
+            let has_state = process.node.get_saved_state().map(|(version, _)| version) == saved;
+            if has_state
+                && process.node.get_status().is_registered
+                && !self.consensus.amnesiac_voters.intersection(&self.consensus.voters).any(|voter| *voter == index)
+                && saved.is_none_or(|saved| self.restore_after_power_loss(index, saved).is_some())
+            {
+                self.machines[index].has_damaged_disk = false;
+            }
+        }
+    }
+}

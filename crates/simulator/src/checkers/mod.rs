@@ -1,0 +1,90 @@
+//! One checker per promise. They observe disks, messages and results, and do not trust the nodes' own bookkeeping.
+
+mod confinement;
+mod consistency;
+mod durability;
+mod progress;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shapeshift_model::StageState;
+use shapeshift_protocol::Event;
+use shapeshift_protocol::ledger::{Command, Refusal};
+use shapeshift_protocol::version::Position;
+
+use self::confinement::Exposure;
+use self::progress::LivenessGoal;
+use crate::machine::MachineIndex;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// P1: a saved version is durable on a quorum, and is never lost.
+    Durability,
+    /// P2: every update is the exact one for its batch and epoch, and every fold preserves the function.
+    Consistency,
+    /// P3: an identity receives one stage only, and seeds stay at their boundary and off the disk.
+    Confinement,
+    /// P4: an answer equals that of the version that it names.
+    Inference,
+    /// P5: training and rotation continue with a majority of every stage.
+    Progress,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{promise:?} violated at {seconds:.3} s: {description}")]
+pub struct Violation {
+    pub promise: Promise,
+    pub seconds: f64,
+    pub description: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Checkers {
+    pub violation: Option<Violation>,
+    pub is_liveness_shown: bool,
+    /// Every stage of every saved version, as read back from the holders' disks.
+    saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
+    exposure: Exposure,
+    liveness_goal: Option<LivenessGoal>,
+}
+
+impl World {
+    pub(crate) fn report_violation(&mut self, promise: Promise, description: String) {
+        self.checkers.violation.get_or_insert(Violation { promise, seconds: self.now.as_secs_f64(), description });
+    }
+
+    pub(crate) fn advance_checkers(&mut self) {
+        self.record_recovered_disks();
+        self.check_progress();
+    }
+
+    /// Called at the moment an entry commits, before any node knows of it.
+    pub(crate) fn check_entry(&mut self, results: &[(Command, Result<(), Refusal>)]) {
+        for (command, result) in results {
+            self.trace(0, format_args!("COMMIT {} {command:?}: {result:?}", self.consensus.ledger.index));
+            match command {
+                Command::Abort { .. } if result.is_ok() => self.statistics.abort_count += 1,
+                Command::Save(save) if result.is_ok() => {
+                    if let Some(stages) = self.check_durability(save) {
+                        self.check_consistency(save.position, &stages);
+                        self.checkers.saved_models.insert(save.position, stages);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn check_event(&mut self, index: MachineIndex, event: &Event) {
+        self.trace(index, format_args!("{event:?}"));
+        match event {
+            Event::CaughtUp { .. } => self.statistics.catch_up_count += 1,
+            Event::Rejected { .. } => self.statistics.rejected_message_count += 1,
+            Event::Saved { position, digest, .. } => self.check_reported_save(index, *position, *digest),
+            Event::Registered { saved, .. } => self.check_resumption(index, *saved),
+            _ => {}
+        }
+    }
+}

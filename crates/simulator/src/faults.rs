@@ -1,0 +1,230 @@
+//! Random faults, and the permanent failures of the liveness phase.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use shapeshift_protocol::{Event, Input, SecretKey};
+use shapeshift_storage::MemoryFileSystem;
+
+use crate::machine::MachineIndex;
+use crate::scenario::draw_milliseconds;
+use crate::world::{Timer, World};
+
+const MAX_MACHINE_COUNT: usize = 22;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerLoss,
+    StagePowerLoss,
+    ClusterPowerLoss,
+    Pause,
+    Partition,
+    BrokenLink,
+    EmptyDisk,
+    OldDisk,
+    CorruptDisk,
+    FullDisk,
+    Leave,
+    Join,
+}
+
+const FAULT_WEIGHTS: [(Fault, u32); 13] = [
+    (Fault::Kill, 4),
+    (Fault::PowerLoss, 6),
+    (Fault::StagePowerLoss, 2),
+    (Fault::ClusterPowerLoss, 1),
+    (Fault::Pause, 6),
+    (Fault::Partition, 4),
+    (Fault::BrokenLink, 2),
+    (Fault::EmptyDisk, 2),
+    (Fault::OldDisk, 2),
+    (Fault::CorruptDisk, 2),
+    (Fault::FullDisk, 2),
+    (Fault::Leave, 1),
+    (Fault::Join, 3),
+];
+
+pub(crate) enum Repair {
+    /// Restarts or resumes the machine's process, and frees its disk.
+    Machine(MachineIndex),
+    Network,
+}
+
+#[derive(Default)]
+pub(crate) struct Faults {
+    next_fault_time: Duration,
+    /// When the fault phase ends. Its clock starts once the initial weights are saved.
+    end_time: Option<Duration>,
+    is_over: bool,
+    /// The minority that stays dead, once the liveness phase has begun.
+    pub dead_machines: Option<BTreeSet<MachineIndex>>,
+}
+
+impl World {
+    pub(crate) fn advance_faults(&mut self) {
+        let has_started = self.consensus.ledger.saved.is_some() || self.now > self.scenario.fault_phase_duration;
+        if has_started && self.faults.end_time.is_none() {
+            self.faults.end_time = Some(self.now + self.scenario.fault_phase_duration);
+        }
+        if self.faults.end_time.is_some_and(|end_time| self.now >= end_time) {
+            return self.advance_liveness_phase();
+        }
+        if self.now >= self.faults.next_fault_time {
+            let index = self.rng.random_range(0..self.machines.len());
+            if !self.faults.next_fault_time.is_zero() {
+                self.inject_fault(index);
+            }
+            self.faults.next_fault_time = self.now + draw_milliseconds(&mut self.rng, 1..2 * self.scenario.mean_fault_gap_ms);
+        }
+    }
+
+    /// Aims some faults at the moments of the commit protocol, which random timing would rarely hit.
+    pub(crate) fn trigger_fault(&mut self, index: MachineIndex, event: &Event) {
+        let probability = match event {
+            Event::SaveProposed { is_rotation: true, .. } => 0.06,
+            Event::SeedProposed { .. } | Event::DownloadStarted { .. } | Event::BecameCoordinator { .. } => 0.03,
+            Event::SaveProposed { .. } | Event::Saved { is_rotation: true, .. } | Event::SeedReceived { .. } => 0.005,
+            Event::VersionComputed { .. } | Event::VersionDurable { .. } | Event::StepPhase { .. } => 0.0007,
+            _ => return,
+        };
+        if !self.faults.is_over && self.rng.random_bool(probability) {
+            self.inject_fault(index);
+        }
+    }
+
+    fn inject_fault(&mut self, index: MachineIndex) {
+        let (fault, _) = *FAULT_WEIGHTS.choose_weighted(&mut self.rng, |entry| entry.1).expect("weights are positive");
+        self.statistics.fault_count += 1;
+        self.trace(index, format_args!("FAULT {fault:?}"));
+        let all_machines = 0..self.machines.len();
+        let stage_index = self.machines[index].stage_index;
+        let mut victims = vec![index];
+        match fault {
+            Fault::Kill => self.stop_process(index, false),
+            Fault::PowerLoss => self.stop_process(index, true),
+            Fault::StagePowerLoss | Fault::ClusterPowerLoss => {
+                let is_hit = |other: &usize| matches!(fault, Fault::ClusterPowerLoss) || self.machines[*other].stage_index == stage_index;
+                victims = all_machines.filter(is_hit).collect();
+                victims.iter().for_each(|victim| self.stop_process(*victim, true));
+            }
+            Fault::Pause => {
+                if let Some(process) = &mut self.machines[index].process {
+                    process.paused_inputs.get_or_insert_default();
+                }
+            }
+            Fault::Partition | Fault::BrokenLink => {
+                if matches!(fault, Fault::Partition) {
+                    let fraction = self.rng.random_range(0.0..0.5);
+                    self.network.partition = all_machines.filter(|other| *other == index || self.rng.random_bool(fraction)).collect();
+                } else {
+                    let other = self.rng.random_range(all_machines);
+                    self.network.broken_links.extend((other != index).then_some((other.min(index), other.max(index))));
+                }
+                let duration = draw_milliseconds(&mut self.rng, 200..9000);
+                return self.schedule(duration, Timer::Repair(Repair::Network));
+            }
+            Fault::EmptyDisk | Fault::OldDisk | Fault::CorruptDisk => self.damage_disk(index, fault),
+            Fault::FullDisk => {
+                let disk = &self.machines[index].disk;
+                disk.set_capacity(Some(disk.get_byte_count() + self.rng.random_range(0..2000)));
+            }
+            Fault::Leave => self.handle_input(index, Input::Leave),
+            Fault::Join if self.machines.len() < MAX_MACHINE_COUNT => {
+                let secret_key = SecretKey::from_bytes(self.rng.random());
+                self.add_machine(secret_key);
+            }
+            Fault::Join => {}
+        }
+        for victim in victims {
+            let max_duration_ms = if self.rng.random_bool(0.2) { 12_000 } else { 2500 };
+            let duration = draw_milliseconds(&mut self.rng, 10..max_duration_ms);
+            self.schedule(duration, Timer::Repair(Repair::Machine(victim)));
+        }
+    }
+
+    /// Two holders tolerate one lost disk, so a stage gets the next such fault only after it has recovered.
+    fn damage_disk(&mut self, index: MachineIndex, fault: Fault) {
+        let stage_index = self.machines[index].stage_index;
+        if stage_index.is_none() || self.machines.iter().any(|other| other.stage_index == stage_index && other.has_damaged_disk) {
+            return;
+        }
+        self.stop_process(index, true);
+        let machine = &mut self.machines[index];
+        match (fault, machine.backup.take()) {
+            (Fault::CorruptDisk, _) => drop(machine.disk.corrupt_random_file(&mut self.rng)),
+            (Fault::OldDisk, Some(backup)) => machine.disk = backup,
+            _ => machine.disk = MemoryFileSystem::new(),
+        }
+        machine.has_damaged_disk = true;
+        self.consensus.amnesiac_voters.insert(index);
+    }
+
+    pub(crate) fn repair_fault(&mut self, repair: Repair) {
+        let index = match repair {
+            Repair::Network => return self.network.heal(),
+            Repair::Machine(index) if self.faults.dead_machines.iter().any(|dead| dead.contains(&index)) => return,
+            Repair::Machine(index) => index,
+        };
+        let machine = &mut self.machines[index];
+        machine.disk.set_capacity(None);
+        let paused_inputs = machine.process.as_mut().and_then(|process| process.paused_inputs.take());
+        paused_inputs.into_iter().flatten().for_each(|input| self.handle_input(index, input));
+        self.start_process(index);
+    }
+
+    /// Repairs everything but a minority of each stage. A stage whose disk was just lost first gets time to recover,
+    /// because P5 assumes that the reachable majority has its disks.
+    fn advance_liveness_phase(&mut self) {
+        if !std::mem::replace(&mut self.faults.is_over, true) {
+            self.trace(0, format_args!("the fault phase is over"));
+            self.network.heal();
+            self.network.loss_probability = 0.0;
+            self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
+        }
+        let has_damaged_disk = self.machines.iter().any(|machine| machine.has_damaged_disk);
+        if self.faults.dead_machines.is_none() && self.consensus.ledger.saved.is_some() && !has_damaged_disk {
+            self.kill_minorities();
+        }
+        self.revive_excess_machines();
+        (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));
+    }
+
+    fn get_replica_machines(&self, stage_index: usize) -> Vec<MachineIndex> {
+        let ledger = &self.consensus.ledger;
+        ledger.replicas[stage_index].iter().map(|replica| self.machine_indices[&ledger.members[replica].public_key]).collect()
+    }
+
+    /// Prefers the coordinator and the holders of the saved version.
+    fn kill_minorities(&mut self) {
+        let mut dead_machines = BTreeSet::new();
+        for stage_index in 0..self.consensus.ledger.get_stage_count() {
+            let mut replicas = self.get_replica_machines(stage_index);
+            replicas.shuffle(&mut self.rng);
+            let ledger = &self.consensus.ledger;
+            replicas.sort_by_key(|index| {
+                let member_id = ledger.find_member_id(&self.machines[*index].public_key);
+                let is_holder = ledger.saved.iter().zip(member_id).any(|(saved, id)| saved.stages[stage_index].holders.contains(&id));
+                (self.consensus.leader != Some(*index), !is_holder)
+            });
+            dead_machines.extend(&replicas[..(replicas.len() - 1) / 2]);
+        }
+        self.trace(0, format_args!("machines {dead_machines:?} stay dead"));
+        dead_machines.iter().for_each(|index| self.stop_process(*index, true));
+        self.faults.dead_machines = Some(dead_machines);
+        self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
+    }
+
+    /// An eviction that was already under way can turn the dead machines into half of a set, which P5 does not cover.
+    fn revive_excess_machines(&mut self) {
+        let stages = (0..self.consensus.ledger.get_stage_count()).map(|stage_index| self.get_replica_machines(stage_index));
+        let sets: Vec<_> = stages.chain([self.consensus.voters.iter().copied().collect()]).collect();
+        let Some(dead_machines) = &mut self.faults.dead_machines else { return };
+        for set in sets {
+            let dead: Vec<_> = set.iter().filter(|index| dead_machines.contains(index)).collect();
+            dead_machines.retain(|index| !dead.iter().skip((set.len() - 1) / 2).any(|excess| *excess == index));
+        }
+    }
+}

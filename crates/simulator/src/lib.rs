@@ -1,0 +1,77 @@
+//! Seeded whole-cluster simulation with one checker per promise.
+//!
+//! The simulator runs the production `Node` state machine, the production storage code and a small real model. It
+//! replaces the network, the disks, the clock and consensus. One seed determines the cluster's shape, every delay and
+//! every fault, so a failure replays exactly.
+//!
+//! A run has two phases. In the first, faults of every kind arrive at random. In the second, the largest possible
+//! minority of every stage stays dead, and training and rotation must continue.
+
+mod checkers;
+mod consensus;
+mod faults;
+mod machine;
+mod network;
+mod planted_bug;
+mod scenario;
+mod world;
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+pub use self::checkers::{Promise, Violation};
+pub use self::planted_bug::PlantedBug;
+use self::world::World;
+
+/// How to run a seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub planted_bug: Option<PlantedBug>,
+    /// Prints every fault, ledger command and event.
+    pub trace: bool,
+}
+
+/// What happened in one or more runs, to show that the faults had something to disturb.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    pub saved_step_count: u64,
+    pub rotation_count: u64,
+    pub abort_count: u64,
+    pub fault_count: u64,
+    pub catch_up_count: u64,
+    pub rejected_message_count: u64,
+    pub answer_count: u64,
+    pub message_count: u64,
+}
+
+impl Statistics {
+    fn add(&mut self, other: Self) {
+        self.saved_step_count += other.saved_step_count;
+        self.rotation_count += other.rotation_count;
+        self.abort_count += other.abort_count;
+        self.fault_count += other.fault_count;
+        self.catch_up_count += other.catch_up_count;
+        self.rejected_message_count += other.rejected_message_count;
+        self.answer_count += other.answer_count;
+        self.message_count += other.message_count;
+    }
+}
+
+/// Runs one seed.
+pub fn simulate_seed(seed: u64, options: Options) -> Result<Statistics, Violation> {
+    World::new(seed, options).run()
+}
+
+/// Runs `seeds` on all cores. Returns the totals of the runs that passed, and each failed seed with its violation.
+pub fn simulate_seeds(seeds: Range<u64>, options: Options) -> (Statistics, Vec<(u64, Violation)>) {
+    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, simulate_seed(seed, options))).collect();
+    let (mut totals, mut failures) = (Statistics::default(), Vec::new());
+    for (seed, result) in results {
+        match result {
+            Ok(statistics) => totals.add(statistics),
+            Err(violation) => failures.push((seed, violation)),
+        }
+    }
+    (totals, failures)
+}

@@ -1,0 +1,60 @@
+//! One simulated machine: a disk that outlives its processes, and the process that runs on it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use shapeshift_protocol::admission::InvitationToken;
+use shapeshift_protocol::io::{Job, JobLane, StorageRequest};
+use shapeshift_protocol::{Input, Node, PublicKey, SecretKey, StoredContents};
+use shapeshift_storage::{Contents, MemoryFileSystem, Store};
+
+pub(crate) type MachineIndex = usize;
+
+pub(crate) struct Process {
+    pub node: Node,
+    pub store: Store<MemoryFileSystem>,
+    /// While the process is paused, its inputs wait here.
+    pub paused_inputs: Option<Vec<Input>>,
+    /// The waiting jobs of each busy lane.
+    pub job_queues: BTreeMap<JobLane, Vec<Job>>,
+    /// The first request is in progress.
+    pub storage_queue: VecDeque<(u64, StorageRequest)>,
+}
+
+pub(crate) struct Machine {
+    pub secret_key: SecretKey,
+    pub public_key: PublicKey,
+    pub invitation: Option<InvitationToken>,
+    pub disk: MemoryFileSystem,
+    /// An earlier copy of the disk, which a fault may bring back.
+    pub backup: Option<MemoryFileSystem>,
+    pub process: Option<Process>,
+    /// Counts the starts, so that timers of an earlier process are ignored.
+    pub generation: u64,
+    pub stage_index: Option<usize>,
+    pub job_duration: Duration,
+    pub write_duration: Duration,
+    pub tape_byte_limit: usize,
+    /// A fault has destroyed data on the disk, and the node has not yet held a saved version again.
+    pub has_damaged_disk: bool,
+}
+
+impl Machine {
+    pub fn is_running(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.paused_inputs.is_none())
+    }
+}
+
+pub(crate) fn convert_contents(contents: Contents) -> StoredContents {
+    StoredContents { files: contents.files, logs: contents.logs }
+}
+
+pub(crate) fn execute_request(store: &mut Store<MemoryFileSystem>, request: StorageRequest) -> Result<(), String> {
+    let result = match request {
+        StorageRequest::WriteFile { name, contents } => store.write_file(&name, &contents),
+        StorageRequest::ReplaceLog { name, records } => store.replace_log(&name, &records),
+        StorageRequest::AppendLog { name, record, sync } => store.append_log(&name, &record, sync),
+        StorageRequest::Delete { name } => store.delete(&name),
+    };
+    result.map_err(|error| error.to_string())
+}

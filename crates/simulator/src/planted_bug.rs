@@ -1,0 +1,85 @@
+//! Deliberate defects, which show that each checker can fail. Each acts at the boundary of the state machine as the
+//! corresponding bug inside it would.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use shapeshift_protocol::Message;
+use shapeshift_protocol::io::StorageRequest;
+use shapeshift_protocol::replica::{SeedMessage, StepBody, StepMessage, TensorKind};
+
+use crate::machine::MachineIndex;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    /// Updates are acknowledged without a sync.
+    SkipSync,
+    /// A microbatch is sent in place of another, so one is summed twice and one never.
+    DuplicateMicrobatch,
+    /// An activation from the previous epoch passes the receiver's check.
+    AcceptOldEpoch,
+    /// A stage's gradient goes to a member of another stage.
+    SendStateToOtherStage,
+    /// Seeds are not delivered to the stage before their boundary.
+    LoseSeeds,
+}
+
+pub(crate) struct Saboteur {
+    bug: Option<PlantedBug>,
+    /// Each sender's last activation, with its epoch and microbatch.
+    activations: BTreeMap<MachineIndex, (u64, u32, Bytes)>,
+}
+
+impl Saboteur {
+    pub fn new(bug: Option<PlantedBug>) -> Self {
+        Self { bug, activations: BTreeMap::new() }
+    }
+
+    pub fn alter_storage_request(&self, mut request: StorageRequest) -> StorageRequest {
+        if let (Some(PlantedBug::SkipSync), StorageRequest::AppendLog { sync, .. }) = (self.bug, &mut request) {
+            *sync = false;
+        }
+        request
+    }
+}
+
+impl World {
+    /// Returns the message and its recipient after the planted bug, or `None` if the bug loses it.
+    pub(crate) fn alter_message(
+        &mut self,
+        sender: MachineIndex,
+        mut recipient: MachineIndex,
+        mut message: Message,
+    ) -> Option<(MachineIndex, Message)> {
+        let sender_stage = self.machines[sender].stage_index;
+        match (self.saboteur.bug, &mut message) {
+            (
+                Some(bug @ (PlantedBug::AcceptOldEpoch | PlantedBug::DuplicateMicrobatch)),
+                Message::Step(StepMessage { tag, body: StepBody::Tensor { kind: TensorKind::Activation, microbatch_index, bytes }, .. }),
+            ) => {
+                let previous = self.saboteur.activations.insert(sender, (tag.position.epoch, *microbatch_index, bytes.clone()));
+                let substitute = previous.filter(|(epoch, index, previous_bytes)| {
+                    let is_match = match bug {
+                        PlantedBug::AcceptOldEpoch => *epoch != tag.position.epoch,
+                        _ => *epoch == tag.position.epoch && index < microbatch_index,
+                    };
+                    is_match && previous_bytes.len() == bytes.len()
+                });
+                if let Some((_, _, substitute)) = substitute {
+                    *bytes = substitute;
+                }
+            }
+            (Some(PlantedBug::SendStateToOtherStage), Message::Step(StepMessage { body: StepBody::Shard(_), .. })) => {
+                recipient = self.machines.iter().position(|other| other.stage_index.is_some() && other.stage_index != sender_stage)?;
+            }
+            (Some(PlantedBug::LoseSeeds), Message::Seed(SeedMessage::Seed { boundary_index, .. }))
+                if self.machines[recipient].stage_index != Some(*boundary_index) =>
+            {
+                return None;
+            }
+            _ => {}
+        }
+        Some((recipient, message))
+    }
+}

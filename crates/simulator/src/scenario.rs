@@ -1,0 +1,92 @@
+//! The cluster, links and machines that a seed describes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use shapeshift_data::Dataset;
+use shapeshift_model::{CodecConfig, ModelConfig};
+use shapeshift_protocol::admission::InvitationToken;
+use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
+
+pub(crate) const VOTER_COUNT: usize = 3;
+pub(crate) const VOCABULARY_SIZE: u32 = 16;
+/// Far beyond the end of any simulation.
+pub(crate) const EXPIRY_SECONDS: u64 = 86_400;
+
+pub(crate) fn draw_milliseconds(rng: &mut impl Rng, range: Range<u64>) -> Duration {
+    Duration::from_micros(rng.random_range(range.start * 1000..range.end * 1000))
+}
+
+pub(crate) struct Scenario {
+    pub genesis: Arc<Genesis>,
+    pub dataset: Arc<Dataset>,
+    pub founders: Vec<SecretKey>,
+    /// The genesis voters come first.
+    pub initial_keys: Vec<SecretKey>,
+    pub one_way_delay: Duration,
+    /// The probability that a message is lost with its connection.
+    pub loss_probability: f64,
+    pub fault_phase_duration: Duration,
+    pub mean_fault_gap_ms: u64,
+}
+
+impl Scenario {
+    pub fn draw(rng: &mut impl Rng) -> Self {
+        let stage_count = rng.random_range(2..=4);
+        let model = ModelConfig {
+            stage_count,
+            width: 8,
+            ffn_width: 8,
+            head_count: 2,
+            sequence_length: 4,
+            vocabulary_size: VOCABULARY_SIZE as usize,
+            ..ModelConfig::default()
+        };
+        // Without quantization, a checker can compare every update with the exact one.
+        let mut config = RunConfig { model, codec: CodecConfig::UNCOMPRESSED, ..RunConfig::default() };
+        config.training.batch_tokens = 4 * rng.random_range(2..=7);
+        config.training.microbatch_sequences = rng.random_range(1..=2);
+        config.training.max_unsaved_steps = rng.random_range(1..=3);
+        config.training.steps = if rng.random_bool(0.15) { rng.random_range(1..20) } else { 400 };
+        config.rotation.interval = draw_milliseconds(rng, 500..5000);
+        config.membership.eviction_timeout = Duration::from_secs(*[3, 8, 600].choose(rng).expect("not empty"));
+        config.placement.formation_sizes = (0..stage_count).map(|_| rng.random_range(2..=5)).collect();
+
+        let node_count = (0..stage_count).map(|stage_index| config.placement.get_formation_size(stage_index)).sum();
+        let mut draw_keys = |count| (0..count).map(|_| SecretKey::from_bytes(rng.random())).collect::<Vec<_>>();
+        let (founders, initial_keys) = (draw_keys(3), draw_keys(node_count));
+        let voters = initial_keys[..VOTER_COUNT].iter();
+        let genesis = Genesis {
+            config,
+            founders: founders.iter().map(SecretKey::get_public_key).collect(),
+            voters: voters.map(|key| Contact { public_key: key.get_public_key(), addresses: Vec::new() }).collect(),
+            dataset_digest: [0; 32],
+            nonce: rng.random(),
+        };
+        let mut draw_tokens = |count| (0..count).map(|_| rng.random_range(0..VOCABULARY_SIZE)).collect();
+        Self {
+            genesis: Arc::new(genesis),
+            dataset: Arc::new(Dataset::from_tokens(draw_tokens(2000), draw_tokens(100))),
+            founders,
+            initial_keys,
+            one_way_delay: draw_milliseconds(rng, 15..90),
+            loss_probability: *[0.0, 0.0, 0.002, 0.02].choose(rng).expect("not empty"),
+            fault_phase_duration: draw_milliseconds(rng, 6000..25_000),
+            mean_fault_gap_ms: rng.random_range(400..4000),
+        }
+    }
+
+    /// A vetted invitation, which is valid for every stage.
+    pub fn invite_identity(&self, identity: PublicKey, contacts: Vec<Contact>) -> InvitationToken {
+        let mut token = InvitationToken::new_vetted(&self.genesis, identity, EXPIRY_SECONDS);
+        for founder in &self.founders[..2] {
+            token.sign(&self.genesis, founder).expect("the key is a founder's");
+        }
+        token.contacts = contacts;
+        token
+    }
+}

@@ -1,0 +1,314 @@
+//! The event loop that drives every node on simulated time.
+
+use std::collections::BTreeMap;
+use std::fmt::Arguments;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::io::{ExitReason, Job, JobLane, JobResult, TICK_INTERVAL};
+use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
+use shapeshift_storage::{MemoryFileSystem, Store};
+
+use crate::checkers::{Checkers, Promise, Violation};
+use crate::consensus::Consensus;
+use crate::faults::{Faults, Repair};
+use crate::machine::{Machine, MachineIndex, Process, convert_contents, execute_request};
+use crate::network::Network;
+use crate::planted_bug::Saboteur;
+use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
+use crate::{Options, Statistics};
+
+/// The period of consensus, fault injection and the liveness check.
+const WORLD_TICK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Something that happens to one process.
+pub(crate) enum ProcessTimer {
+    Tick,
+    Message { sender: MachineIndex, bytes: Bytes },
+    JobFinished(JobLane, JobResult),
+    StorageFinished,
+}
+
+pub(crate) enum Timer {
+    World,
+    Repair(Repair),
+    Process { index: MachineIndex, generation: u64, timer: ProcessTimer },
+}
+
+pub(crate) struct World {
+    pub options: Options,
+    pub rng: ChaCha8Rng,
+    pub scenario: Scenario,
+    origin: Instant,
+    pub now: Duration,
+    timers: BTreeMap<(Duration, u64), Timer>,
+    timer_count: u64,
+    pub machines: Vec<Machine>,
+    pub machine_indices: BTreeMap<PublicKey, MachineIndex>,
+    pub network: Network,
+    pub consensus: Consensus,
+    pub faults: Faults,
+    pub saboteur: Saboteur,
+    pub checkers: Checkers,
+    pub statistics: Statistics,
+}
+
+impl World {
+    pub fn new(seed: u64, options: Options) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let scenario = Scenario::draw(&mut rng);
+        Self {
+            options,
+            rng,
+            origin: Instant::now(),
+            now: Duration::ZERO,
+            timers: BTreeMap::new(),
+            timer_count: 0,
+            machines: Vec::new(),
+            machine_indices: BTreeMap::new(),
+            network: Network::new(scenario.one_way_delay, scenario.loss_probability),
+            consensus: Consensus::new(Ledger::new(scenario.genesis.clone())),
+            faults: Faults::default(),
+            saboteur: Saboteur::new(options.planted_bug),
+            checkers: Checkers::default(),
+            statistics: Statistics::default(),
+            scenario,
+        }
+    }
+
+    pub fn run(mut self) -> Result<Statistics, Violation> {
+        self.trace(0, format_args!("{:?}", self.scenario.genesis.config));
+        for secret_key in self.scenario.initial_keys.clone() {
+            self.add_machine(secret_key);
+        }
+        self.schedule(Duration::ZERO, Timer::World);
+        while self.checkers.violation.is_none() && !self.checkers.is_liveness_shown {
+            let ((time, _), timer) = self.timers.pop_first().expect("the world timer repeats");
+            self.now = time;
+            match timer {
+                Timer::World => {
+                    self.advance_consensus();
+                    self.advance_faults();
+                    self.advance_checkers();
+                    self.schedule(WORLD_TICK_INTERVAL, Timer::World);
+                }
+                Timer::Repair(repair) => self.repair_fault(repair),
+                Timer::Process { index, generation, timer } => {
+                    if self.machines[index].generation == generation && self.machines[index].process.is_some() {
+                        self.handle_process_timer(index, timer);
+                    }
+                }
+            }
+        }
+        self.checkers.violation.map_or(Ok(self.statistics), Err)
+    }
+
+    pub fn trace(&self, index: MachineIndex, text: Arguments) {
+        if self.options.trace {
+            let machine = self.machines.get(index);
+            let stage_index = machine.and_then(|machine| machine.stage_index);
+            let member_id = machine.and_then(|machine| self.consensus.ledger.find_member_id(&machine.public_key));
+            println!("{:9.3} machine {index} stage {stage_index:?} {member_id:?}: {text}", self.now.as_secs_f64());
+        }
+    }
+
+    pub fn schedule(&mut self, delay: Duration, timer: Timer) {
+        self.timer_count += 1;
+        self.timers.insert((self.now + delay, self.timer_count), timer);
+    }
+
+    fn schedule_process(&mut self, index: MachineIndex, delay: Duration, timer: ProcessTimer) {
+        self.schedule(delay, Timer::Process { index, generation: self.machines[index].generation, timer });
+    }
+
+    pub fn add_machine(&mut self, secret_key: SecretKey) {
+        let (index, public_key) = (self.machines.len(), secret_key.get_public_key());
+        let ledger = &self.consensus.ledger;
+        let contacts = ledger.replicas[0].iter().map(|voter| Contact { public_key: ledger.members[voter].public_key, addresses: Vec::new() });
+        let invitation = (index >= VOTER_COUNT).then(|| self.scenario.invite_identity(public_key, contacts.collect()));
+        let slowdown = if self.rng.random_bool(0.15) { 10 } else { 1 };
+        self.machine_indices.insert(public_key, index);
+        self.machines.push(Machine {
+            secret_key,
+            public_key,
+            invitation,
+            disk: MemoryFileSystem::new(),
+            backup: None,
+            process: None,
+            generation: 0,
+            stage_index: None,
+            job_duration: draw_milliseconds(&mut self.rng, 1..8) * slowdown,
+            write_duration: draw_milliseconds(&mut self.rng, 1..30) * slowdown,
+            tape_byte_limit: if self.rng.random_bool(0.2) { 0 } else { usize::MAX },
+            has_damaged_disk: false,
+        });
+        self.start_process(index);
+    }
+
+    pub fn start_process(&mut self, index: MachineIndex) {
+        let machine = &mut self.machines[index];
+        if machine.process.is_some() {
+            return;
+        }
+        let options = NodeOptions {
+            secret_key: machine.secret_key.clone(),
+            genesis: (index < VOTER_COUNT).then(|| self.scenario.genesis.clone()),
+            invitation: machine.invitation.clone(),
+            addresses: Vec::new(),
+            entropy: self.rng.random(),
+            unix_time: self.now,
+            tape_byte_limit: machine.tape_byte_limit,
+        };
+        let opened = Store::open(machine.disk.clone()).map_err(|error| error.to_string()).and_then(|(store, contents)| {
+            let node = Node::new(options, convert_contents(contents), self.origin + self.now);
+            Ok((store, node.map_err(|error| error.to_string())?))
+        });
+        let (store, node) = match opened {
+            Ok(opened) => opened,
+            Err(error) => return self.report_violation(Promise::Durability, format!("machine {index} cannot start: {error}")),
+        };
+        let (job_queues, storage_queue) = Default::default();
+        machine.process = Some(Process { node, store, paused_inputs: None, job_queues, storage_queue });
+        machine.generation += 1;
+        self.trace(index, format_args!("started"));
+        let delay = draw_milliseconds(&mut self.rng, 0..50);
+        self.schedule_process(index, delay, ProcessTimer::Tick);
+        self.execute_outputs(index);
+    }
+
+    /// A power loss may interrupt the write in progress, and loses or tears whatever is not synced.
+    pub fn stop_process(&mut self, index: MachineIndex, is_power_loss: bool) {
+        let machine = &mut self.machines[index];
+        let Some(mut process) = machine.process.take() else { return };
+        if let Some((_, request)) = process.storage_queue.pop_front() {
+            machine.disk.set_operation_limit(Some(self.rng.random_range(0..6)));
+            execute_request(&mut process.store, request).ok();
+            machine.disk.set_operation_limit(None);
+        }
+        if is_power_loss {
+            machine.disk.crash(&mut self.rng);
+        }
+        self.consensus.remove_process(index);
+        self.trace(index, format_args!("stopped"));
+    }
+
+    fn handle_process_timer(&mut self, index: MachineIndex, timer: ProcessTimer) {
+        let Some(process) = &mut self.machines[index].process else { return };
+        match timer {
+            ProcessTimer::Tick => {
+                let is_paused = process.paused_inputs.is_some();
+                self.schedule_process(index, TICK_INTERVAL, ProcessTimer::Tick);
+                if !is_paused && self.rng.random_bool(0.2) {
+                    let links = self.network.get_link_states(self.now, index);
+                    let peers = links.map(|(peer, link)| (self.machines[peer].public_key, link)).collect();
+                    self.handle_input(index, Input::Links { peers, uplink_bytes_per_second: None });
+                }
+                if !is_paused {
+                    self.handle_input(index, Input::Tick);
+                }
+            }
+            ProcessTimer::Message { sender, bytes } => {
+                let message = Message::decode(&bytes).expect("a node encoded the message");
+                self.handle_input(index, Input::Message { peer: self.machines[sender].public_key, message });
+            }
+            ProcessTimer::JobFinished(lane, result) => {
+                let queue = process.job_queues.entry(lane).or_default();
+                match (0..queue.len()).min_by_key(|position| queue[*position].priority) {
+                    Some(position) => {
+                        let job = queue.remove(position);
+                        self.start_job(index, job);
+                    }
+                    None => drop(process.job_queues.remove(&lane)),
+                }
+                self.handle_input(index, Input::JobFinished(result));
+            }
+            ProcessTimer::StorageFinished => {
+                let Some((request_id, request)) = process.storage_queue.pop_front() else { return };
+                let result = execute_request(&mut process.store, self.saboteur.alter_storage_request(request));
+                if !process.storage_queue.is_empty() {
+                    self.start_write(index);
+                }
+                self.handle_input(index, Input::StorageFinished { request_id, result });
+            }
+        }
+    }
+
+    fn start_job(&mut self, index: MachineIndex, job: Job) {
+        let (lane, mut result) = (job.lane, job.run());
+        result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
+        self.schedule_process(index, result.duration, ProcessTimer::JobFinished(lane, result));
+    }
+
+    fn start_write(&mut self, index: MachineIndex) {
+        let duration = self.machines[index].write_duration.mul_f64(self.rng.random_range(0.1..1.0));
+        self.schedule_process(index, duration, ProcessTimer::StorageFinished);
+    }
+
+    pub fn handle_input(&mut self, index: MachineIndex, input: Input) {
+        let Some(process) = &mut self.machines[index].process else { return };
+        match &mut process.paused_inputs {
+            Some(inputs) => inputs.push(input),
+            None => {
+                process.node.handle(self.origin + self.now, input);
+                self.execute_outputs(index);
+            }
+        }
+    }
+
+    /// A fault that an event triggers takes effect between two outputs.
+    fn execute_outputs(&mut self, index: MachineIndex) {
+        while let Some(process) = &mut self.machines[index].process
+            && let Some(output) = process.node.poll_output()
+        {
+            match output {
+                Output::Send { peer, message } => self.send_message(index, peer, message),
+                Output::RunJob(job) => match process.job_queues.get_mut(&job.lane) {
+                    Some(queue) => queue.push(job),
+                    None => {
+                        process.job_queues.insert(job.lane, Vec::new());
+                        self.start_job(index, job);
+                    }
+                },
+                Output::Store { request_id, request } => {
+                    let has_seed = self.checkers.contains_seed(&request);
+                    process.storage_queue.push_back((request_id, request));
+                    if process.storage_queue.len() == 1 {
+                        self.start_write(index);
+                    }
+                    if has_seed {
+                        self.report_violation(Promise::Confinement, format!("machine {index} writes a seed to disk"));
+                    }
+                }
+                Output::Consensus(request) => self.handle_consensus_request(index, request),
+                Output::Admitted { stage_index, .. } => {
+                    self.machines[index].stage_index = Some(stage_index);
+                    if stage_index == 0 {
+                        self.consensus.followers.insert(index, (0, 0));
+                        self.handle_input(index, Input::Dataset(self.scenario.dataset.clone()));
+                    }
+                }
+                Output::Event(event) => {
+                    self.check_event(index, &event);
+                    self.trigger_fault(index, &event);
+                }
+                Output::Exit(ExitReason::Left) => self.stop_process(index, false),
+                Output::Exit(reason) => self.report_violation(Promise::Progress, format!("machine {index} exited: {reason}")),
+                _ => {}
+            }
+        }
+    }
+
+    fn send_message(&mut self, sender: MachineIndex, peer: PublicKey, message: Message) {
+        let Some(&recipient) = self.machine_indices.get(&peer) else { return };
+        let Some((recipient, message)) = self.alter_message(sender, recipient, message) else { return };
+        self.check_message(sender, recipient, &message);
+        self.statistics.message_count += 1;
+        let (priority, is_running) = (message.get_priority(), self.machines[recipient].is_running());
+        if let Some(time) = self.network.route_message(&mut self.rng, self.now, (sender, recipient), priority, is_running) {
+            self.schedule_process(recipient, time - self.now, ProcessTimer::Message { sender, bytes: message.encode() });
+        }
+    }
+}

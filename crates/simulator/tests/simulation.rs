@@ -1,0 +1,34 @@
+//! The promises hold under random faults, and each checker catches a planted bug.
+
+use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_seed, simulate_seeds};
+
+#[test]
+fn keep_every_promise_on_a_thousand_seeds() {
+    let (totals, failures) = simulate_seeds(0..1000, Options::default());
+    assert_eq!(failures, [], "replay with `cargo run -p shapeshift-simulator --example simulate -- --trace --first-seed N`");
+    let counts = [totals.rotation_count, totals.fault_count, totals.catch_up_count, totals.saved_step_count];
+    assert!(counts.iter().all(|count| *count > 1000) && totals.abort_count > 0, "too little happened: {totals:?}");
+}
+
+#[test]
+fn replay_a_seed_exactly() {
+    for seed in 0..5 {
+        assert_eq!(simulate_seed(seed, Options::default()), simulate_seed(seed, Options::default()));
+    }
+}
+
+#[test]
+fn catch_each_planted_bug() {
+    let cases = [
+        (PlantedBug::SkipSync, Promise::Durability),
+        (PlantedBug::DuplicateMicrobatch, Promise::Consistency),
+        (PlantedBug::AcceptOldEpoch, Promise::Consistency),
+        (PlantedBug::SendStateToOtherStage, Promise::Confinement),
+        (PlantedBug::LoseSeeds, Promise::Progress),
+    ];
+    for (bug, expected_promise) in cases {
+        let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(bug), trace: false });
+        let caught_count = failures.iter().filter(|(_, violation)| violation.promise == expected_promise).count();
+        assert!(caught_count >= 3, "{bug:?} was caught in {caught_count} of 10 seeds: {failures:?}");
+    }
+}
