@@ -38,6 +38,7 @@ pub(crate) struct Environment {
     pub proposals: Vec<Command>,
     pub gate: Gate,
     next_request_id: u64,
+    pub finished_request_id: u64,
 }
 
 impl Environment {
@@ -59,6 +60,7 @@ impl Environment {
             proposals: Vec::new(),
             gate: Gate::default(),
             next_request_id: 0,
+            finished_request_id: 0,
         }
     }
 
@@ -87,6 +89,11 @@ impl Environment {
         self.next_request_id += 1;
         self.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
         self.next_request_id
+    }
+
+    /// The number of storage requests that the driver has not answered.
+    pub fn get_storage_backlog(&self) -> u64 {
+        self.next_request_id - self.finished_request_id
     }
 
     pub fn emit_event(&mut self, event: Event) {

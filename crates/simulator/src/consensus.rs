@@ -75,7 +75,9 @@ impl World {
     }
 
     fn can_reach(&self, source: MachineIndex, target: MachineIndex) -> bool {
-        [source, target].iter().all(|index| self.machines[*index].is_running() && self.consensus.followers.contains_key(index))
+        [source, target]
+            .iter()
+            .all(|index| self.machines[*index].is_running() && self.consensus.followers.contains_key(index))
             && self.network.is_connected(source, target)
     }
 
@@ -85,11 +87,13 @@ impl World {
     }
 
     pub(crate) fn advance_consensus(&mut self) {
-        let Some(leader) = self.consensus.leader.filter(|leader| self.has_majority(*leader, &self.consensus.voters)) else {
+        let Some(leader) = self.consensus.leader.filter(|leader| self.has_majority(*leader, &self.consensus.voters))
+        else {
             return self.advance_election();
         };
         self.consensus.election_time = None;
-        let rejoined: Vec<_> = self.consensus.amnesiac_voters.iter().filter(|voter| self.can_reach(leader, **voter)).copied().collect();
+        let rejoined: Vec<_> =
+            self.consensus.amnesiac_voters.iter().filter(|voter| self.can_reach(leader, **voter)).copied().collect();
         self.consensus.amnesiac_voters.retain(|voter| !rejoined.contains(voter));
         while let Some((_, bytes)) = self.consensus.proposals.pop_front_if(|(time, _)| *time <= self.now) {
             self.commit_entry(bytes);
@@ -101,11 +105,15 @@ impl World {
                 self.update_follower(follower, leader);
             }
         }
-        if let Some(voters) = self.consensus.requested_voters.clone().filter(|voters| self.has_majority(leader, voters)) {
+        if let Some(voters) = self.consensus.requested_voters.clone().filter(|voters| self.has_majority(leader, voters))
+        {
             (self.consensus.voters, self.consensus.requested_voters) = (voters, None);
             if !self.consensus.voters.contains(&leader) {
                 self.consensus.leader = None;
-                self.handle_input(leader, Input::Consensus(ConsensusEvent::Leader { peer: None, term: self.consensus.term }));
+                self.handle_input(
+                    leader,
+                    Input::Consensus(ConsensusEvent::Leader { peer: None, term: self.consensus.term }),
+                );
             }
         }
     }
@@ -116,14 +124,16 @@ impl World {
             return;
         }
         let voters = &self.consensus.voters;
-        let candidates = voters.difference(&self.consensus.amnesiac_voters).filter(|voter| self.has_majority(**voter, voters));
+        let candidates =
+            voters.difference(&self.consensus.amnesiac_voters).filter(|voter| self.has_majority(**voter, voters));
         let Some(leader) = candidates.copied().collect::<Vec<_>>().into_iter().choose(&mut self.rng) else { return };
         let surviving_count = self.rng.random_range(0..=self.consensus.proposals.len());
         for (_, bytes) in std::mem::take(&mut self.consensus.proposals).into_iter().take(surviving_count) {
             self.commit_entry(bytes);
         }
         self.consensus.term += 1;
-        (self.consensus.leader, self.consensus.election_time, self.consensus.requested_voters) = (Some(leader), None, None);
+        (self.consensus.leader, self.consensus.election_time, self.consensus.requested_voters) =
+            (Some(leader), None, None);
         self.trace(leader, format_args!("elected in term {}", self.consensus.term));
     }
 
@@ -140,7 +150,9 @@ impl World {
         let Some(progress) = consensus.followers.get_mut(&follower) else { return };
         let (entry_count, term) = std::mem::replace(progress, (consensus.log.len(), consensus.term));
         let mut events: Vec<_> = match &consensus.log[entry_count..] {
-            entries if entries.len() > MAX_REPLAY_COUNT => vec![ConsensusEvent::Restored(consensus.ledger.to_bytes().into())],
+            entries if entries.len() > MAX_REPLAY_COUNT => {
+                vec![ConsensusEvent::Restored(consensus.ledger.to_bytes().into())]
+            }
             entries => entries.iter().cloned().map(ConsensusEvent::Committed).collect(),
         };
         if term != consensus.term {

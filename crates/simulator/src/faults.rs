@@ -77,7 +77,8 @@ impl World {
             if !self.faults.next_fault_time.is_zero() {
                 self.inject_fault(index);
             }
-            self.faults.next_fault_time = self.now + draw_milliseconds(&mut self.rng, 1..2 * self.scenario.mean_fault_gap_ms);
+            self.faults.next_fault_time =
+                self.now + draw_milliseconds(&mut self.rng, 1..2 * self.scenario.mean_fault_gap_ms);
         }
     }
 
@@ -106,7 +107,9 @@ impl World {
             Fault::Kill => self.stop_process(index, false),
             Fault::PowerLoss => self.stop_process(index, true),
             Fault::StagePowerLoss | Fault::ClusterPowerLoss => {
-                let is_hit = |other: &usize| matches!(fault, Fault::ClusterPowerLoss) || self.machines[*other].stage_index == stage_index;
+                let is_hit = |other: &usize| {
+                    matches!(fault, Fault::ClusterPowerLoss) || self.machines[*other].stage_index == stage_index
+                };
                 victims = all_machines.filter(is_hit).collect();
                 victims.iter().for_each(|victim| self.stop_process(*victim, true));
             }
@@ -118,7 +121,8 @@ impl World {
             Fault::Partition | Fault::BrokenLink => {
                 if matches!(fault, Fault::Partition) {
                     let fraction = self.rng.random_range(0.0..0.5);
-                    self.network.partition = all_machines.filter(|other| *other == index || self.rng.random_bool(fraction)).collect();
+                    self.network.partition =
+                        all_machines.filter(|other| *other == index || self.rng.random_bool(fraction)).collect();
                 } else {
                     let other = self.rng.random_range(all_machines);
                     self.network.broken_links.extend((other != index).then_some((other.min(index), other.max(index))));
@@ -148,7 +152,9 @@ impl World {
     /// Two holders tolerate one lost disk, so a stage gets the next such fault only after it has recovered.
     fn damage_disk(&mut self, index: MachineIndex, fault: Fault) {
         let stage_index = self.machines[index].stage_index;
-        if stage_index.is_none() || self.machines.iter().any(|other| other.stage_index == stage_index && other.has_damaged_disk) {
+        if stage_index.is_none()
+            || self.machines.iter().any(|other| other.stage_index == stage_index && other.has_damaged_disk)
+        {
             return;
         }
         self.stop_process(index, true);
@@ -194,7 +200,10 @@ impl World {
 
     fn get_replica_machines(&self, stage_index: usize) -> Vec<MachineIndex> {
         let ledger = &self.consensus.ledger;
-        ledger.replicas[stage_index].iter().map(|replica| self.machine_indices[&ledger.members[replica].public_key]).collect()
+        ledger.replicas[stage_index]
+            .iter()
+            .map(|replica| self.machine_indices[&ledger.members[replica].public_key])
+            .collect()
     }
 
     /// Prefers the coordinator and the holders of the saved version.
@@ -206,7 +215,11 @@ impl World {
             let ledger = &self.consensus.ledger;
             replicas.sort_by_key(|index| {
                 let member_id = ledger.find_member_id(&self.machines[*index].public_key);
-                let is_holder = ledger.saved.iter().zip(member_id).any(|(saved, id)| saved.stages[stage_index].holders.contains(&id));
+                let is_holder = ledger
+                    .saved
+                    .iter()
+                    .zip(member_id)
+                    .any(|(saved, id)| saved.stages[stage_index].holders.contains(&id));
                 (self.consensus.leader != Some(*index), !is_holder)
             });
             dead_machines.extend(&replicas[..(replicas.len() - 1) / 2]);
@@ -219,7 +232,8 @@ impl World {
 
     /// An eviction that was already under way can turn the dead machines into half of a set, which P5 does not cover.
     fn revive_excess_machines(&mut self) {
-        let stages = (0..self.consensus.ledger.get_stage_count()).map(|stage_index| self.get_replica_machines(stage_index));
+        let stages =
+            (0..self.consensus.ledger.get_stage_count()).map(|stage_index| self.get_replica_machines(stage_index));
         let sets: Vec<_> = stages.chain([self.consensus.voters.iter().copied().collect()]).collect();
         let Some(dead_machines) = &mut self.faults.dead_machines else { return };
         for set in sets {

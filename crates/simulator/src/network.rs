@@ -69,7 +69,11 @@ impl Network {
         Some(*arrival_time)
     }
 
-    pub fn get_link_states(&self, now: Duration, sender: MachineIndex) -> impl Iterator<Item = (MachineIndex, LinkState)> {
+    pub fn get_link_states(
+        &self,
+        now: Duration,
+        sender: MachineIndex,
+    ) -> impl Iterator<Item = (MachineIndex, LinkState)> {
         let links = self.links.range((sender, 0)..(sender + 1, 0));
         links.filter(move |(_, link)| now - link.send_time < LINK_RETENTION).map(move |((_, recipient), link)| {
             let unreachable_duration = link.failing_since.map_or(Duration::ZERO, |time| now - time);

@@ -56,9 +56,14 @@ impl World {
         match (self.saboteur.bug, &mut message) {
             (
                 Some(bug @ (PlantedBug::AcceptOldEpoch | PlantedBug::DuplicateMicrobatch)),
-                Message::Step(StepMessage { tag, body: StepBody::Tensor { kind: TensorKind::Activation, microbatch_index, bytes }, .. }),
+                Message::Step(StepMessage {
+                    tag,
+                    body: StepBody::Tensor { kind: TensorKind::Activation, microbatch_index, bytes },
+                    ..
+                }),
             ) => {
-                let previous = self.saboteur.activations.insert(sender, (tag.position.epoch, *microbatch_index, bytes.clone()));
+                let previous =
+                    self.saboteur.activations.insert(sender, (tag.position.epoch, *microbatch_index, bytes.clone()));
                 let substitute = previous.filter(|(epoch, index, previous_bytes)| {
                     let is_match = match bug {
                         PlantedBug::AcceptOldEpoch => *epoch != tag.position.epoch,
@@ -71,7 +76,10 @@ impl World {
                 }
             }
             (Some(PlantedBug::SendStateToOtherStage), Message::Step(StepMessage { body: StepBody::Shard(_), .. })) => {
-                recipient = self.machines.iter().position(|other| other.stage_index.is_some() && other.stage_index != sender_stage)?;
+                recipient = self
+                    .machines
+                    .iter()
+                    .position(|other| other.stage_index.is_some() && other.stage_index != sender_stage)?;
             }
             (Some(PlantedBug::LoseSeeds), Message::Seed(SeedMessage::Seed { boundary_index, .. }))
                 if self.machines[recipient].stage_index != Some(*boundary_index) =>

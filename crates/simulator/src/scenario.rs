@@ -76,7 +76,7 @@ impl Scenario {
             one_way_delay: draw_milliseconds(rng, 15..90),
             loss_probability: *[0.0, 0.0, 0.002, 0.02].choose(rng).expect("not empty"),
             fault_phase_duration: draw_milliseconds(rng, 6000..25_000),
-            mean_fault_gap_ms: rng.random_range(400..4000),
+            mean_fault_gap_ms: rng.random_range(500..6000),
         }
     }
 

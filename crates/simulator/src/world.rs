@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::io::{ExitReason, Job, JobLane, JobResult, TICK_INTERVAL};
+use shapeshift_protocol::io::{ExitReason, Job, JobLane, JobResult, StorageRequest, TICK_INTERVAL};
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
@@ -127,7 +127,9 @@ impl World {
     pub fn add_machine(&mut self, secret_key: SecretKey) {
         let (index, public_key) = (self.machines.len(), secret_key.get_public_key());
         let ledger = &self.consensus.ledger;
-        let contacts = ledger.replicas[0].iter().map(|voter| Contact { public_key: ledger.members[voter].public_key, addresses: Vec::new() });
+        let contacts = ledger.replicas[0]
+            .iter()
+            .map(|voter| Contact { public_key: ledger.members[voter].public_key, addresses: Vec::new() });
         let invitation = (index >= VOTER_COUNT).then(|| self.scenario.invite_identity(public_key, contacts.collect()));
         let slowdown = if self.rng.random_bool(0.15) { 10 } else { 1 };
         self.machine_indices.insert(public_key, index);
@@ -162,13 +164,16 @@ impl World {
             unix_time: self.now,
             tape_byte_limit: machine.tape_byte_limit,
         };
-        let opened = Store::open(machine.disk.clone()).map_err(|error| error.to_string()).and_then(|(store, contents)| {
-            let node = Node::new(options, convert_contents(contents), self.origin + self.now);
-            Ok((store, node.map_err(|error| error.to_string())?))
-        });
+        let opened =
+            Store::open(machine.disk.clone()).map_err(|error| error.to_string()).and_then(|(store, contents)| {
+                let node = Node::new(options, convert_contents(contents), self.origin + self.now);
+                Ok((store, node.map_err(|error| error.to_string())?))
+            });
         let (store, node) = match opened {
             Ok(opened) => opened,
-            Err(error) => return self.report_violation(Promise::Durability, format!("machine {index} cannot start: {error}")),
+            Err(error) => {
+                return self.report_violation(Promise::Durability, format!("machine {index} cannot start: {error}"));
+            }
         };
         let (job_queues, storage_queue) = Default::default();
         machine.process = Some(Process { node, store, paused_inputs: None, job_queues, storage_queue });
@@ -243,7 +248,10 @@ impl World {
     }
 
     fn start_write(&mut self, index: MachineIndex) {
-        let duration = self.machines[index].write_duration.mul_f64(self.rng.random_range(0.1..1.0));
+        let machine = &self.machines[index];
+        let request = machine.process.as_ref().and_then(|process| process.storage_queue.front());
+        let is_cached = matches!(request, Some((_, StorageRequest::AppendLog { sync: false, .. })));
+        let duration = machine.write_duration.mul_f64(if is_cached { 0.01 } else { self.rng.random_range(0.1..1.0) });
         self.schedule_process(index, duration, ProcessTimer::StorageFinished);
     }
 
@@ -295,7 +303,9 @@ impl World {
                     self.trigger_fault(index, &event);
                 }
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
-                Output::Exit(reason) => self.report_violation(Promise::Progress, format!("machine {index} exited: {reason}")),
+                Output::Exit(reason) => {
+                    self.report_violation(Promise::Progress, format!("machine {index} exited: {reason}"))
+                }
                 _ => {}
             }
         }
@@ -307,8 +317,14 @@ impl World {
         self.check_message(sender, recipient, &message);
         self.statistics.message_count += 1;
         let (priority, is_running) = (message.get_priority(), self.machines[recipient].is_running());
-        if let Some(time) = self.network.route_message(&mut self.rng, self.now, (sender, recipient), priority, is_running) {
-            self.schedule_process(recipient, time - self.now, ProcessTimer::Message { sender, bytes: message.encode() });
+        if let Some(time) =
+            self.network.route_message(&mut self.rng, self.now, (sender, recipient), priority, is_running)
+        {
+            self.schedule_process(
+                recipient,
+                time - self.now,
+                ProcessTimer::Message { sender, bytes: message.encode() },
+            );
         }
     }
 }

@@ -5,7 +5,11 @@ use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_seed, simulate
 #[test]
 fn keep_every_promise_on_a_thousand_seeds() {
     let (totals, failures) = simulate_seeds(0..1000, Options::default());
-    assert_eq!(failures, [], "replay with `cargo run -p shapeshift-simulator --example simulate -- --trace --first-seed N`");
+    assert_eq!(
+        failures,
+        [],
+        "replay with `cargo run -p shapeshift-simulator --example simulate -- --trace --first-seed N`"
+    );
     let counts = [totals.rotation_count, totals.fault_count, totals.catch_up_count, totals.saved_step_count];
     assert!(counts.iter().all(|count| *count > 1000) && totals.abort_count > 0, "too little happened: {totals:?}");
 }

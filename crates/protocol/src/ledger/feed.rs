@@ -19,6 +19,8 @@ use crate::message::Message;
 /// A snapshot of the ledger, followed by entries.
 const LOG_NAME: &str = "ledger.log";
 const MAX_STORED_ENTRY_COUNT: usize = 256;
+/// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
+const MAX_STORAGE_BACKLOG: u64 = 64;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -44,17 +46,24 @@ pub enum FeedMessage {
 
 /// Reads the ledger from a node's directory. It may be outdated.
 pub fn read_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, DecodeError> {
-    let Some((snapshot, entries)) = contents.logs.get(LOG_NAME).and_then(|records| records.split_first()) else {
-        return Ok(None);
-    };
-    let mut ledger = Ledger::from_bytes(snapshot)?;
-    for record in entries {
-        let entry: Entry = decode_versioned(record)?;
-        if entry.previous_index == ledger.index {
-            ledger.apply_entry(entry.index, &entry.bytes);
+    let mut ledger: Option<Ledger> = None;
+    for record in contents.logs.get(LOG_NAME).into_iter().flatten() {
+        match (decode_versioned(record)?, &mut ledger) {
+            (StoredRecord::Snapshot(bytes), _) => ledger = Some(Ledger::from_bytes(&bytes)?),
+            (StoredRecord::Entry(entry), Some(ledger)) if entry.previous_index == ledger.index => {
+                ledger.apply_entry(entry.index, &entry.bytes);
+            }
+            // A write before this entry has failed.
+            (StoredRecord::Entry(_), _) => {}
         }
     }
-    Ok(Some(ledger))
+    Ok(ledger)
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredRecord {
+    Snapshot(Bytes),
+    Entry(Entry),
 }
 
 pub(crate) struct LedgerFeed {
@@ -95,10 +104,14 @@ impl LedgerFeed {
             self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
         }
         self.stored_entry_count += 1;
-        if self.stored_entry_count > MAX_STORED_ENTRY_COUNT {
+        if environment.get_storage_backlog() > MAX_STORAGE_BACKLOG {
+            self.stored_entry_count = MAX_STORED_ENTRY_COUNT;
+        } else if self.stored_entry_count > MAX_STORED_ENTRY_COUNT {
             self.store_snapshot(environment);
         } else {
-            let record = encode_versioned(entry).into();
+            // A sync must not delay the writes that a commit waits for.
+            let sync = sync && environment.get_storage_backlog() == 0;
+            let record = encode_versioned(&StoredRecord::Entry(entry.clone())).into();
             environment.store(StorageRequest::AppendLog { name: LOG_NAME.to_owned(), record, sync });
         }
         Some(results)
@@ -119,7 +132,7 @@ impl LedgerFeed {
 
     fn store_snapshot(&mut self, environment: &mut Environment) {
         self.stored_entry_count = 0;
-        let records = vec![self.ledger.to_bytes().into()];
+        let records = vec![encode_versioned(&StoredRecord::Snapshot(self.ledger.to_bytes().into())).into()];
         environment.store(StorageRequest::ReplaceLog { name: LOG_NAME.to_owned(), records });
     }
 

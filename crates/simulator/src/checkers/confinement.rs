@@ -38,7 +38,8 @@ impl World {
     pub(crate) fn check_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: &Message) {
         let Some(sender_stage) = self.machines[sender].stage_index else { return };
         let ledger = &self.consensus.ledger;
-        let recipient_stage = ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id));
+        let recipient_stage =
+            ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id));
         let exposure = &mut self.checkers.exposure;
         let is_allowed = match message {
             Message::Step(StepMessage { body: StepBody::Contribution(_) | StepBody::Shard(_), .. })
@@ -53,12 +54,14 @@ impl World {
                 }
                 // The seeds of the first epoch determine initial weights, so they stay within one stage.
                 let is_rotation = self.checkers.saved_models.keys().next().is_some_and(|first| first.epoch < *epoch);
-                recipient_stage.is_some_and(|stage| stage == *boundary_index || (is_rotation && stage + 1 == *boundary_index))
+                recipient_stage
+                    .is_some_and(|stage| stage == *boundary_index || (is_rotation && stage + 1 == *boundary_index))
             }
             _ => true,
         };
         if !is_allowed {
-            let description = format!("stage {sender_stage} sent a secret to machine {recipient} of stage {recipient_stage:?}");
+            let description =
+                format!("stage {sender_stage} sent a secret to machine {recipient} of stage {recipient_stage:?}");
             self.report_violation(Promise::Confinement, description);
         }
     }

@@ -64,8 +64,11 @@ impl World {
 
     fn check_fold(&self, parents: &[Arc<StageState>], stages: &[Arc<StageState>]) -> Result<(), String> {
         let sequence_length = self.scenario.genesis.config.model.sequence_length;
-        let probe = self.scenario.dataset.read_validation_sequences(2, sequence_length).map_err(|error| error.to_string())?;
-        let evaluate = |stages| compute_log_probabilities(stages, &probe.inputs, &probe.targets).map_err(|error| error.to_string());
+        let probe =
+            self.scenario.dataset.read_validation_sequences(2, sequence_length).map_err(|error| error.to_string())?;
+        let evaluate = |stages| {
+            compute_log_probabilities(stages, &probe.inputs, &probe.targets).map_err(|error| error.to_string())
+        };
         let difference = compute_max_difference(&evaluate(parents)?, &evaluate(stages)?);
         if difference > PROBE_TOLERANCE {
             return Err(format!("the fold moved a probe output by {difference}"));

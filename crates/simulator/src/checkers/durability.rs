@@ -41,7 +41,8 @@ impl World {
                 }
             }
             let Some(state) = state.filter(|_| copy_count >= required_count) else {
-                let description = format!("stage {stage_index} has {copy_count} of {required_count} copies of {version:?}");
+                let description =
+                    format!("stage {stage_index} has {copy_count} of {required_count} copies of {version:?}");
                 self.report_violation(Promise::Durability, description);
                 return None;
             };
@@ -67,19 +68,17 @@ impl World {
         machine.backup.get_or_insert_with(|| machine.disk.duplicate_disk());
     }
 
-    /// A damaged disk has recovered once its new process is registered and the saved version is on it again.
+    /// A damaged disk has recovered once a version that the ledger confirmed to its new process is on it.
     pub(super) fn record_recovered_disks(&mut self) {
         for index in 0..self.machines.len() {
             let machine = &self.machines[index];
             let Some(process) = machine.process.as_ref().filter(|_| machine.has_damaged_disk) else { continue };
-            let saved = machine.stage_index.and_then(|stage_index| self.consensus.ledger.get_saved_version(stage_index));
-            let has_state = process.node.get_saved_state().map(|(version, _)| version) == saved;
-            if has_state
-                && process.node.get_status().is_registered
-                && !self.consensus.amnesiac_voters.intersection(&self.consensus.voters).any(|voter| *voter == index)
-                && saved.is_none_or(|saved| self.restore_after_power_loss(index, saved).is_some())
-            {
-                self.machines[index].has_damaged_disk = false;
+            let is_amnesiac = self.consensus.amnesiac_voters.contains(&index) && self.consensus.voters.contains(&index);
+            let has_state = self.consensus.ledger.saved.is_none() || process.node.get_saved_state().is_some();
+            if !is_amnesiac && has_state && process.node.get_status().is_registered {
+                let saved = process.node.get_saved_state().map(|(version, _)| version);
+                self.machines[index].has_damaged_disk =
+                    saved.is_some_and(|saved| self.restore_after_power_loss(index, saved).is_none());
             }
         }
     }

@@ -45,7 +45,8 @@ impl World {
             );
             for (index, machine) in self.machines.iter().enumerate() {
                 let status = machine.process.as_ref().map(|process| process.node.get_status());
-                let summary = status.map(|status| (status.ledger_index, status.held_position, status.is_lead, status.activity));
+                let summary =
+                    status.map(|status| (status.ledger_index, status.held_position, status.is_lead, status.activity));
                 self.trace(index, format_args!("damaged: {}, status: {summary:?}", machine.has_damaged_disk));
             }
             self.report_violation(Promise::Progress, description);
