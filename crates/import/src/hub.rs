@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use hf_hub::api::sync::{ApiBuilder, ApiError};
+use hf_hub::{HFClientSync, HFError};
 
 use crate::ImportError;
 use crate::checkpoint::{INDEX_FILE_NAME, SINGLE_FILE_NAME, list_weight_files};
@@ -11,7 +11,8 @@ use crate::llama_config::{CONFIG_FILE_NAME, read_llama_config};
 const OPTIONAL_FILE_NAMES: [&str; 3] = ["tokenizer_config.json", "generation_config.json", "chat_template.jinja"];
 
 /// Returns `source` if it is a directory. Otherwise downloads the model of that name, with its tokenizer, and returns
-/// its directory in the cache. `HF_HOME` and `HF_ENDPOINT` apply. Blocks until the download ends.
+/// its directory in the cache. `HF_HOME` and `HF_ENDPOINT` apply. Blocks until the download ends, so
+/// asynchronous callers need `spawn_blocking`.
 pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
     if Path::new(source).is_dir() {
         return Ok(source.into());
@@ -20,17 +21,16 @@ pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
         part.starts_with(|character: char| character.is_ascii_alphanumeric())
             && part.chars().all(|character| character.is_ascii_alphanumeric() || "-_.".contains(character))
     };
-    if !source.split_once('/').is_some_and(|(owner, model)| is_valid_part(owner) && is_valid_part(model)) {
-        return Err(ImportError::InvalidSource { name: source.to_owned() });
-    }
-    let create_error = |file_name: &str, error: ApiError| ImportError::Download {
+    let parts = source.split_once('/').filter(|(owner, model)| is_valid_part(owner) && is_valid_part(model));
+    let (owner, model) = parts.ok_or_else(|| ImportError::InvalidSource { name: source.to_owned() })?;
+    let create_error = |file_name: &str, error: HFError| ImportError::Download {
         name: source.to_owned(),
         file_name: file_name.to_owned(),
         reason: error.to_string(),
     };
-    let api = ApiBuilder::from_env().with_retries(3).build().map_err(|error| create_error(CONFIG_FILE_NAME, error))?;
-    let repository = api.model(source.to_owned());
-    let fetch_file = |file_name: &str| repository.get(file_name).map_err(|error| create_error(file_name, error));
+    let repository = HFClientSync::new().map_err(|error| create_error(CONFIG_FILE_NAME, error))?.model(owner, model);
+    let download_file = |file_name: &str| repository.download_file().filename(file_name).send();
+    let fetch_file = |file_name: &str| download_file(file_name).map_err(|error| create_error(file_name, error));
 
     let mut directory = fetch_file(CONFIG_FILE_NAME)?;
     directory.pop();
@@ -38,9 +38,8 @@ pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
     read_llama_config(&directory)?;
     fetch_file("tokenizer.json")?;
     for file_name in OPTIONAL_FILE_NAMES {
-        match repository.get(file_name) {
-            Ok(_) => {}
-            Err(ApiError::RequestError(error)) if matches!(*error, ureq::Error::StatusCode(403 | 404)) => {}
+        match download_file(file_name) {
+            Ok(_) | Err(HFError::EntryNotFound { .. } | HFError::Forbidden { .. }) => {}
             Err(error) => return Err(create_error(file_name, error)),
         }
     }

@@ -10,6 +10,13 @@ pub(crate) fn get_min_task_length(item_value_count: usize) -> usize {
     MIN_TASK_VALUE_COUNT.div_ceil(item_value_count.max(1))
 }
 
+/// Call this in a loop over fixed-size arrays. It keeps LLVM from vectorizing across iterations with gathers, which is
+/// up to ten times slower than vectorizing each array. It emits no instruction.
+#[inline(always)]
+pub(crate) fn prevent_loop_vectorization() {
+    std::hint::black_box(());
+}
+
 /// The upper 16 bits of an `f32`.
 #[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
@@ -87,6 +94,7 @@ pub(crate) fn compute_squared_norm(values: &[f32]) -> f64 {
             let (chunks, remainder) = values.as_chunks::<32>();
             let mut sums = [0.0; 32];
             for chunk in chunks {
+                prevent_loop_vectorization();
                 for (sum, &value) in sums.iter_mut().zip(chunk) {
                     *sum += f64::from(value) * f64::from(value);
                 }

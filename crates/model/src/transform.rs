@@ -8,7 +8,7 @@ use shapeshift_kernels::run_vectorized;
 use zeroize::ZeroizeOnDrop;
 
 use crate::Seed;
-use crate::numeric::{Element, get_min_task_length};
+use crate::numeric::{Element, get_min_task_length, prevent_loop_vectorization};
 use crate::seed::RandomStream;
 
 const LANE_COUNT: usize = 16;
@@ -152,6 +152,7 @@ impl Transform {
                         Factor::Reflection { normal } => reflect_panel(&mut panel[self.width - normal.len()..], normal),
                         Factor::SignedPermutation { source_indices, signs } => {
                             for (lanes, (&index, &sign)) in scratch.iter_mut().zip(source_indices.iter().zip(signs)) {
+                                prevent_loop_vectorization();
                                 *lanes = panel[index].scale(sign);
                             }
                             std::mem::swap(panel, scratch);
@@ -197,9 +198,11 @@ fn sample_signed_permutation(stream: &mut RandomStream, width: usize) -> Factor 
 fn reflect_panel(panel: &mut [Lanes], normal: &[f64]) {
     let mut projection = Lanes::default();
     for (lanes, &component) in panel.iter().zip(normal) {
+        prevent_loop_vectorization();
         projection = lanes.multiply_add(component, projection);
     }
     for (lanes, &component) in panel.iter_mut().zip(normal) {
+        prevent_loop_vectorization();
         *lanes = projection.multiply_add(-component, *lanes);
     }
 }
@@ -213,6 +216,7 @@ fn apply_hadamard(panel: &mut [Lanes]) {
             let (lower, upper) = group.split_at_mut(2 * stride);
             let ((first, second), (third, fourth)) = (lower.split_at_mut(stride), upper.split_at_mut(stride));
             for ((first, second), (third, fourth)) in first.iter_mut().zip(second).zip(third.iter_mut().zip(fourth)) {
+                prevent_loop_vectorization();
                 let (lower_sum, lower_difference) = first.compute_butterfly(*second);
                 let (upper_sum, upper_difference) = third.compute_butterfly(*fourth);
                 (*first, *third) = lower_sum.scale(0.5).compute_butterfly(upper_sum.scale(0.5));

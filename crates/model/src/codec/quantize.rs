@@ -6,7 +6,7 @@
 use shapeshift_kernels::run_vectorized;
 
 use crate::ModelError;
-use crate::numeric::{Bf16, are_all_finite};
+use crate::numeric::{Bf16, are_all_finite, prevent_loop_vectorization};
 
 /// The bit width that leaves values uncompressed.
 pub(super) const UNCOMPRESSED_BITS: u8 = 32;
@@ -68,14 +68,11 @@ fn quantize_rows_with<const BITS: usize>(values: &[f32], row_width: usize, bytes
     for (row, encoded_row) in values.chunks_exact(row_width).zip(encoded_rows) {
         let (chunks, remainder) = row.as_chunks::<CHUNK_LENGTH>();
         // Integer order equals magnitude order, with NaN above infinity.
-        let get_magnitude = |value: &f32| value.to_bits() & 0x7fff_ffff;
-        let mut maxima = [remainder.iter().map(get_magnitude).fold(0, u32::max); CHUNK_LENGTH];
-        for chunk in chunks {
-            for (maximum, value) in maxima.iter_mut().zip(chunk) {
-                *maximum = get_magnitude(value).max(*maximum);
-            }
+        let mut maximum = 0;
+        for value in row {
+            maximum = maximum.max(value.to_bits() & 0x7fff_ffff);
         }
-        let maximum = f32::from_bits(maxima.iter().copied().fold(0, u32::max).min(f32::INFINITY.to_bits()));
+        let maximum = f32::from_bits(maximum.min(f32::INFINITY.to_bits()));
         // Rounding the scale up keeps every code in range.
         let scale = Bf16((((maximum / max_code).to_bits() + 0xffff) >> 16) as u16);
         let inverse_scale = if scale.to_f32().is_normal() { 1.0 / scale.to_f32() } else { 0.0 };
@@ -83,6 +80,7 @@ fn quantize_rows_with<const BITS: usize>(values: &[f32], row_width: usize, bytes
         header.copy_from_slice(&scale.0.to_le_bytes());
         let (chunk_codes, remainder_codes) = codes.split_at_mut(chunks.len() * 4 * BITS);
         for (chunk, packed) in chunks.iter().zip(chunk_codes.chunks_exact_mut(4 * BITS)) {
+            prevent_loop_vectorization();
             pack_chunk::<BITS>(chunk, inverse_scale, packed);
         }
         if !remainder.is_empty() {
@@ -104,6 +102,7 @@ fn dequantize_rows_with<const BITS: usize>(bytes: &[u8], row_width: usize, value
         let (chunks, remainder) = row.as_chunks_mut::<CHUNK_LENGTH>();
         let (chunk_codes, remainder_codes) = codes.split_at(chunks.len() * 4 * BITS);
         for (chunk, packed) in chunks.iter_mut().zip(chunk_codes.chunks_exact(4 * BITS)) {
+            prevent_loop_vectorization();
             *chunk = unpack_chunk::<BITS>(packed, scale);
         }
         if !remainder.is_empty() {
