@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::admission::Gate;
+use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::{PublicKey, SecretKey};
 use crate::io::{Job, JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, StorageRequest};
@@ -89,6 +90,11 @@ impl Environment {
         self.next_request_id += 1;
         self.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
         self.next_request_id
+    }
+
+    /// Replaces the log `name` with one record, which thereby has a checksum.
+    pub fn store_record(&mut self, name: &str, value: &impl serde::Serialize) {
+        self.store(StorageRequest::ReplaceLog { name: name.to_owned(), records: vec![encode_versioned(value).into()] });
     }
 
     /// The number of storage requests that the driver has not answered.

@@ -50,6 +50,13 @@ pub struct StoredContents {
     pub logs: BTreeMap<String, Vec<Bytes>>,
 }
 
+impl StoredContents {
+    /// Reads the first record of the log `name`, unless it is missing or corrupt.
+    pub(crate) fn read_record<T: serde::de::DeserializeOwned>(&self, name: &str) -> Option<T> {
+        crate::encoding::decode_versioned(self.logs.get(name)?.first()?).ok()
+    }
+}
+
 /// Something that happened.
 pub enum Input {
     Tick,

@@ -9,14 +9,13 @@ use rand::seq::SliceRandom;
 use super::invitation::{InvitationError, InvitationToken, Redemption};
 use super::message::AdmissionMessage;
 use crate::context::Environment;
-use crate::encoding::{decode_versioned, encode_versioned};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
-use crate::io::{ExitReason, Output, StorageRequest, StoredContents};
+use crate::io::{ExitReason, Output, StoredContents};
 use crate::ledger::Ledger;
 use crate::status::Status;
 
-const INVITATION_FILE_NAME: &str = "invitation";
+const INVITATION_FILE_NAME: &str = "invitation.log";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A source that is itself still joining does not answer, so the ledger request is repeated sooner.
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -28,7 +27,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Reads the invitation with which a node joined from its directory.
 pub fn read_stored_invitation(contents: &StoredContents) -> Option<InvitationToken> {
-    decode_versioned(contents.files.get(INVITATION_FILE_NAME)?).ok()
+    contents.read_record(INVITATION_FILE_NAME)
 }
 
 /// Keeps `invitation` for restarts.

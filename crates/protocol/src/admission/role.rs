@@ -19,15 +19,14 @@ use super::signer::Signer;
 use super::state::Standing;
 use super::voter_chain::VOTER_SET_DOMAIN;
 use crate::context::Context;
-use crate::encoding::{decode_versioned, encode_versioned};
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
-use crate::io::{StorageRequest, StoredContents};
+use crate::io::StoredContents;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Message;
 use crate::status::Status;
 
-const CERTIFICATE_FILE_NAME: &str = "certificate";
+const CERTIFICATE_FILE_NAME: &str = "certificate.log";
 /// Proposals and requests can be lost. They are repeated at this interval until they have had their effect.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Issuing a certificate takes several round trips, and a second when a voter is down.
@@ -80,8 +79,7 @@ pub(super) fn take_timeout(timer: &mut Option<Instant>, now: Instant, interval: 
 
 impl AdmissionRole {
     pub fn new(context: &mut Context, redemption: Option<Redemption>, contents: &StoredContents) -> Self {
-        let stored = contents.files.get(CERTIFICATE_FILE_NAME).and_then(|bytes| decode_versioned(bytes).ok());
-        let stored: Option<Certificate> = stored;
+        let stored = contents.read_record::<Certificate>(CERTIFICATE_FILE_NAME);
         let voter = (context.stage_index == 0).then(|| Voter {
             draw: DrawVoter::default(),
             issuer: Issuer::default(),
@@ -189,8 +187,7 @@ impl AdmissionRole {
         let certificate = Certificate { stage_index: context.stage_index, redemption, attestation };
         let result = context.accept_certificate(context.member_id, &certificate);
         if result.is_ok() {
-            let contents = encode_versioned(&certificate).into();
-            context.environment.store(StorageRequest::WriteFile { name: CERTIFICATE_FILE_NAME.to_owned(), contents });
+            context.environment.store_record(CERTIFICATE_FILE_NAME, &certificate);
             self.certificate = Some(certificate);
             self.send_certificates(context);
         }

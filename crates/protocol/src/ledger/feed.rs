@@ -132,8 +132,7 @@ impl LedgerFeed {
 
     fn store_snapshot(&mut self, environment: &mut Environment) {
         self.stored_entry_count = 0;
-        let records = vec![encode_versioned(&StoredRecord::Snapshot(self.ledger.to_bytes().into())).into()];
-        environment.store(StorageRequest::ReplaceLog { name: LOG_NAME.to_owned(), records });
+        environment.store_record(LOG_NAME, &StoredRecord::Snapshot(self.ledger.to_bytes().into()));
     }
 
     /// Pulls from `peer` if its ledger is ahead and no request is outstanding.

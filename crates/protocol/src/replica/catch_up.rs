@@ -294,8 +294,7 @@ impl CatchUp {
             }
         } else if chain.get_tip_version().is_none() && !chain.is_deriving() && context.ledger.is_replica(sender) {
             let header = DownloadRecord::Header { version, chunk_digests: chunk_digests.clone() };
-            let records = vec![encode_versioned(&header).into()];
-            context.environment.store(StorageRequest::ReplaceLog { name: DOWNLOAD_LOG_NAME.to_owned(), records });
+            context.environment.store_record(DOWNLOAD_LOG_NAME, &header);
             let mut download = Download::new(chunk_digests);
             download.add_source(sender, context.now);
             let byte_count = download.get_progress(context.now).total_bytes;

@@ -1,6 +1,6 @@
 //! Distributes the secret seeds of a rotation and starts the fold.
 //!
-//! The lead of the stage after a boundary draws its seed. Several leads may propose; the ledger records the first
+//! The lead of the stage after a boundary draws its seed. If that fails, others propose; the ledger records the first
 //! commitment that a quorum on both sides holds, and only that seed is folded.
 
 use std::collections::BTreeMap;
@@ -23,6 +23,8 @@ use crate::message::Message;
 use crate::version::{Digest, Position};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// While a boundary has no commitment, the next replica also proposes after each such period.
+const PROPOSER_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUESTED_PEER_COUNT: usize = 4;
 /// An agreed seed that no peer supplies for this long is reported as lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,6 +42,7 @@ struct PendingFold {
     is_initial: bool,
     is_frozen: bool,
     commitments: Option<Vec<Digest>>,
+    start_time: Instant,
     resend_time: Option<Instant>,
     missing_since: Option<Instant>,
 }
@@ -63,6 +66,7 @@ impl SeedExchange {
                 is_initial: ledger.saved.is_none(),
                 is_frozen: rotation.is_frozen,
                 commitments: None,
+                start_time: context.now,
                 resend_time: None,
                 missing_since: None,
             });
@@ -121,8 +125,12 @@ impl SeedExchange {
             commitment.is_some_and(|agreed| self.find_seed(epoch, *boundary_index, agreed).is_none())
         };
         let missing_boundaries: Vec<_> = ledger.get_seed_boundaries(context.stage_index).filter(is_missing).collect();
-        let must_propose = is_lead && get_agreed_commitment(ledger, context.stage_index).is_none();
         let Some(fold) = self.fold.as_mut().filter(|_| context.is_registered()) else { return };
+        let replicas = &ledger.replicas[context.stage_index];
+        let turn = ((now - fold.start_time).as_millis() / PROPOSER_TIMEOUT.as_millis()) as usize;
+        let is_backup =
+            turn > 0 && replicas.iter().cycle().nth(turn % replicas.len().max(1)) == Some(&context.member_id);
+        let must_propose = (is_lead || is_backup) && get_agreed_commitment(ledger, context.stage_index).is_none();
         fold.missing_since = (!missing_boundaries.is_empty()).then(|| fold.missing_since.unwrap_or(now));
         let is_due = fold.resend_time.is_none_or(|time| now - time >= RESEND_INTERVAL);
         if !is_due || (!must_propose && missing_boundaries.is_empty()) {
