@@ -32,8 +32,7 @@ pub fn read_stored_invitation(contents: &StoredContents) -> Option<InvitationTok
 
 /// Keeps `invitation` for restarts.
 pub(crate) fn store_invitation(environment: &mut Environment, invitation: &InvitationToken) {
-    let contents = encode_versioned(invitation).into();
-    environment.store(StorageRequest::WriteFile { name: INVITATION_FILE_NAME.to_owned(), contents });
+    environment.store_record(INVITATION_FILE_NAME, &invitation);
 }
 
 enum Progress {
