@@ -1,1 +1,36 @@
-//! Runs the protocol state machines on sockets, disks and threads.
+//! Runs the protocol's state machine on sockets, disks and threads. It contains no policy.
+//!
+//! [`StartedNode`] is one node. Its event loop shares a thread with the network, and hands blocking work to one thread
+//! per job lane and one storage thread. [`NodeHandle`] reaches it from the same process, and [`control`] from another.
+
+mod breakpoint;
+mod capacity;
+mod compute;
+mod consensus;
+pub mod control;
+mod dataset;
+mod directory;
+mod disk;
+mod driver;
+mod error;
+mod handle;
+mod history;
+mod resources;
+mod rolling_file;
+mod settings;
+mod stage_zero;
+mod start;
+mod stopped;
+mod transport;
+
+pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
+pub use capacity::check_capacity;
+pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
+pub use error::NodeError;
+pub use handle::{NodeHandle, NodeMetrics, NodeStatus};
+pub use history::{HistoryReader, HistoryRecord, get_unix_seconds};
+pub use resources::get_peak_memory_bytes;
+pub use rolling_file::RollingFile;
+pub use settings::{Limits, NodeSettings, Supervision};
+pub use start::{StartOptions, StartedNode};
+pub use stopped::StoppedNode;

@@ -1,0 +1,130 @@
+//! Compute threads: one priority queue and one worker for each job lane.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use shapeshift_protocol::io::{Input, Job, JobLane, JobPriority};
+
+use crate::handle::NodeHandle;
+
+/// Added to the nice value of compute threads, so that the network thread runs first on a busy machine.
+#[cfg(target_os = "linux")]
+const COMPUTE_NICE_INCREMENT: i32 = 5;
+
+/// Runs jobs off the event loop and feeds their results back to it. The protocol bounds the queued jobs.
+pub(crate) struct ComputePool {
+    lanes: BTreeMap<JobLane, Arc<JobQueue<Job>>>,
+    thread_count: NonZeroUsize,
+    slowdown: f64,
+    handle: NodeHandle,
+}
+
+impl ComputePool {
+    /// Each job may use `thread_count` threads, and is stretched to `slowdown` times its duration.
+    pub fn new(thread_count: NonZeroUsize, slowdown: f64, handle: NodeHandle) -> Self {
+        Self { lanes: BTreeMap::new(), thread_count, slowdown, handle }
+    }
+
+    /// Queues `job`. A lane's threads start with its first job.
+    pub fn submit_job(&mut self, job: Job) -> io::Result<()> {
+        if !self.lanes.contains_key(&job.lane) {
+            self.lanes.insert(job.lane, self.start_lane(job.lane)?);
+        }
+        self.lanes[&job.lane].push_job(job.priority, job);
+        Ok(())
+    }
+
+    fn start_lane(&self, lane: JobLane) -> io::Result<Arc<JobQueue<Job>>> {
+        let queue = Arc::new(JobQueue::<Job>::default());
+        let (worker_queue, handle) = (queue.clone(), self.handle.clone());
+        let (thread_count, slowdown) = (self.thread_count.get(), self.slowdown);
+        std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
+            lower_thread_priority();
+            // A pool shared between lanes could make a forward pass steal, and wait for, a whole fold.
+            let _pool = rayon::ThreadPoolBuilder::new()
+                .num_threads(thread_count)
+                .use_current_thread()
+                .build()
+                .inspect_err(|error| tracing::warn!(%error, thread_count, "cannot start compute threads"));
+            while let Some(job) = worker_queue.wait_for_job() {
+                let start_time = Instant::now();
+                let mut result = job.run();
+                if slowdown > 1.0 {
+                    std::thread::sleep(start_time.elapsed().mul_f64(slowdown - 1.0));
+                }
+                result.duration = start_time.elapsed();
+                handle.send_input(Input::JobFinished(result));
+            }
+        })?;
+        Ok(queue)
+    }
+}
+
+impl Drop for ComputePool {
+    fn drop(&mut self) {
+        self.lanes.values().for_each(|queue| queue.close());
+    }
+}
+
+/// On Linux the nice value belongs to the thread, and threads that it starts inherit it.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(COMPUTE_NICE_INCREMENT);
+}
+
+/// A blocking queue that is ordered by priority, then by arrival. `None` means closed.
+struct JobQueue<T> {
+    jobs: Mutex<Option<BTreeMap<JobPriority, VecDeque<T>>>>,
+    changed: Condvar,
+}
+
+impl<T> Default for JobQueue<T> {
+    fn default() -> Self {
+        Self { jobs: Mutex::new(Some(BTreeMap::new())), changed: Condvar::new() }
+    }
+}
+
+impl<T> JobQueue<T> {
+    fn push_job(&self, priority: JobPriority, job: T) {
+        if let Some(jobs) = self.jobs.lock().as_mut() {
+            jobs.entry(priority).or_default().push_back(job);
+        }
+        self.changed.notify_one();
+    }
+
+    fn wait_for_job(&self) -> Option<T> {
+        let mut jobs = self.jobs.lock();
+        loop {
+            if let Some(job) = jobs.as_mut()?.values_mut().find_map(VecDeque::pop_front) {
+                return Some(job);
+            }
+            self.changed.wait(&mut jobs);
+        }
+    }
+
+    fn close(&self) {
+        *self.jobs.lock() = None;
+        self.changed.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn orders_jobs_by_priority_then_arrival() {
+        let queue = JobQueue::default();
+        let priorities = [JobPriority::Deferred, JobPriority::CriticalPath, JobPriority::CriticalPath];
+        for (index, priority) in priorities.into_iter().chain([JobPriority::Interactive]).enumerate() {
+            queue.push_job(priority, index);
+        }
+        assert_eq!([(); 4].map(|()| queue.wait_for_job().unwrap()), [3, 1, 2, 0]);
+        queue.close();
+        assert_eq!(queue.wait_for_job(), None);
+    }
+}

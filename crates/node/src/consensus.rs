@@ -1,0 +1,72 @@
+//! Runs the ledger on the consensus crate.
+
+use std::sync::Arc;
+
+use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, Role, StateMachine};
+use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input};
+use shapeshift_protocol::ledger::{Entry, Ledger};
+use shapeshift_storage::OsFileSystem;
+
+use crate::driver::Driver;
+use crate::error::NodeError;
+
+/// Consensus keeps its own copy of the ledger, from which it takes snapshots.
+struct LedgerMachine(Ledger);
+
+impl StateMachine for LedgerMachine {
+    fn apply(&mut self, index: u64, command: &[u8]) {
+        self.0.apply_entry(index, command);
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        self.0.to_bytes()
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
+        self.0 = Ledger::from_bytes(snapshot).map_err(|error| error.to_string())?;
+        Ok(())
+    }
+}
+
+/// Starts this node's member. It sends its messages directly, without passing through the event loop.
+pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<Consensus, NodeError> {
+    let generation = Generation::from_genesis(genesis.voters.iter().map(|voter| voter.public_key.0));
+    let config = ConsensusConfig::new(driver.identity.0, generation);
+    let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(driver.directory.get_consensus_path())?);
+    let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
+    let handle_event = move |event| {
+        let event = match event {
+            Event::Send { peer, bytes } => return transport.send_consensus_message(PublicKey(peer), &bytes),
+            Event::Committed { previous_index, index, bytes } => {
+                ConsensusEvent::Committed(Entry { previous_index, index, bytes })
+            }
+            Event::Restored { snapshot, .. } => ConsensusEvent::Restored(snapshot),
+            Event::Leader { peer, term } => ConsensusEvent::Leader { peer: peer.map(PublicKey), term },
+        };
+        handle.send_input(Input::Consensus(event));
+    };
+    Ok(Consensus::start(config, file_system, LedgerMachine(Ledger::new(genesis)), handle_event)?)
+}
+
+pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {
+    match request {
+        ConsensusRequest::Propose(command) => consensus.propose(command),
+        ConsensusRequest::SetVoters(voters) => consensus.set_voters(voters.iter().map(|voter| voter.0).collect()),
+        ConsensusRequest::SetWitnessedIndex(index) => consensus.set_witnessed_index(index),
+    }
+}
+
+/// Says why this member takes no part in consensus, if it does not.
+pub(crate) fn get_wait_reason(consensus: &Consensus) -> Option<String> {
+    let status = consensus.get_status();
+    match status.role {
+        Role::Suspended(reason) => Some(format!("consensus is suspended on this node: {reason}")),
+        Role::Inquiring if !status.awaited_peers.is_empty() => {
+            let peers: Vec<_> = status.awaited_peers.into_iter().map(PublicKey).collect();
+            Some(format!("consensus is waiting for the voters {peers:?}"))
+        }
+        _ => None,
+    }
+}

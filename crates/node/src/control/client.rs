@@ -1,0 +1,69 @@
+//! A command's end of the control channel.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use shapeshift_protocol::version::Position;
+
+use super::{Connection, ControlRequest};
+use crate::error::NodeError;
+use crate::handle::NodeStatus;
+
+/// How long a node may take for a request that involves no other node. A stopped process never answers.
+const LOCAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One request to the node that runs in a directory.
+pub struct ControlClient {
+    connection: Connection,
+    directory: PathBuf,
+}
+
+impl ControlClient {
+    /// Sends `request`. Dropping the client cancels it.
+    pub async fn send_request(directory: &Path, request: &ControlRequest) -> Result<Self, NodeError> {
+        let directory = directory.to_owned();
+        match Connection::connect(&directory).await {
+            Ok(connection) => {
+                let mut client = Self { connection, directory };
+                client.connection.write_frame(request).await.map_err(|error| client.describe_error(error))?;
+                Ok(client)
+            }
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {
+                Err(NodeError::NotRunning { directory, error })
+            }
+            Err(error) => Err(NodeError::describe_io("connect to the node in", &directory)(error)),
+        }
+    }
+
+    /// Waits for the next reply.
+    pub async fn read_reply<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<T, NodeError> {
+        let reply = tokio::time::timeout(timeout, self.connection.read_frame::<Result<T, String>>()).await;
+        let reply =
+            reply.unwrap_or_else(|_| Err(io::Error::new(ErrorKind::TimedOut, format!("no reply in {timeout:?}"))));
+        reply.map_err(|error| self.describe_error(error))?.map_err(NodeError::Refused)
+    }
+
+    /// Sends a request that the node answers by itself, and returns the reply.
+    pub async fn query_node<T: DeserializeOwned>(directory: &Path, request: &ControlRequest) -> Result<T, NodeError> {
+        Self::send_request(directory, request).await?.read_reply(LOCAL_REQUEST_TIMEOUT).await
+    }
+
+    /// Returns the node's status.
+    pub async fn get_status(directory: &Path) -> Result<NodeStatus, NodeError> {
+        Self::query_node(directory, &ControlRequest::GetStatus).await
+    }
+
+    /// Returns the node's saved stage as a `safetensors` file.
+    pub async fn export_stage(directory: &Path) -> Result<(Position, Vec<u8>), NodeError> {
+        let mut client = Self::send_request(directory, &ControlRequest::ExportStage).await?;
+        let (position, byte_count) = client.read_reply(6 * LOCAL_REQUEST_TIMEOUT).await?;
+        let bytes = client.connection.read_bytes(byte_count).await.map_err(|error| client.describe_error(error))?;
+        Ok((position, bytes))
+    }
+
+    fn describe_error(&self, error: io::Error) -> NodeError {
+        NodeError::describe_io("query the node in", &self.directory)(error)
+    }
+}

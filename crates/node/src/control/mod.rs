@@ -1,0 +1,25 @@
+//! The control channel between commands and a running node.
+
+mod client;
+mod server;
+mod socket;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_network::LinkConditions;
+
+pub use self::client::ControlClient;
+pub(crate) use self::server::serve_control;
+pub use self::socket::{Connection, Listener};
+
+/// One connection carries one request. The node answers with frames of `Result<T, String>`.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// Answered by a [`crate::NodeStatus`].
+    GetStatus,
+    /// Answered by a [`crate::NodeStatus`] without the list of stages, whose size grows with the run.
+    GetBriefStatus,
+    /// Answered by the saved version's position, followed by its `safetensors` file as raw bytes.
+    ExportStage,
+    /// Changes the emulated link, including its side of a partition. Answered by `()`.
+    SetLinkConditions(LinkConditions),
+}

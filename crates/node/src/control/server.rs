@@ -1,0 +1,56 @@
+//! The node's end of the control channel.
+
+use std::io;
+
+use serde::Serialize;
+
+use super::{Connection, ControlRequest, Listener};
+use crate::dataset::run_blocking;
+use crate::error::NodeError;
+use crate::handle::NodeHandle;
+
+/// Serves requests until the task is dropped.
+pub(crate) async fn serve_control(listener: Listener, handle: NodeHandle) {
+    loop {
+        let (mut connection, handle) = (listener.accept().await, handle.clone());
+        tokio::spawn(async move {
+            if let Err(error) = serve_request(&mut connection, &handle).await {
+                tracing::debug!(%error, "control connection failed");
+            }
+        });
+    }
+}
+
+async fn serve_request(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
+    match connection.read_frame().await? {
+        ControlRequest::GetStatus => write_reply(connection, handle.get_status().await).await,
+        ControlRequest::GetBriefStatus => {
+            let mut reply = handle.get_status().await;
+            reply.iter_mut().for_each(|reply| reply.status.stages.clear());
+            write_reply(connection, reply).await
+        }
+        ControlRequest::ExportStage => export_stage(connection, handle).await,
+        ControlRequest::SetLinkConditions(conditions) => {
+            let reply = handle.call_driver(move |driver| driver.transport.network.set_link_conditions(conditions));
+            write_reply(connection, reply.await.and_then(|result| Ok(result?))).await
+        }
+    }
+}
+
+async fn write_reply<T: Serialize>(connection: &mut Connection, reply: Result<T, NodeError>) -> io::Result<()> {
+    connection.write_frame(&reply.map_err(|error| error.to_string())).await
+}
+
+async fn export_stage(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
+    let saved = handle.call_driver(|driver| driver.node.get_saved_state()).await;
+    let missing = || NodeError::Refused("the node does not hold the saved version of its stage yet".into());
+    match saved.and_then(|saved| saved.ok_or_else(missing)) {
+        Ok((version, state)) => {
+            let position = version.position;
+            let bytes = run_blocking(move || state.to_safetensors(position.step, position.epoch)).await;
+            write_reply(connection, Ok((position, bytes.len()))).await?;
+            connection.write_bytes(&bytes).await
+        }
+        Err(error) => write_reply::<()>(connection, Err(error)).await,
+    }
+}

@@ -1,0 +1,96 @@
+//! The layout of a node's directory.
+
+use std::fs::{DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::NodeError;
+
+/// The paths within one node's directory.
+#[derive(Clone, Debug)]
+pub struct NodeDirectory(pub PathBuf);
+
+impl NodeDirectory {
+    /// The [`crate::NodeSettings`]. This file marks the directory as a node's.
+    pub fn get_settings_path(&self) -> PathBuf {
+        self.0.join("node.json")
+    }
+
+    /// The identity's secret key.
+    pub fn get_key_path(&self) -> PathBuf {
+        self.0.join("identity.key")
+    }
+
+    /// The genesis of a first voter.
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.0.join("genesis.json")
+    }
+
+    /// The stage's versions and the copy of the ledger.
+    pub fn get_state_path(&self) -> PathBuf {
+        self.0.join("state")
+    }
+
+    /// A voter's consensus log.
+    pub fn get_consensus_path(&self) -> PathBuf {
+        self.0.join("consensus")
+    }
+
+    /// The token shards that a replica of stage 0 has fetched.
+    pub fn get_dataset_path(&self) -> PathBuf {
+        self.0.join("dataset")
+    }
+
+    /// The protocol events, as JSON Lines.
+    pub fn get_history_path(&self) -> PathBuf {
+        self.0.join("events.jsonl")
+    }
+
+    /// The structured log, as JSON Lines.
+    pub fn get_log_path(&self) -> PathBuf {
+        self.0.join("log.jsonl")
+    }
+}
+
+/// Creates `directory` and its missing ancestors, accessible only to their owner.
+pub fn create_private_directory(directory: &Path) -> Result<(), NodeError> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    result.map_err(NodeError::describe_io("create directory", directory))
+}
+
+/// Reads and parses a JSON file.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
+    let bytes = std::fs::read(path).map_err(NodeError::describe_io("read", path))?;
+    serde_json::from_slice(&bytes)
+        .map_err(|error| NodeError::InvalidFile { path: path.to_owned(), reason: error.to_string() })
+}
+
+/// Writes `value` like [`write_private_file`].
+pub fn write_json<T: Serialize>(path: &Path, value: &T) -> Result<(), NodeError> {
+    let text = serde_json::to_string_pretty(value).map_err(io::Error::from);
+    write_private_file(path, (text.map_err(NodeError::describe_io("encode", path))? + "\n").as_bytes())
+}
+
+/// Replaces `path` atomically and durably with a file that only its owner can read. Equal contents are not rewritten,
+/// so that a restart needs neither free space nor a sync.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<(), NodeError> {
+    let has_equal_length = path.metadata().is_ok_and(|metadata| metadata.len() == contents.len() as u64);
+    if has_equal_length && std::fs::read(path).is_ok_and(|existing| existing == contents) {
+        return Ok(());
+    }
+    let temporary_path = path.with_added_extension("partial");
+    let replace_file = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        file.write_all(contents)?;
+        file.sync_data()?;
+        std::fs::rename(&temporary_path, path)?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")))?.sync_all()
+    };
+    replace_file()
+        .inspect_err(|_| drop(std::fs::remove_file(&temporary_path)))
+        .map_err(NodeError::describe_io("write", path))
+}

@@ -1,0 +1,119 @@
+//! The storage thread, which runs the protocol's requests in order.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::mpsc;
+
+use shapeshift_protocol::io::{Input, StorageRequest, StoredContents};
+use shapeshift_storage::{Contents, FileSystem, Store};
+
+use crate::handle::NodeHandle;
+
+/// The sending side of the storage thread. The thread ends once this is dropped and its queue is empty.
+pub(crate) struct StorageThread(mpsc::Sender<(u64, StorageRequest)>);
+
+impl StorageThread {
+    /// Starts the thread. Writes that would take the stored bytes above `byte_limit` fail like on a full disk.
+    pub fn start<F: FileSystem + Send + 'static>(
+        store: Store<F>,
+        contents: &StoredContents,
+        byte_limit: Option<u64>,
+        handle: NodeHandle,
+    ) -> io::Result<Self> {
+        let (sender, receiver) = mpsc::channel();
+        let mut store = LimitedStore::new(store, contents, byte_limit.unwrap_or(u64::MAX));
+        std::thread::Builder::new().name("storage".into()).spawn(move || {
+            for (request_id, request) in receiver {
+                handle.send_input(Input::StorageFinished { request_id, result: store.execute_request(request) });
+            }
+        })?;
+        Ok(Self(sender))
+    }
+
+    pub fn submit_request(&self, request_id: u64, request: StorageRequest) {
+        let _ = self.0.send((request_id, request));
+    }
+}
+
+/// Converts a directory's contents to the protocol's type.
+pub(crate) fn convert_contents(contents: Contents) -> StoredContents {
+    for name in &contents.truncated_logs {
+        tracing::warn!(name, "discarded the invalid end of a log");
+    }
+    StoredContents { files: contents.files, logs: contents.logs }
+}
+
+/// A store that counts the payload bytes of each file.
+struct LimitedStore<F> {
+    store: Store<F>,
+    byte_counts: BTreeMap<String, u64>,
+    byte_limit: u64,
+}
+
+fn count_bytes(records: &[bytes::Bytes]) -> u64 {
+    records.iter().map(|record| record.len() as u64).sum()
+}
+
+impl<F: FileSystem> LimitedStore<F> {
+    fn new(store: Store<F>, contents: &StoredContents, byte_limit: u64) -> Self {
+        let files = contents.files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
+        let logs = contents.logs.iter().map(|(name, records)| (name.clone(), count_bytes(records)));
+        Self { store, byte_counts: files.chain(logs).collect(), byte_limit }
+    }
+
+    fn execute_request(&mut self, request: StorageRequest) -> Result<(), String> {
+        match request {
+            StorageRequest::WriteFile { name, contents } => {
+                self.check_limit(&name, contents.len() as u64)?;
+                self.store.write_file(&name, &contents).map_err(|error| error.to_string())?;
+                self.byte_counts.insert(name, contents.len() as u64);
+            }
+            StorageRequest::ReplaceLog { name, records } => {
+                self.check_limit(&name, count_bytes(&records))?;
+                self.store.replace_log(&name, &records).map_err(|error| error.to_string())?;
+                self.byte_counts.insert(name, count_bytes(&records));
+            }
+            StorageRequest::AppendLog { name, record, sync } => {
+                self.check_limit(&name, record.len() as u64)?;
+                self.store.append_log(&name, &record, sync).map_err(|error| error.to_string())?;
+                *self.byte_counts.entry(name).or_default() += record.len() as u64;
+            }
+            StorageRequest::Delete { name } => {
+                self.store.delete(&name).map_err(|error| error.to_string())?;
+                self.byte_counts.remove(&name);
+            }
+        }
+        Ok(())
+    }
+
+    /// A replaced file exists beside its replacement until the rename, so both count.
+    fn check_limit(&self, name: &str, added_bytes: u64) -> Result<(), String> {
+        let used_bytes: u64 = self.byte_counts.values().sum();
+        if used_bytes + added_bytes <= self.byte_limit {
+            return Ok(());
+        }
+        Err(format!(
+            "cannot write {added_bytes} bytes to {name}: {used_bytes} of the {} bytes of --max-disk are in use",
+            self.byte_limit
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shapeshift_storage::OsFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn refuses_writes_beyond_the_limit_until_space_is_freed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
+        let mut store = LimitedStore::new(store, &convert_contents(contents), 100);
+        let create_write = |name: &str| StorageRequest::WriteFile { name: name.into(), contents: vec![0; 60].into() };
+        store.execute_request(create_write("first")).unwrap();
+        assert!(store.execute_request(create_write("second")).unwrap_err().contains("--max-disk"));
+        store.execute_request(StorageRequest::Delete { name: "first".into() }).unwrap();
+        store.execute_request(create_write("second")).unwrap();
+    }
+}

@@ -1,0 +1,196 @@
+//! The event loop: feeds the state machine and carries out its outputs.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use shapeshift_model::Seed;
+use shapeshift_network::{Incoming, Priority};
+use shapeshift_protocol::Node;
+use shapeshift_protocol::event::Event;
+use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL};
+use shapeshift_protocol::message::Message;
+use shapeshift_storage::DiskEmulator;
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+
+use crate::breakpoint::Breakpoints;
+use crate::compute::ComputePool;
+use crate::consensus;
+use crate::directory::NodeDirectory;
+use crate::disk::StorageThread;
+use crate::error::NodeError;
+use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
+use crate::history::HistoryWriter;
+use crate::resources::get_peak_memory_bytes;
+use crate::settings::NodeSettings;
+use crate::stage_zero::StageZero;
+use crate::transport::Transport;
+
+/// Link statistics and addresses are sampled once in this many ticks.
+const LINK_SAMPLE_TICK_COUNT: u64 = 5;
+
+pub(crate) struct Driver {
+    pub node: Node,
+    pub identity: PublicKey,
+    pub directory: NodeDirectory,
+    pub settings: NodeSettings,
+    pub handle: NodeHandle,
+    pub commands: mpsc::UnboundedReceiver<Command>,
+    pub messages: mpsc::Receiver<Incoming>,
+    pub transport: Transport,
+    pub compute: ComputePool,
+    pub storage: StorageThread,
+    pub disk_emulator: DiskEmulator,
+    pub history: HistoryWriter,
+    pub breakpoints: Breakpoints,
+    pub addresses: Vec<String>,
+    pub state: DriverState,
+}
+
+/// The parts of a [`Driver`] that start empty.
+#[derive(Default)]
+pub(crate) struct DriverState {
+    pub stage_zero: Option<StageZero>,
+    pub failure: Option<NodeError>,
+    incompatibility: Option<String>,
+    malformed_message_count: u64,
+    tick_count: u64,
+}
+
+impl Driver {
+    /// Runs until the node has left or failed.
+    ///
+    /// The loop shares the network's thread, so that a message costs no wake-up. A member of stage 0 moves the loop to
+    /// a thread of its own, where a coordinator's work cannot delay consensus messages.
+    pub async fn run_to_exit(mut self) -> Result<(), NodeError> {
+        let mut result = self.run_loop(true).await;
+        if result.is_ok() {
+            let runtime = tokio::runtime::Handle::current();
+            result = crate::dataset::run_blocking(move || runtime.block_on(self.run_loop(false))).await;
+        }
+        match result {
+            Err(NodeError::Exited(ExitReason::Left)) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn run_loop(&mut self, is_on_network_thread: bool) -> Result<(), NodeError> {
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            while let Some(output) = self.node.poll_output() {
+                self.execute_output(output).await?;
+            }
+            if let Some(error) = self.state.failure.take() {
+                return Err(error);
+            }
+            if is_on_network_thread && self.state.stage_zero.is_some() {
+                return Ok(());
+            }
+            tokio::select! {
+                Some(command) = self.commands.recv() => match command {
+                    Command::Input(input) => self.handle_input(input),
+                    Command::Call(function) => function(self),
+                },
+                Some(incoming) = self.messages.recv() => self.handle_message(incoming),
+                _ = ticks.tick() => self.handle_tick(),
+            }
+        }
+    }
+
+    pub fn handle_input(&mut self, input: Input) {
+        self.node.handle(Instant::now(), input);
+    }
+
+    fn handle_message(&mut self, incoming: Incoming) {
+        let peer = PublicKey(incoming.peer);
+        match Message::decode(&incoming.bytes) {
+            Ok(message) => self.handle_input(Input::Message { peer, message }),
+            Err(error) => {
+                self.state.malformed_message_count += 1;
+                self.history.append_event(Event::Rejected { peer, reason: error.to_string() });
+            }
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        if self.state.tick_count.is_multiple_of(LINK_SAMPLE_TICK_COUNT) {
+            let links;
+            (links, self.state.incompatibility) = self.transport.sample_links();
+            self.handle_input(links);
+            let addresses = self.transport.network.get_local_addresses();
+            if addresses != self.addresses {
+                tracing::info!(?addresses, "addresses changed");
+                self.addresses.clone_from(&addresses);
+                self.handle_input(Input::AddressesChanged(addresses));
+            }
+            if let Some((stage_zero, ledger)) = self.state.stage_zero.as_ref().zip(self.node.get_ledger()) {
+                stage_zero.update_peers(ledger, self.identity);
+            }
+        }
+        self.state.tick_count += 1;
+        self.handle_input(Input::Tick);
+    }
+
+    async fn execute_output(&mut self, output: Output) -> Result<(), NodeError> {
+        match output {
+            Output::Send { peer, message } => self.transport.send_protocol_message(peer, &message),
+            Output::SetAddresses { peer, addresses } => self.transport.network.set_peer_addresses(peer.0, addresses),
+            Output::Connect(peer) => self.transport.network.connect(peer.0),
+            Output::RunJob(job) => self.compute.submit_job(job).map_err(NodeError::Thread)?,
+            Output::Store { request_id, request } => self.storage.submit_request(request_id, request),
+            Output::Consensus(request) => {
+                if let Some(stage_zero) = &self.state.stage_zero {
+                    consensus::submit_request(&stage_zero.consensus, request);
+                }
+            }
+            Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,
+            Output::Event(event) => {
+                let hit = self.breakpoints.match_event(&event);
+                self.history.append_event(event);
+                if let Some(hit) = hit {
+                    self.breakpoints.wait_for_supervisor(hit).await;
+                }
+            }
+            Output::Exit(reason) => return Err(reason.into()),
+        }
+        Ok(())
+    }
+
+    fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
+        tracing::info!(stage_index, "admitted");
+        if let Some(seed) = self.settings.supervision.as_ref().and_then(|supervision| supervision.seed) {
+            self.handle_input(Input::InitialWeights(InitialWeights::Seed(Seed::derive_stage_seed(seed, stage_index))));
+        }
+        if stage_index == 0 {
+            self.state.stage_zero = Some(StageZero::start(self, genesis)?);
+        }
+        Ok(())
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let mut status = self.node.get_status();
+        status.rejected_message_count += self.state.malformed_message_count;
+        if !status.is_registered {
+            status.wait_reasons.extend(self.state.incompatibility.clone());
+        }
+        let stage_zero = self.state.stage_zero.as_ref();
+        status.wait_reasons.extend(stage_zero.and_then(|stage_zero| consensus::get_wait_reason(&stage_zero.consensus)));
+        if let Some(progress) = stage_zero.and_then(StageZero::get_dataset_progress) {
+            status.activity = "downloading the dataset".into();
+            status.download = Some(progress);
+        }
+        let traffic = self.transport.network.get_traffic();
+        let metrics = NodeMetrics {
+            pid: std::process::id(),
+            uplink_bytes: traffic.wire_sent_bytes,
+            downlink_bytes: traffic.wire_received_bytes,
+            control_uplink_bytes: traffic.sent_bytes[Priority::Control as usize],
+            connection_count: traffic.connection_count,
+            peak_memory_bytes: get_peak_memory_bytes().unwrap_or_default(),
+        };
+        NodeStatus { identity: self.identity, addresses: self.addresses.clone(), status, metrics }
+    }
+}

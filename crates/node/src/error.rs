@@ -1,0 +1,61 @@
+//! Why a node cannot start or continue.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use shapeshift_protocol::io::ExitReason;
+
+/// A failure of the node as a whole.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("cannot {operation} {}: {error}", path.display())]
+    Io { operation: &'static str, path: PathBuf, error: io::Error },
+    #[error("{} is invalid: {reason}", path.display())]
+    InvalidFile { path: PathBuf, reason: String },
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+    #[error(
+        "the dataset in {} has digest {}, but the genesis names {}",
+        directory.display(), hex::encode(digest), hex::encode(expected_digest)
+    )]
+    WrongDataset { directory: PathBuf, digest: [u8; 32], expected_digest: [u8; 32] },
+    #[error("a stage of this run needs about {} MB of {resource}, but {source_name} is {} MB",
+        required_bytes.div_ceil(1_000_000), available_bytes / 1_000_000)]
+    InsufficientResource {
+        resource: &'static str,
+        source_name: &'static str,
+        required_bytes: u64,
+        available_bytes: u64,
+    },
+    #[error("{} belongs to no run; pass --invite, or --genesis for a first voter", .0.display())]
+    NoRun(PathBuf),
+    #[error("{} holds no saved version of a stage", .0.display())]
+    NoSavedStage(PathBuf),
+    #[error("no node is running in {}: {error}", directory.display())]
+    NotRunning { directory: PathBuf, error: io::Error },
+    #[error("the node has stopped")]
+    Stopped,
+    /// The text of an error in another process or of a request that the protocol refused.
+    #[error("{0}")]
+    Refused(String),
+    #[error(transparent)]
+    Exited(#[from] ExitReason),
+    #[error(transparent)]
+    Start(#[from] shapeshift_protocol::StartError),
+    #[error(transparent)]
+    Data(#[from] shapeshift_data::DataError),
+    #[error(transparent)]
+    Storage(#[from] shapeshift_storage::StorageError),
+    #[error(transparent)]
+    Network(#[from] shapeshift_network::NetworkError),
+    #[error(transparent)]
+    Consensus(#[from] shapeshift_consensus::ConsensusError),
+}
+
+impl NodeError {
+    /// Returns a function that adds the operation and the path to an I/O error.
+    pub fn describe_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self + use<> {
+        let path = path.to_owned();
+        move |error| Self::Io { operation, path, error }
+    }
+}

@@ -1,0 +1,121 @@
+//! Append-only line files of bounded size, for the event history and the log.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+/// Writes lines to `path`. At `max_bytes` the file is renamed to `path.1`, which replaces the previous one.
+pub struct RollingFile {
+    path: PathBuf,
+    file: File,
+    byte_count: u64,
+    max_bytes: u64,
+}
+
+impl RollingFile {
+    /// Opens `path` for appending. A last line that a crash left incomplete is terminated first.
+    pub fn open(path: &Path, max_bytes: u64) -> io::Result<Self> {
+        let mut file = OpenOptions::new().create(true).read(true).append(true).mode(0o600).open(path)?;
+        let byte_count = file.metadata()?.len();
+        let mut last_byte = [b'\n'];
+        file.read_at(&mut last_byte, byte_count.saturating_sub(1))?;
+        if last_byte != [b'\n'] {
+            // On a full disk only the next line is lost; that must not stop the node from starting.
+            let _ = file.write_all(b"\n");
+        }
+        Ok(Self { path: path.to_owned(), file, byte_count, max_bytes })
+    }
+}
+
+/// Each call must pass whole lines, so that no line spans two files.
+impl Write for RollingFile {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        if self.byte_count >= self.max_bytes {
+            std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
+            *self = Self::open(&self.path, self.max_bytes)?;
+        }
+        self.file.write_all(lines)?;
+        self.byte_count += lines.len() as u64;
+        Ok(lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Follows a [`RollingFile`] that another process writes, like `tail -F`.
+pub struct LineFollower {
+    path: PathBuf,
+    reader: Option<BufReader<File>>,
+    partial_line: Vec<u8>,
+}
+
+impl LineFollower {
+    /// Starts at the oldest retained line. The file need not exist yet.
+    pub fn new(path: &Path) -> Self {
+        let reader = File::open(path.with_added_extension("1")).ok().map(BufReader::new);
+        Self { path: path.to_owned(), reader, partial_line: Vec::new() }
+    }
+
+    /// Returns the complete lines that were written since the last call, without terminators.
+    pub fn read_new_lines(&mut self) -> Vec<Vec<u8>> {
+        let mut lines = Vec::new();
+        // The replacement is opened first, so that nothing can be appended to the old file after it was drained.
+        let replacement = self.open_replacement();
+        self.drain_reader(&mut lines);
+        if replacement.is_some() {
+            self.reader = replacement.map(BufReader::new);
+            self.partial_line.clear();
+            self.drain_reader(&mut lines);
+        }
+        lines
+    }
+
+    fn open_replacement(&self) -> Option<File> {
+        let open_inode = self.reader.as_ref().and_then(|reader| reader.get_ref().metadata().ok()).map(|it| it.ino());
+        let current_inode = std::fs::metadata(&self.path).ok()?.ino();
+        (open_inode != Some(current_inode)).then(|| File::open(&self.path).ok()).flatten()
+    }
+
+    fn drain_reader(&mut self, lines: &mut Vec<Vec<u8>>) {
+        let Some(reader) = &mut self.reader else { return };
+        while reader.read_until(b'\n', &mut self.partial_line).is_ok_and(|byte_count| byte_count > 0) {
+            if self.partial_line.pop_if(|byte| *byte == b'\n').is_some() {
+                lines.push(std::mem::take(&mut self.partial_line));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn follower_sees_every_line_once_while_the_files_stay_bounded() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events.jsonl");
+        let mut follower = LineFollower::new(&path);
+        let mut file = RollingFile::open(&path, 40).unwrap();
+        let mut lines = Vec::new();
+        for index in 0..99 {
+            file.write_all(format!("{index:03}\n").as_bytes()).unwrap();
+            if index % 7 == 0 {
+                lines.extend(follower.read_new_lines());
+            }
+        }
+        assert_eq!(lines, (0..99).map(|index| format!("{index:03}").into_bytes()).collect::<Vec<_>>());
+        assert_eq!(LineFollower::new(&path).read_new_lines().len(), 19);
+    }
+
+    #[test]
+    fn incomplete_line_does_not_corrupt_the_next_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events.jsonl");
+        std::fs::write(&path, "torn").unwrap();
+        RollingFile::open(&path, 100).unwrap().write_all(b"whole\n").unwrap();
+        assert_eq!(LineFollower::new(&path).read_new_lines(), [b"torn".to_vec(), b"whole".to_vec()]);
+    }
+}

@@ -1,0 +1,98 @@
+//! A node's local settings. They are stored in its directory, so that a restart needs no options.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_network::LinkConditions;
+
+use crate::breakpoint::Breakpoints;
+use crate::directory::{NodeDirectory, read_json, write_json};
+use crate::error::NodeError;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The contents of `node.json`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeSettings {
+    /// The invitation token, kept so that a node whose state is lost can find its run again.
+    pub invitation: Option<String>,
+    /// The UDP address to bind. `None` is a free port.
+    pub listen: Option<SocketAddr>,
+    /// Addresses, as `HOST:PORT`, to publish instead of the bound ones.
+    pub advertise: Vec<String>,
+    /// The URL of the collective's relay.
+    pub relay: Option<String>,
+    /// Whether all traffic passes through the relay.
+    pub is_relay_only: bool,
+    /// Where to serve the API and the dashboard.
+    pub http: Option<SocketAddr>,
+    /// A prepared dataset that the node only reads. `None` makes a replica of stage 0 fetch its own copy.
+    pub dataset_directory: Option<PathBuf>,
+    /// What the node may use of its machine.
+    pub limits: Limits,
+    /// Set by `local` for the nodes of its cluster.
+    pub supervision: Option<Supervision>,
+}
+
+/// A volunteer's limits. `None` is unlimited.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Threads for one compute job.
+    pub thread_count: Option<NonZeroUsize>,
+    /// Upload rate.
+    pub upload_bits_per_second: Option<u64>,
+    /// Memory for the stage and for forward results.
+    pub memory_bytes: Option<u64>,
+    /// Disk space for the stage's versions.
+    pub disk_bytes: Option<u64>,
+}
+
+/// What `local` adds to a node's settings.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Supervision {
+    /// The file that `local` keeps locked while it runs.
+    pub lock_path: PathBuf,
+    /// The value of `--seed`, which fixes the initial weights and the data order.
+    pub seed: Option<u64>,
+    /// The emulated link.
+    pub link: Option<LinkConditions>,
+    /// How many times longer each compute job takes. Values up to 1 have no effect.
+    pub compute_slowdown: f64,
+    /// The emulated disk's write rate.
+    pub disk_bytes_per_second: Option<NonZeroU64>,
+    /// The emulated disk's added latency for each sync.
+    #[serde(with = "humantime_serde")]
+    pub disk_sync_latency: Duration,
+    /// The events that fire faults.
+    pub breakpoints: Breakpoints,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SettingsFile<T> {
+    format_version: u32,
+    settings: T,
+}
+
+impl NodeSettings {
+    /// Reads the settings of the node in `directory`.
+    pub fn read(directory: &NodeDirectory) -> Result<Self, NodeError> {
+        let path = directory.get_settings_path();
+        let SettingsFile { format_version, settings } = read_json(&path)?;
+        let settings = match format_version {
+            FORMAT_VERSION => serde_json::from_value(settings).map_err(|error| error.to_string()),
+            _ => Err(format!("format_version is {format_version}, expected {FORMAT_VERSION}")),
+        };
+        settings.map_err(|reason| NodeError::InvalidFile { path, reason })
+    }
+
+    /// Replaces the settings of the node in `directory`.
+    pub fn write(&self, directory: &NodeDirectory) -> Result<(), NodeError> {
+        write_json(&directory.get_settings_path(), &SettingsFile { format_version: FORMAT_VERSION, settings: self })
+    }
+}

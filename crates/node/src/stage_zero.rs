@@ -1,0 +1,75 @@
+//! What a member of stage 0 runs beside the event loop: consensus and the dataset exchange.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use shapeshift_consensus::Consensus;
+use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::io::Input;
+use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::status::DownloadProgress;
+use tokio::sync::{mpsc, watch};
+
+use crate::consensus::start_consensus;
+use crate::dataset::{DatasetExchange, open_dataset, run_blocking};
+use crate::driver::Driver;
+use crate::error::NodeError;
+use crate::transport::StageZeroRoutes;
+
+const DATASET_QUEUE_CAPACITY: usize = 256;
+
+pub(crate) struct StageZero {
+    pub consensus: Arc<Consensus>,
+    peers: watch::Sender<BTreeSet<PublicKey>>,
+    dataset_progress: watch::Receiver<Option<DownloadProgress>>,
+}
+
+impl StageZero {
+    pub fn start(driver: &Driver, genesis: Arc<Genesis>) -> Result<Self, NodeError> {
+        let consensus = Arc::new(start_consensus(driver, genesis.clone())?);
+        let (dataset_messages, incoming) = mpsc::channel(DATASET_QUEUE_CAPACITY);
+        let (peers, peer_receiver) = watch::channel(BTreeSet::new());
+        let (progress, dataset_progress) = watch::channel(None);
+        let routes =
+            StageZeroRoutes { peers: peer_receiver.clone(), consensus: Arc::downgrade(&consensus), dataset_messages };
+        let _ = driver.transport.stage_zero_routes.set(routes);
+
+        let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
+        let (given_directory, digest) = (driver.settings.dataset_directory.clone(), genesis.dataset_digest);
+        let mut exchange = DatasetExchange {
+            directory: given_directory.clone().unwrap_or_else(|| driver.directory.get_dataset_path()),
+            digest,
+            peers: peer_receiver,
+            incoming,
+            send_message: Box::new(move |peer, message| transport.send_dataset_message(peer, &message)),
+            progress,
+        };
+        tokio::spawn(async move {
+            let dataset = match given_directory {
+                Some(directory) => run_blocking(move || open_dataset(&directory, digest)).await,
+                None => Ok(exchange.fetch_dataset().await),
+            };
+            match dataset {
+                Ok(dataset) => {
+                    handle.send_input(Input::Dataset(dataset.clone()));
+                    exchange.serve_dataset(&dataset).await;
+                }
+                Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
+            }
+        });
+        let stage_zero = Self { consensus, peers, dataset_progress };
+        driver.node.get_ledger().inspect(|ledger| stage_zero.update_peers(ledger, driver.identity));
+        Ok(stage_zero)
+    }
+
+    /// Records the other members of stage 0, which alone may send consensus messages or receive the dataset.
+    pub fn update_peers(&self, ledger: &Ledger, identity: PublicKey) {
+        let members = ledger.members.values().filter(|member| member.stage_index == 0);
+        self.peers.send_replace(members.map(|member| member.public_key).filter(|key| *key != identity).collect());
+    }
+
+    pub fn get_dataset_progress(&self) -> Option<DownloadProgress> {
+        self.dataset_progress.borrow().clone()
+    }
+}

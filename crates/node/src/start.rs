@@ -1,0 +1,159 @@
+//! Opens a node's directory and socket, and assembles its event loop.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shapeshift_network::{Network, NetworkConfig, is_emulated_address};
+use shapeshift_protocol::Node;
+use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::identity::SecretKey;
+use shapeshift_protocol::io::NodeOptions;
+use shapeshift_protocol::message::PROTOCOL_VERSION;
+use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
+use tokio::sync::mpsc;
+
+use crate::capacity::get_tape_byte_limit;
+use crate::compute::ComputePool;
+use crate::control::{Listener, serve_control};
+use crate::directory::NodeDirectory;
+use crate::disk::{StorageThread, convert_contents};
+use crate::driver::Driver;
+use crate::error::NodeError;
+use crate::handle::NodeHandle;
+use crate::history::{HistoryWriter, get_unix_seconds};
+use crate::settings::NodeSettings;
+use crate::transport::Transport;
+
+const MESSAGE_QUEUE_CAPACITY: usize = 4096;
+
+/// Everything that a node starts from.
+pub struct StartOptions {
+    /// Where the node keeps its state.
+    pub directory: NodeDirectory,
+    /// The node's local settings.
+    pub settings: NodeSettings,
+    /// The node's identity.
+    pub secret_key: SecretKey,
+    /// Required by a first voter.
+    pub genesis: Option<Genesis>,
+}
+
+/// A node that listens, and whose event loop has yet to be run.
+pub struct StartedNode(Driver);
+
+impl StartedNode {
+    /// Opens the node's state and sockets. The current Tokio runtime becomes the network thread.
+    pub async fn start(options: StartOptions) -> Result<Self, NodeError> {
+        let network_config = options.build_network_config()?;
+        let StartOptions { directory, settings, secret_key, genesis } = options;
+        let supervision = settings.supervision.clone().unwrap_or_default();
+        let disk_emulator = DiskEmulator::new(DiskConditions {
+            sync_latency: supervision.disk_sync_latency,
+            write_bytes_per_second: supervision.disk_bytes_per_second,
+            is_full: false,
+        });
+        let file_system = disk_emulator.wrap_file_system(OsFileSystem::open(directory.get_state_path())?);
+        let (store, contents) = Store::open(file_system)?;
+        let contents = convert_contents(contents);
+        let history_path = directory.get_history_path();
+        let history = HistoryWriter::open(&history_path).map_err(NodeError::describe_io("open", &history_path))?;
+        let listener = Listener::bind(&directory.0);
+        let listener = listener.map_err(NodeError::describe_io("create the control socket in", &directory.0))?;
+
+        let (network, incoming) = Network::bind(network_config).await?;
+        let addresses = network.get_local_addresses();
+        let transport = Transport { network, stage_zero_routes: Arc::default() };
+        let (message_sender, messages) = mpsc::channel(MESSAGE_QUEUE_CAPACITY);
+        let (command_sender, commands) = mpsc::unbounded_channel();
+        let handle = NodeHandle(command_sender);
+        let storage = StorageThread::start(store, &contents, settings.limits.disk_bytes, handle.clone());
+        let thread_count = settings.limits.thread_count.or(std::thread::available_parallelism().ok());
+
+        let identity = secret_key.get_public_key();
+        let node_options = NodeOptions {
+            secret_key,
+            genesis: genesis.map(Arc::new),
+            addresses: addresses.clone(),
+            entropy: rand::random(),
+            unix_time: Duration::from_secs_f64(get_unix_seconds()),
+            tape_byte_limit: get_tape_byte_limit(&settings.limits),
+        };
+        let node = Node::new(node_options, contents, Instant::now())?;
+        tokio::spawn(transport.clone().route_messages(incoming, message_sender));
+        tokio::spawn(serve_control(listener, handle.clone()));
+        tracing::info!(%identity, ?addresses, "started");
+        Ok(Self(Driver {
+            node,
+            identity,
+            compute: ComputePool::new(
+                thread_count.unwrap_or(NonZeroUsize::MIN),
+                supervision.compute_slowdown,
+                handle.clone(),
+            ),
+            storage: storage.map_err(NodeError::Thread)?,
+            breakpoints: supervision.breakpoints,
+            directory,
+            settings,
+            handle,
+            commands,
+            messages,
+            transport,
+            disk_emulator,
+            history,
+            addresses,
+            state: Default::default(),
+        }))
+    }
+
+    /// Returns a handle. Its requests are answered once [`Self::run_to_exit`] is running.
+    pub fn get_handle(&self) -> NodeHandle {
+        self.0.handle.clone()
+    }
+
+    /// Runs the event loop until the node has left the run or fails, then closes its connections.
+    pub async fn run_to_exit(self) -> Result<(), NodeError> {
+        let network = self.0.transport.network.clone();
+        let result = tokio::spawn(self.0.run_to_exit()).await.unwrap_or(Err(NodeError::Stopped));
+        network.close().await;
+        result
+    }
+}
+
+impl StartOptions {
+    /// Checks the settings without touching the disk or the network.
+    pub fn validate(&self) -> Result<(), NodeError> {
+        Ok(self.build_network_config()?.validate()?)
+    }
+
+    /// Settings that the volunteer left open follow the contacts: their relay, their link emulation, and loopback if
+    /// the whole run is on this machine.
+    fn build_network_config(&self) -> Result<NetworkConfig, NodeError> {
+        let (run_id, contacts) = match &self.genesis {
+            Some(genesis) => (genesis.get_run_id(), &genesis.voters),
+            None => return Err(NodeError::NoRun(self.directory.0.clone())),
+        };
+        let addresses: Vec<_> = contacts.iter().flat_map(|contact| &contact.addresses).collect();
+        let is_local = addresses.iter().all(|address| is_loopback_address(address));
+        let default_ip = if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let default_relay = addresses.iter().find(|address| address.starts_with("http://"));
+        let default_link = addresses.iter().any(|address| is_emulated_address(address)).then(Default::default);
+        let settings = &self.settings;
+        let link = settings.supervision.as_ref().and_then(|supervision| supervision.link.clone());
+        Ok(NetworkConfig {
+            listen: settings.listen.unwrap_or((default_ip, 0).into()),
+            advertise: settings.advertise.clone(),
+            relay: settings.relay.clone().or(default_relay.map(ToString::to_string)),
+            is_relay_only: settings.is_relay_only,
+            emulated_link: link.or(default_link),
+            upload_limit_bits_per_second: settings.limits.upload_bits_per_second,
+            ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, PROTOCOL_VERSION)
+        })
+    }
+}
+
+fn is_loopback_address(address: &str) -> bool {
+    let address = address.split_once("://").map_or(address, |(_, rest)| rest).trim_end_matches('/');
+    address.parse::<SocketAddr>().is_ok_and(|address| address.is_ipv4() && address.ip().is_loopback())
+}

@@ -1,0 +1,97 @@
+//! Carries three kinds of messages over one network: the protocol's, consensus's and the dataset exchange's.
+//!
+//! A protocol message starts with its variant index, which is below 0x80, so it needs no tag and no further copy.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock, Weak};
+
+use shapeshift_consensus::Consensus;
+use shapeshift_network::{Incoming, Network, Priority};
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::io::{self, Input, LinkState};
+use shapeshift_protocol::message::Message;
+use tokio::sync::{mpsc, watch};
+
+use crate::dataset::DatasetMessage;
+
+const CONSENSUS_TAG: u8 = 0xc0;
+const DATASET_TAG: u8 = 0xc1;
+
+/// The receivers of the messages that only members of stage 0 handle.
+pub(crate) struct StageZeroRoutes {
+    pub peers: watch::Receiver<BTreeSet<PublicKey>>,
+    /// Weak, because consensus holds a `Transport`.
+    pub consensus: Weak<Consensus>,
+    pub dataset_messages: mpsc::Sender<(PublicKey, DatasetMessage)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Transport {
+    pub network: Network,
+    pub stage_zero_routes: Arc<OnceLock<StageZeroRoutes>>,
+}
+
+impl Transport {
+    pub fn send_protocol_message(&self, peer: PublicKey, message: &Message) {
+        let priority = match message.get_priority() {
+            io::Priority::Control => Priority::Control,
+            io::Priority::Serving => Priority::Serving,
+            io::Priority::Tensor => Priority::Tensor,
+            io::Priority::Bulk => Priority::Bulk,
+        };
+        self.network.send(peer.0, priority, message.encode());
+    }
+
+    pub fn send_consensus_message(&self, peer: PublicKey, bytes: &[u8]) {
+        self.network.send(peer.0, Priority::Control, [&[CONSENSUS_TAG], bytes].concat().into());
+    }
+
+    pub fn send_dataset_message(&self, peer: PublicKey, message: &DatasetMessage) {
+        if let Ok(bytes) = postcard::to_extend(message, vec![DATASET_TAG]) {
+            self.network.send(peer.0, Priority::Bulk, bytes.into());
+        }
+    }
+
+    /// Runs on the network thread, so that consensus messages bypass the event loop.
+    pub async fn route_messages(self, mut incoming: mpsc::Receiver<Incoming>, protocol: mpsc::Sender<Incoming>) {
+        while let Some(message) = incoming.recv().await {
+            let peer = PublicKey(message.peer);
+            match (message.bytes.first(), self.stage_zero_routes.get()) {
+                (Some(&CONSENSUS_TAG), Some(routes)) => {
+                    if let Some(consensus) =
+                        routes.consensus.upgrade().filter(|_| routes.peers.borrow().contains(&peer))
+                    {
+                        consensus.handle_message(peer.0, message.bytes.slice(1..));
+                    }
+                }
+                (Some(&DATASET_TAG), Some(routes)) => {
+                    if let Ok(message) = postcard::from_bytes(&message.bytes[1..]) {
+                        let _ = routes.dataset_messages.try_send((peer, message));
+                    }
+                }
+                // This node has not learned yet that it is a member of stage 0. The sender retries.
+                (Some(&(CONSENSUS_TAG | DATASET_TAG)), None) => {}
+                _ => drop(protocol.send(message).await),
+            }
+        }
+    }
+
+    /// Returns the `Input::Links` for the present, and the reason why a peer refuses this node, if one does.
+    pub fn sample_links(&self) -> (Input, Option<String>) {
+        let links = self.network.get_link_statistics();
+        let incompatibility = links.iter().find_map(|(peer, link)| {
+            link.incompatibility.as_ref().map(|reason| format!("peer {:?}: {reason}", PublicKey(*peer)))
+        });
+        let peers = links.into_iter().map(|(peer, link)| {
+            let state = LinkState {
+                round_trip_time: link.round_trip_time.unwrap_or_default(),
+                queued_tensor_bytes: link.queued_tensor_bytes as usize,
+                unreachable_duration: link.unreachable_duration,
+                is_relayed: link.is_relayed,
+            };
+            (PublicKey(peer), state)
+        });
+        let uplink_bytes_per_second = self.network.get_traffic().uplink_bits_per_second.map(|rate| rate / 8);
+        (Input::Links { peers: peers.collect(), uplink_bytes_per_second }, incompatibility)
+    }
+}
