@@ -49,6 +49,8 @@ pub struct GenerationRequest {
     pub api_key: String,
     /// The unit of charging: a hash of the API key and the `Idempotency-Key` header, or random without that header.
     pub request_id: [u8; 32],
+    /// Whether the client sent `Idempotency-Key`, so that `request_id` can return.
+    pub has_idempotency_key: bool,
     /// A hash of the endpoint and the body. A `request_id` that returns with another digest is a conflict.
     pub request_digest: [u8; 32],
     /// The prompt's tokens.

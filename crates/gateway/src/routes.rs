@@ -117,6 +117,7 @@ async fn create_completion(
         generation_id: state.next_generation_id.fetch_add(1, Ordering::Relaxed),
         api_key,
         request_id,
+        has_idempotency_key: headers.contains_key("idempotency-key"),
         request_digest: request.digest,
         prompt: request.prompt.clone(),
         max_token_count: request.max_token_count,

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig};
 
 use crate::admission::{PlacementConfig, PlacementConfigError};
+use crate::serving::ServingConfig;
+use crate::version::Digest;
 
 /// Bounds the routing tables and the per-step bookkeeping of a node.
 const MAX_MICROBATCH_COUNT: usize = 1 << 16;
@@ -24,6 +26,9 @@ pub struct RunConfig {
     pub rotation: RotationConfig,
     pub membership: MembershipConfig,
     pub placement: PlacementConfig,
+    pub serving: ServingConfig,
+    /// The digest of each stage of an imported model. Without them the initial weights are random.
+    pub imported_digests: Vec<Digest>,
 }
 
 /// The batch and the length of the run.
@@ -128,6 +133,29 @@ impl RunConfig {
             max_unsaved_steps,
             "between 1 and 8",
         )?;
+        let (digest_count, stage_count) = (self.imported_digests.len(), self.model.stage_count);
+        let requirement = format!("0 or model.stage_count ({stage_count})");
+        require(
+            [0, stage_count].contains(&digest_count),
+            "the length of imported_digests",
+            digest_count,
+            &requirement,
+        )?;
+        let ServingConfig { cache_bytes, max_request_count, progress_timeout, validation_tokens, .. } = self.serving;
+        require(
+            (1 << 20..=1 << 44).contains(&cache_bytes),
+            "serving.cache_bytes",
+            cache_bytes,
+            "between 2^20 and 2^44",
+        )?;
+        require(
+            (1..=1 << 16).contains(&max_request_count),
+            "serving.max_request_count",
+            max_request_count,
+            "between 1 and 65536",
+        )?;
+        require(!progress_timeout.is_zero(), "serving.progress_timeout", format!("{progress_timeout:?}"), "positive")?;
+        require(validation_tokens > 0, "serving.validation_tokens", validation_tokens, "positive")?;
         let (interval, eviction_timeout) = (self.rotation.interval, self.membership.eviction_timeout);
         require(!interval.is_zero(), "rotation.interval", format!("{interval:?}"), "positive")?;
         require(

@@ -15,6 +15,7 @@ use crate::identity::{PublicKey, SecretKey};
 use crate::ledger::Entry;
 use crate::message::Message;
 use crate::replica::ReplicaJobResult;
+use crate::serving::{BatchOutput, ServingRequest, ServingResponse};
 
 /// How often the driver feeds `Input::Tick`.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -80,10 +81,15 @@ pub enum Input {
     AddressesChanged(Vec<String>),
     /// The verified corpus. A replica of stage 0 takes no work without it.
     Dataset(Arc<Dataset>),
-    /// Must directly follow `Output::Admitted`, if the run was created with a seed or an imported model.
+    /// A seed must directly follow `Output::Admitted`. An imported stage may come at any time.
     InitialWeights(InitialWeights),
     /// Passes a founder proposal toward the ledger. It may be lost, so the caller repeats it until it is executed.
     SubmitProposal(Box<Proposal>),
+    /// An inference request, which `Output::Serving` answers.
+    Serving {
+        request_id: u64,
+        request: ServingRequest,
+    },
     /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
     Leave,
 }
@@ -146,6 +152,10 @@ pub enum Output {
     Admitted {
         genesis: Arc<Genesis>,
         stage_index: usize,
+    },
+    Serving {
+        request_id: u64,
+        response: ServingResponse,
     },
     Event(Event),
     Exit(ExitReason),
@@ -235,4 +245,5 @@ pub struct JobResult {
 
 pub(crate) enum JobOutput {
     Replica(ReplicaJobResult),
+    Serving(BatchOutput),
 }

@@ -14,9 +14,11 @@ pub mod identity;
 pub mod io;
 pub mod ledger;
 pub mod message;
+pub mod metering;
 mod node;
 mod participant;
 pub mod replica;
+pub mod serving;
 pub mod status;
 pub mod version;
 

@@ -10,6 +10,7 @@ use crate::encoding::DecodeError;
 use crate::io::Priority;
 use crate::ledger::{FeedMessage, Ledger};
 use crate::replica::{SeedMessage, StepBody, StepMessage, TensorKind, TransferMessage};
+use crate::serving::ServingMessage;
 
 /// Nodes with different protocol versions do not connect.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -22,6 +23,7 @@ pub enum Message {
     Seed(SeedMessage),
     Transfer(TransferMessage),
     Admission(AdmissionMessage),
+    Serving(ServingMessage),
 }
 
 impl Message {
@@ -40,6 +42,8 @@ impl Message {
             Self::Transfer(TransferMessage::Chunk { .. }) => Priority::Bulk,
             Self::Feed(FeedMessage::Snapshot(_)) => Priority::Serving,
             Self::Admission(message) => message.get_priority(),
+            Self::Serving(ServingMessage::Receipt { .. }) => Priority::Control,
+            Self::Serving(_) => Priority::Serving,
             _ => Priority::Control,
         }
     }
@@ -56,6 +60,10 @@ impl Message {
             Self::Seed(SeedMessage::Seed { .. }) if ledger.saved.is_none() => Some(Audience::OwnStage),
             Self::Seed(SeedMessage::Seed { boundary_index, .. }) => Some(Audience::Boundary(*boundary_index)),
             Self::Transfer(_) => Some(Audience::OwnStage),
+            Self::Serving(ServingMessage::Batch(_)) => Some(Audience::NextStage),
+            Self::Serving(ServingMessage::Targets { .. }) => Some(Audience::LastStage),
+            Self::Serving(ServingMessage::Results { .. }) => Some(Audience::FirstStage),
+            Self::Serving(_) => None,
             Self::Control(_) | Self::Feed(_) | Self::Admission(_) | Self::Seed(SeedMessage::Request { .. }) => None,
         }
     }

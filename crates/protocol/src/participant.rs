@@ -17,6 +17,7 @@ use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, 
 use crate::ledger::{Command, Entry, FeedMessage, Ledger, LedgerFeed, MemberId, Registration};
 use crate::message::Message;
 use crate::replica::Replica;
+use crate::serving::Serving;
 use crate::status::Status;
 use crate::version::Version;
 
@@ -54,6 +55,7 @@ pub(crate) struct Participant {
     process: Process,
     admission: AdmissionRole,
     replica: Replica,
+    serving: Serving,
     group: StageGroup,
     coordinator: Option<Coordinator>,
     is_registered: bool,
@@ -85,6 +87,7 @@ impl Participant {
             replica: Replica::new(contents),
             process,
             group: StageGroup::new(environment.now),
+            serving: Serving::default(),
             coordinator: None,
             is_registered: false,
             registration: None,
@@ -114,6 +117,7 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         match input {
             Input::Tick => {
+                self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
                 self.handle_admission_outcome(environment, outcome);
@@ -121,6 +125,7 @@ impl Participant {
             }
             Input::Message { peer, message } => self.handle_message(environment, peer, message),
             Input::JobFinished(result) => match result.output {
+                JobOutput::Serving(output) => self.serving.handle_job_result(context, output),
                 JobOutput::Replica(output) => self.replica.handle_job_result(context, output, result.duration),
             },
             Input::StorageFinished { request_id, result } => {
@@ -131,6 +136,7 @@ impl Participant {
             Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
             Input::SubmitProposal(proposal) => AdmissionRole::submit_proposal(context, proposal),
+            Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
             Input::Links { .. } | Input::AddressesChanged(_) => {}
         }
@@ -154,6 +160,7 @@ impl Participant {
             Message::Control(message) => self.handle_control_message(environment, peer, sender, message),
             Message::Feed(message) => self.handle_feed_message(environment, peer, sender, message),
             Message::Step(message) => self.replica.handle_step_message(context, sender, message),
+            Message::Serving(message) => self.serving.handle_message(context, sender, message),
             Message::Seed(message) => self.replica.handle_seed_message(context, sender, message),
             Message::Transfer(message) => self.replica.handle_transfer_message(context, sender, message),
             Message::Admission(_) => {}
@@ -301,6 +308,7 @@ impl Participant {
             self.last_rotation = (rotation_count, context.now);
         }
         self.admission.handle_ledger_change(context);
+        self.serving.handle_ledger_change(context, |version| self.replica.find_state(version));
         self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_ledger_change(context);
@@ -369,6 +377,7 @@ impl Participant {
             is_lead: self.group.is_lead(),
             is_coordinator: self.coordinator.is_some(),
             coordinator: coordinator.map(|member| member.public_key),
+            serving: self.serving.get_status(&ledger.serving),
             ..Status::from_ledger(ledger)
         };
         if !self.group.has_coordinator_contact(environment.now) {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
+use crate::serving::ServingStatus;
 use crate::version::Position;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +34,7 @@ pub struct Status {
     pub pending_epoch: Option<u64>,
     pub is_paused: bool,
     pub training_loss: Option<f32>,
+    pub serving: ServingStatus,
     pub stages: Vec<StageStatus>,
     /// Why the run or this node is not making progress. Empty when all is well.
     pub wait_reasons: Vec<String>,

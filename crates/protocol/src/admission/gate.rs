@@ -72,6 +72,12 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
+    /// Treats `identity` as certified for `stage_index`.
+    #[cfg(test)]
+    pub fn certify_stage(&mut self, identity: PublicKey, stage_index: usize) {
+        self.stages.insert(identity, stage_index);
+    }
+
     /// Returns the stage that a certificate, or the genesis, assigns to `identity`.
     pub fn get_certified_stage(&self, ledger: &Ledger, identity: &PublicKey) -> Option<usize> {
         let is_genesis_voter = ledger.genesis.voters.iter().any(|voter| voter.public_key == *identity);

@@ -12,6 +12,7 @@ use super::signatures::{QuorumError, SignatureSet};
 use super::text::{TextError, decode_text, encode_text};
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey};
+use crate::metering::MeteringCommand;
 
 const PROPOSAL_DOMAIN: &str = "shapeshift proposal v1";
 const PROPOSAL_PREFIX: &str = "proposal1_";
@@ -36,6 +37,8 @@ pub enum FounderAction {
     RevokeInvitation(PublicKey),
     /// Removes an identity permanently.
     RemoveIdentity(PublicKey),
+    /// Changes prices or a member's account.
+    Metering(MeteringCommand),
     /// Starts a new consensus generation after stage 0 has lost its majority for good.
     Recover {
         /// The current generation plus one.
@@ -101,6 +104,7 @@ impl fmt::Display for FounderAction {
             }
             Self::RevokeInvitation(key) => write!(formatter, "revoke invitation {key}"),
             Self::RemoveIdentity(identity) => write!(formatter, "remove identity {identity}"),
+            Self::Metering(command) => command.fmt(formatter),
             Self::Recover { generation, voters } => {
                 let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();
                 write!(formatter, "recover as generation {generation} with the voters {}", voters.join(", "))

@@ -51,6 +51,7 @@ impl Ledger {
                 Ok(())
             }
             Command::Admission(command) => self.apply_admission_command(command),
+            Command::Lease(command) => self.apply_lease_command(command),
             Command::Save(save) => self.save_version(save),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
         }
@@ -222,6 +223,8 @@ impl Ledger {
         if is_fold {
             self.rotation = None;
             self.rotation_count += u64::from(self.saved.is_some());
+        } else {
+            self.credit_training_step(save.position.step);
         }
         let training_loss = save.training_loss.or(self.saved.as_ref().and_then(|saved| saved.training_loss));
         self.saved = Some(SavedVersion { position: save.position, stages, training_loss });

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{Ledger, MemberId, Plan};
 use crate::admission::{AdmissionCommand, AdmissionRefusal};
 use crate::identity::{SecretKey, Signature};
+use crate::metering::MeteringError;
+use crate::serving::LeaseCommand;
 use crate::version::{Digest, Position};
 
 /// One change. Every copy of the ledger checks it when it applies it, so a stale proposal is harmless.
@@ -38,6 +40,8 @@ pub enum Command {
         commitment: Digest,
     },
     Save(Save),
+    /// Updates or expires a gateway's pinned versions and reservations.
+    Lease(LeaseCommand),
     /// Invalidates all unsaved versions and the rotation in progress.
     Abort {
         attempt: u64,
@@ -50,6 +54,7 @@ impl Command {
     pub(crate) fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
         match self {
             Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
+            Self::Lease(command) => command.accepts_proposer(ledger, proposer),
             _ => false,
         }
     }
@@ -127,6 +132,10 @@ pub enum Refusal {
     UnknownMember(MemberId),
     #[error("registration {registration_count} of {member_id:?} is oversized or does not follow the recorded one")]
     InvalidRegistration { member_id: MemberId, registration_count: u64 },
+    #[error(transparent)]
+    Metering(#[from] MeteringError),
+    #[error("lease command {received_number} is not the expected command {expected_number}")]
+    WrongLeaseNumber { expected_number: u64, received_number: u64 },
     #[error("attempt {received_attempt} is not the current attempt {expected_attempt}")]
     WrongAttempt { expected_attempt: u64, received_attempt: u64 },
     #[error("position {received:?} is not the expected position {expected:?}")]

@@ -24,6 +24,8 @@ use crate::config::RunConfig;
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
 use crate::genesis::Genesis;
 use crate::identity::PublicKey;
+use crate::metering::Metering;
+use crate::serving::ServingLedger;
 use crate::version::{Digest, Position, Version};
 
 /// A compact name for an admitted identity. It is never reused.
@@ -116,6 +118,8 @@ pub struct Ledger {
     pub is_paused: bool,
     pub rotation_interval: Duration,
     pub admission: AdmissionState,
+    pub serving: ServingLedger,
+    pub metering: Metering,
 }
 
 /// The number of durable copies that a save needs: a majority of `replica_count`, and at least two.
@@ -143,6 +147,8 @@ impl Ledger {
             is_paused: false,
             rotation_interval: config.rotation.interval,
             admission: AdmissionState::new(&genesis),
+            serving: ServingLedger::default(),
+            metering: Metering::default(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

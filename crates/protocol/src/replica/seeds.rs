@@ -186,6 +186,9 @@ impl SeedExchange {
         let boundaries = (context.stage_index..).zip(&seed_commitments);
         let seeds = boundaries.map(|(boundary_index, agreed)| self.find_seed(position.epoch, boundary_index, *agreed));
         let Some(mut seeds) = seeds.collect::<Option<Vec<_>>>() else { return };
+        if is_initial && !ledger.get_config().imported_digests.is_empty() && self.initial_weights.is_none() {
+            return;
+        }
         // A late fold gets one try: if its parent was wrong, the result is dropped and must not be computed again.
         if ledger.rotation.is_none() {
             self.fold = None;

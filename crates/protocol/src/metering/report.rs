@@ -1,0 +1,72 @@
+//! Usage and revenue shares, as `shapeshift usage` prints them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Metering, Prices};
+
+/// A summary of the metering state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UsageReport {
+    /// The current prices.
+    pub prices: Prices,
+    /// The sum of all charges.
+    pub revenue: u64,
+    /// Every account, by name.
+    pub members: Vec<MemberUsage>,
+    /// Every identity with credit, by public key.
+    pub volunteers: Vec<VolunteerShare>,
+}
+
+/// One account. See [`super::Account`] for the fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberUsage {
+    pub member: String,
+    pub request_count: u64,
+    pub prompt_tokens: u64,
+    pub completion_tokens: u64,
+    pub reserved_tokens: u64,
+    pub token_quota: Option<u64>,
+    pub charged_amount: u64,
+    pub balance: u64,
+}
+
+/// One identity's credit and its part of the revenue.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolunteerShare {
+    /// The public key in hexadecimal.
+    pub identity: String,
+    /// Tokens of saved training steps.
+    pub training_tokens: u64,
+    /// Tokens of charged answers.
+    pub served_tokens: u64,
+    /// The identity's fraction of all work.
+    pub share: f64,
+    /// That fraction of the revenue, rounded down.
+    pub revenue: u64,
+}
+
+impl Metering {
+    /// Summarizes usage and divides the revenue in proportion to work.
+    pub fn create_report(&self) -> UsageReport {
+        let revenue = self.accounts.values().fold(0u64, |sum, account| sum.saturating_add(account.charged_amount));
+        let total_work = self.credits.0.values().map(|credit| credit.get_work()).sum::<u128>().max(1);
+        let members = self.accounts.iter().map(|(member, account)| MemberUsage {
+            member: member.clone(),
+            request_count: account.request_count,
+            prompt_tokens: account.usage.prompt,
+            completion_tokens: account.usage.completion,
+            reserved_tokens: account.reserved_tokens,
+            token_quota: account.token_quota,
+            charged_amount: account.charged_amount,
+            balance: account.balance,
+        });
+        let volunteers = self.credits.0.iter().map(|(identity, credit)| VolunteerShare {
+            identity: identity.to_string(),
+            training_tokens: credit.training_tokens,
+            served_tokens: credit.served_tokens,
+            share: credit.get_work() as f64 / total_work as f64,
+            revenue: (u128::from(revenue).saturating_mul(credit.get_work()) / total_work) as u64,
+        });
+        UsageReport { prices: self.prices, revenue, members: members.collect(), volunteers: volunteers.collect() }
+    }
+}

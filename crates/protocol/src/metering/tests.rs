@@ -1,0 +1,133 @@
+use proptest::prelude::*;
+
+use super::*;
+use crate::identity::PublicKey;
+
+/// Creates an account whose API key equals its name.
+fn add_account(metering: &mut Metering, member: &str, deposit: u64, token_quota: Option<u64>) {
+    let new_key = Some(KeyHash::from_api_key(member));
+    let update =
+        AccountUpdate { member: member.into(), new_key, deposit, token_quota: Some(token_quota), revoke_keys: false };
+    metering.apply_command(&MeteringCommand::UpdateAccount(update)).unwrap();
+}
+
+fn create_metering(deposit: u64, token_quota: Option<u64>) -> Metering {
+    let mut metering = Metering::default();
+    add_account(&mut metering, "alice", deposit, token_quota);
+    metering
+}
+
+fn create_request(member: &str, prompt: u64, completion: u64, idempotency_key: Option<&str>) -> ReservationRequest {
+    ReservationRequest {
+        key_hash: KeyHash::from_api_key(member),
+        limit: TokenCounts { prompt, completion },
+        idempotency: idempotency_key.map(|key| Idempotency::new(&KeyHash::from_api_key(key).0, &prompt.to_le_bytes())),
+    }
+}
+
+fn charge_request(metering: &mut Metering, request: &ReservationRequest, completion_tokens: Option<u64>) -> u64 {
+    let reservation = metering.reserve_tokens(request).unwrap();
+    metering.settle_reservation(reservation, completion_tokens)
+}
+
+#[test]
+fn charge_actual_tokens_at_reserved_prices() {
+    let mut metering = create_metering(1000, None);
+    let reservation = metering.reserve_tokens(&create_request("alice", 10, 50, None)).unwrap();
+    metering.apply_command(&MeteringCommand::SetPrices(Prices { prompt: 100, completion: 100 })).unwrap();
+    metering.settle_reservation(reservation, Some(5));
+    let usage = &metering.create_report().members[0];
+    assert_eq!((usage.request_count, usage.prompt_tokens, usage.completion_tokens), (1, 10, 5));
+    assert_eq!((usage.charged_amount, usage.balance, usage.reserved_tokens), (30, 970, 0));
+}
+
+#[test]
+fn leave_state_unchanged_after_refusal_or_failure() {
+    let mut metering = create_metering(100, Some(40));
+    let before = metering.clone();
+    let mut reserve = |member, completion| metering.reserve_tokens(&create_request(member, 10, completion, None));
+    assert_eq!(reserve("bob", 1), Err(MeteringError::UnknownKey));
+    assert_eq!(reserve("alice", 31), Err(MeteringError::QuotaExceeded { required_tokens: 41, available_tokens: 40 }));
+    let expected = MeteringError::InsufficientBalance { required_amount: 130, available_amount: 100 };
+    assert_eq!(reserve("alice", 30), Err(expected));
+    charge_request(&mut metering, &create_request("alice", 10, 10, Some("a")), None);
+    assert_eq!(metering, before);
+}
+
+#[test]
+fn charge_retries_for_longest_completion_only() {
+    let mut metering = create_metering(1000, Some(30));
+    let request = create_request("alice", 10, 20, Some("a"));
+    let charges = [3, 20, 20, 7].map(|completion| charge_request(&mut metering, &request, Some(completion)));
+    assert_eq!(charges, [13, 17, 0, 0]);
+    assert_eq!(metering.create_report().members[0].request_count, 1);
+    let other_request = create_request("alice", 11, 20, Some("a"));
+    assert_eq!(metering.reserve_tokens(&other_request), Err(MeteringError::IdempotencyKeyReused));
+}
+
+#[test]
+fn charge_concurrent_requests_under_one_key_by_fingerprint() {
+    let mut metering = create_metering(1000, None);
+    let reservations =
+        [10, 10, 11].map(|prompt| metering.reserve_tokens(&create_request("alice", prompt, 5, Some("a"))));
+    let charges = reservations.map(|reservation| metering.settle_reservation(reservation.unwrap(), Some(5)));
+    assert_eq!(charges, [15, 0, 16]);
+}
+
+#[test]
+fn evict_receipts_of_busiest_member() {
+    let mut metering = create_metering(1000, None);
+    add_account(&mut metering, "bob", u64::MAX, None);
+    let request = create_request("alice", 1, 1, Some("a"));
+    charge_request(&mut metering, &request, Some(1));
+    for index in 0..MAX_RECEIPT_COUNT + 10 {
+        charge_request(&mut metering, &create_request("bob", 1, 1, Some(&index.to_string())), Some(1));
+    }
+    assert_eq!(metering.accounts["bob"].receipts.get_count(), MAX_RECEIPT_COUNT - 1);
+    assert_eq!(charge_request(&mut metering, &request, Some(1)), 0);
+}
+
+#[test]
+fn revoke_keys_and_reject_invalid_updates() {
+    let mut metering = create_metering(10, None);
+    let key_hash = KeyHash::from_api_key("alice");
+    let mut apply = |member: &str, new_key, revoke_keys| {
+        let update = AccountUpdate { member: member.into(), new_key, revoke_keys, ..Default::default() };
+        metering.apply_command(&MeteringCommand::UpdateAccount(update))
+    };
+    assert_eq!(apply("bob", Some(key_hash), false), Err(MeteringError::DuplicateKey("alice".into())));
+    assert_eq!(apply("a\nb", None, false), Err(MeteringError::InvalidMemberName("a\nb".into())));
+    assert_eq!(apply("alice", None, true), Ok(()));
+    assert_eq!(metering.get_member(&key_hash), Err(MeteringError::UnknownKey));
+}
+
+#[test]
+fn divide_revenue_by_weighted_work() {
+    let mut metering = create_metering(1000, None);
+    charge_request(&mut metering, &create_request("alice", 20, 20, None), Some(20));
+    metering.credits.add_training_tokens(PublicKey([1; 32]), 10);
+    metering.credits.add_served_tokens(PublicKey([2; 32]), 10);
+    let shares: Vec<_> = metering.create_report().volunteers.iter().map(|row| (row.share, row.revenue)).collect();
+    assert_eq!(shares, [(0.75, 75), (0.25, 25)]);
+}
+
+proptest! {
+    #[test]
+    fn never_exceed_quota_or_balance(
+        operations in prop::collection::vec((1..4u64, 1..20u64, prop::option::of("[ab]"), prop::option::of(0..30u64), 0..8usize), 0..60),
+        deposit in 0..600u64,
+    ) {
+        let mut metering = create_metering(deposit, Some(120));
+        let mut reservations = Vec::new();
+        for (prompt, limit, key, completion, settled_index) in operations {
+            reservations.extend(metering.reserve_tokens(&create_request("alice", prompt, limit, key.as_deref())));
+            if settled_index < reservations.len() {
+                metering.settle_reservation(reservations.swap_remove(settled_index), completion);
+            }
+            let account = &metering.accounts["alice"];
+            prop_assert!(account.usage.get_total() + account.reserved_tokens <= 120);
+            prop_assert!(account.reserved_amount <= account.balance);
+            prop_assert_eq!(account.balance + Prices::default().compute_cost(account.usage), deposit);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Requests to a node of stage 0 and its responses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_model::ModelConfig;
+
+use super::message::Failure;
+use super::{NgramModel, SampledToken, Sampling};
+use crate::metering::{Idempotency, KeyHash, MeteringError};
+use crate::version::Position;
+
+/// A request. The caller numbers its requests, and never reuses a number within a process.
+pub enum ServingRequest {
+    /// Answered by one `Scores` or `Failed`.
+    Score(ScoringRequest),
+    /// Answered by `Tokens` until one is final, or until `Failed`. The caller must then send `Finish`.
+    Generate(GenerationRequest),
+    /// Ends the request with the same number, at any time. `delivered_tokens` is the number of generated tokens that
+    /// the client received; zero makes the request free. Answered by `Settled` or `Failed`.
+    Finish { delivered_tokens: usize },
+}
+
+/// A response to the request with the same number.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ServingResponse {
+    Scores(Scores),
+    /// The next tokens of an answer. `position` is the same in all of its responses.
+    Tokens {
+        position: Position,
+        tokens: Vec<SampledToken>,
+        is_final: bool,
+    },
+    /// The ledger has committed the charge, if there is one.
+    Settled,
+    /// The request has ended, free of charge.
+    Failed(ServingError),
+}
+
+/// Asks for the probability of known continuations under the newest saved version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScoringRequest {
+    /// Sequences of `sequence_length` tokens each, concatenated.
+    pub inputs: Vec<u32>,
+    /// The token that follows each input token.
+    pub targets: Vec<u32>,
+    pub sequence_length: usize,
+    /// Records the mean loss in the ledger as the run's validation loss.
+    pub is_validation: bool,
+}
+
+impl ScoringRequest {
+    /// Returns the fixed inputs of `shapeshift probe`.
+    pub fn create_probe(model: &ModelConfig) -> Self {
+        const TEXT: &[u8] =
+            b"A pipeline divides a model into stages, and each stage passes its activations to the next. ";
+        const SEQUENCE_COUNT: usize = 2;
+        let sequence_length = model.sequence_length.min(32);
+        let get_token = |index: usize| (usize::from(TEXT[index % TEXT.len()]) % model.vocabulary_size) as u32;
+        let get_tokens = |start: usize| (start..start + SEQUENCE_COUNT * sequence_length).map(get_token).collect();
+        Self { inputs: get_tokens(0), targets: get_tokens(1), sequence_length, is_validation: false }
+    }
+}
+
+/// The result of a [`ScoringRequest`], computed from one saved version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scores {
+    pub step: u64,
+    pub epoch: u64,
+    /// One value for each target.
+    pub log_probabilities: Vec<f32>,
+}
+
+impl Scores {
+    /// Returns the mean loss in nats per token.
+    pub fn compute_loss(&self) -> f64 {
+        -self.log_probabilities.iter().copied().map(f64::from).sum::<f64>() / self.log_probabilities.len() as f64
+    }
+}
+
+/// Asks for a continuation of a prompt.
+#[derive(Clone)]
+pub struct GenerationRequest {
+    pub prompt: Vec<u32>,
+    pub max_token_count: usize,
+    /// Tokens that end the answer, of which they are part.
+    pub stop_tokens: Vec<u32>,
+    pub sampling: Sampling,
+    /// Lowers the run's `serving.max_draft_tokens`. The tokens do not depend on it.
+    pub max_draft_tokens: Option<u8>,
+    pub ngrams: Arc<NgramModel>,
+    /// `None` for a request of the node's own operator, which is not metered.
+    pub payer: Option<Payer>,
+}
+
+/// Who pays for a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Payer {
+    pub key_hash: KeyHash,
+    pub idempotency: Option<Idempotency>,
+}
+
+/// Why a request was refused or abandoned.
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
+pub enum ServingError {
+    #[error("only a node of stage 0 that has joined its run accepts inference requests")]
+    NotGateway,
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error(transparent)]
+    Metering(#[from] MeteringError),
+    #[error("the member's {request_count} requests in progress exceed its share of the gateway")]
+    MemberLimit { request_count: usize },
+    #[error("the gateway is at capacity with {request_count} requests in progress")]
+    Overloaded { request_count: usize },
+    #[error("stage {stage_index} has no available replica")]
+    MissingStage { stage_index: usize },
+    #[error("the ledger pinned no saved version within {timeout:?}")]
+    PinTimeout { timeout: Duration },
+    #[error("the request made no progress for {timeout:?}: {cause}")]
+    ProgressTimeout { timeout: Duration, cause: Failure },
+    #[error("the ledger released the request's version and reservation because the gateway was unresponsive")]
+    LeaseExpired,
+}

@@ -1,0 +1,361 @@
+//! The role of a stage-0 node that accepts requests: admission, scheduling of chunks, failover and responses.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::api::{GenerationRequest, ServingError, ServingRequest, ServingResponse};
+use super::config::{get_cache_bytes, get_row_bytes};
+use super::lease::LeaseHolder;
+use super::ledger::{Purpose, Validation};
+use super::message::{ChunkResult, Failure, ServingMessage, StreamId};
+use super::request::{Billing, Phase, Request};
+use super::task::{InvalidResult, Task};
+use super::worker::Worker;
+use super::{send_message, send_response};
+use crate::context::Context;
+use crate::ledger::MemberId;
+use crate::metering::{ReservationRequest, TokenCounts};
+use crate::version::Position;
+
+/// Prompt activations in flight. It is half the bandwidth-delay product of 32 hops at 100 Mbit/s and 80 ms, so that
+/// prompts cannot build a long queue in front of answers in progress.
+const PROMPT_WINDOW_BYTES: usize = 8 << 20;
+/// A member may hold this multiple of the capacity that remains free: three quarters of the gateway when it is alone.
+const MEMBER_SHARE_FACTOR: usize = 3;
+/// A result is overdue after this long plus a multiple of the slowest recent traversal.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The assumed duration of one hop before a traversal was measured.
+const INITIAL_HOP_DURATION: Duration = Duration::from_millis(100);
+/// A request that has returned nothing yet takes a new version after this many consecutive failures of a stream.
+const MAX_FAILURES_PER_VERSION: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Gateway {
+    requests: BTreeMap<u64, Request>,
+    /// The request and the stream index of each open stream, by stream number.
+    open_streams: BTreeMap<u64, (u64, usize)>,
+    /// Streams whose caches are to be freed.
+    closed_streams: Vec<StreamId>,
+    stream_count: u64,
+    lease: LeaseHolder,
+    /// A peak of traversal durations that decays with every result.
+    traversal_duration: Option<Duration>,
+}
+
+impl Gateway {
+    pub fn get_request_count(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {
+        let config = context.ledger.get_config();
+        let admitted = match request {
+            ServingRequest::Score(request) => {
+                Task::from_scoring(request, config).and_then(|task| self.admit_task(context, request_id, task, None))
+            }
+            ServingRequest::Generate(request) => self.admit_generation(context, request_id, request),
+            ServingRequest::Finish { delivered_tokens } => {
+                return self.finish_request(context, request_id, delivered_tokens);
+            }
+        };
+        match admitted {
+            Ok(request) => drop(self.requests.insert(request_id, request)),
+            Err(error) => send_response(context, request_id, ServingResponse::Failed(error)),
+        }
+    }
+
+    fn admit_generation(
+        &self,
+        context: &Context,
+        request_id: u64,
+        request: GenerationRequest,
+    ) -> Result<Request, ServingError> {
+        let limit = TokenCounts { prompt: request.prompt.len() as u64, completion: request.max_token_count as u64 };
+        let reservation = request.payer.map(|payer| ReservationRequest {
+            key_hash: payer.key_hash,
+            limit,
+            idempotency: payer.idempotency,
+        });
+        let task = Task::from_generation(request, context.ledger.get_config())?;
+        self.admit_task(context, request_id, task, reservation)
+    }
+
+    /// Refuses at once what the local ledger or the gateway's capacity rules out.
+    fn admit_task(
+        &self,
+        context: &Context,
+        request_id: u64,
+        task: Task,
+        reservation: Option<ReservationRequest>,
+    ) -> Result<Request, ServingError> {
+        let (ledger, config) = (context.ledger, context.ledger.get_config());
+        let mut client_id = request_id;
+        if let Some(reservation) = &reservation {
+            ledger.metering.check_reservation(reservation)?;
+            let member_hash = blake3::hash(ledger.metering.get_member(&reservation.key_hash)?.as_bytes());
+            client_id = member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte));
+            let has_no_replica = |stage_index: &usize| ledger.get_available_replicas(*stage_index).next().is_none();
+            if let Some(stage_index) = (0..ledger.get_stage_count()).find(has_no_replica) {
+                return Err(ServingError::MissingStage { stage_index });
+            }
+        }
+        let capacity = config.serving.cache_bytes;
+        let weight =
+            get_cache_bytes(&config.model, task.streams[0].capacity).max(capacity / config.serving.max_request_count);
+        let free_capacity =
+            capacity.checked_sub(self.requests.values().map(|request| request.weight).sum::<usize>() + weight);
+        let free_capacity = free_capacity.ok_or(ServingError::Overloaded { request_count: self.requests.len() })?;
+        let own_requests = || self.requests.values().filter(|request| request.client_id == client_id);
+        if own_requests().map(|request| request.weight).sum::<usize>()
+            > MEMBER_SHARE_FACTOR.saturating_mul(free_capacity)
+        {
+            return Err(ServingError::MemberLimit { request_count: own_requests().count() });
+        }
+        Ok(Request {
+            task,
+            phase: Phase::AwaitingPin,
+            billing: reservation.map_or(Billing::Unmetered, Billing::Unreserved),
+            client_id,
+            weight,
+            progress_time: context.now,
+            last_failure: None,
+            route: Vec::new(),
+        })
+    }
+
+    fn finish_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
+        let Some(request) = self.requests.get_mut(&request_id) else {
+            return send_response(context, request_id, ServingResponse::Settled);
+        };
+        let token_count = delivered_tokens.min(request.task.count_generated_tokens());
+        if request.billing != Billing::Reserved || token_count == 0 {
+            return self.end_request(context, request_id, ServingResponse::Settled);
+        }
+        request.phase = Phase::Settling(token_count as u64);
+        self.close_stream(request_id, 0);
+    }
+
+    /// Removes a request with its last response. The next lease update releases whatever it held.
+    fn end_request(&mut self, context: &mut Context, request_id: u64, response: ServingResponse) {
+        let Some(request) = self.requests.get(&request_id) else { return };
+        (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
+        self.requests.remove(&request_id);
+        send_response(context, request_id, response);
+    }
+
+    fn close_stream(&mut self, request_id: u64, stream_index: usize) {
+        let request = self.requests.get_mut(&request_id);
+        if let Some(attempt) = request.and_then(|request| request.task.streams[stream_index].attempt.take()) {
+            self.open_streams.remove(&attempt.id.number);
+            self.closed_streams.push(attempt.id);
+        }
+    }
+
+    /// Answers a replica of the last stage.
+    pub fn send_targets(&self, context: &mut Context, recipient: MemberId, stream_number: u64) {
+        let Some((request_id, stream_index)) = self.open_streams.get(&stream_number) else { return };
+        if let Some(targets) = self.requests[request_id].task.get_targets(*stream_index) {
+            send_message(context, recipient, ServingMessage::Targets { stream_number, targets: targets.to_vec() });
+        }
+    }
+
+    /// Handles a result from `sender`, a replica of the last stage.
+    pub fn handle_result(&mut self, context: &mut Context, sender: MemberId, position: Position, result: ChunkResult) {
+        let Some(&(request_id, stream_index)) = self.open_streams.get(&result.stream_number) else { return };
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        if request.phase != Phase::Running(position) {
+            return context
+                .reject_message(sender, format_args!("a result for {position:?} is not of its request's version"));
+        }
+        let stream = &mut request.task.streams[stream_index];
+        let Some(attempt) = &mut stream.attempt else { return };
+        let Some(chunk) = attempt.sent_chunks.pop_front_if(|chunk| chunk.index == result.index) else { return };
+        attempt.activity_time = Some(context.now);
+        if result.index == 0 {
+            request.route =
+                result.route.into_iter().take(context.ledger.get_stage_count() - 1).chain([sender]).collect();
+        }
+        let decayed_duration = self.traversal_duration.map_or(Duration::ZERO, |duration| duration - duration / 256);
+        self.traversal_duration = Some(decayed_duration.max(context.now - chunk.send_time));
+        let response =
+            match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
+            {
+                Ok(response) => response,
+                Err(InvalidResult) => {
+                    let failure = Failure::InvalidData { stage_index: context.ledger.get_stage_count() - 1 };
+                    return self.handle_failure(context, result.stream_number, failure);
+                }
+            };
+        let stream = &mut request.task.streams[stream_index];
+        let is_stream_complete = stream.is_complete;
+        // Rebuilding a prompt's caches is no progress: it could repeat forever.
+        if is_stream_complete || response.is_some() || stream.failure_count == 0 {
+            (stream.failure_count, request.progress_time) = (0, context.now);
+        }
+        match response {
+            Some(ServingResponse::Scores(scores)) => {
+                if request.task.is_validation() {
+                    let token_count = scores.log_probabilities.len() as u64;
+                    self.lease.validation = Some(Validation { position, loss: scores.compute_loss(), token_count });
+                }
+                self.end_request(context, request_id, ServingResponse::Scores(scores));
+            }
+            Some(response) => {
+                if is_stream_complete {
+                    request.phase = Phase::AwaitingFinish;
+                }
+                send_response(context, request_id, response);
+            }
+            None => {}
+        }
+        if is_stream_complete {
+            self.close_stream(request_id, stream_index);
+        }
+    }
+
+    /// Restarts the result timeout of a stream that a stage has moved to another replica.
+    pub fn handle_reroute(&mut self, context: &Context, stream_number: u64) {
+        let Some((request_id, stream_index)) = self.open_streams.get(&stream_number) else { return };
+        let request = self.requests.get_mut(request_id);
+        if let Some(attempt) = request.and_then(|request| request.task.streams[*stream_index].attempt.as_mut()) {
+            attempt.activity_time = Some(context.now);
+        }
+    }
+
+    /// Abandons a stream. Its sequence starts again on a new route.
+    pub fn handle_failure(&mut self, context: &mut Context, stream_number: u64, failure: Failure) {
+        let Some(&(request_id, stream_index)) = self.open_streams.get(&stream_number) else { return };
+        self.close_stream(request_id, stream_index);
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        request.last_failure = Some(failure);
+        let stream = &mut request.task.streams[stream_index];
+        stream.schedule_retry(context.now);
+        let is_version_stale =
+            request.phase != context.ledger.get_saved_position().map_or(request.phase, Phase::Running);
+        if stream.failure_count >= MAX_FAILURES_PER_VERSION
+            && is_version_stale
+            && request.task.count_generated_tokens() == 0
+        {
+            request.phase = Phase::AwaitingPin;
+            request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
+            (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
+        }
+    }
+
+    pub fn handle_ledger_change(&mut self, context: &mut Context) {
+        for (request_id, response) in self.lease.resolve_update(context, &mut self.requests) {
+            self.end_request(context, request_id, response);
+        }
+    }
+
+    /// Fails overdue streams and ends the requests that make no progress.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.lease.expire_leases(context);
+        let initial_duration = INITIAL_HOP_DURATION * context.ledger.get_stage_count() as u32;
+        let result_timeout = RESULT_TIMEOUT + 2 * self.traversal_duration.unwrap_or(initial_duration);
+        let is_overdue = |(request_id, stream_index): &(u64, usize)| {
+            let stream = &self.requests[request_id].task.streams[*stream_index];
+            let attempt = stream.attempt.as_ref()?;
+            let wait_start = attempt.activity_time.max(Some(attempt.sent_chunks.front()?.send_time))?;
+            Some(context.now - wait_start > result_timeout * (1 << stream.failure_count.min(3)))
+        };
+        let streams = self.open_streams.iter().filter(|(_, location)| is_overdue(location) == Some(true));
+        for stream_number in streams.map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.handle_failure(context, stream_number, Failure::Timeout);
+        }
+        let timeout = context.ledger.get_config().serving.progress_timeout;
+        let find_error = |(request_id, request): (&u64, &Request)| {
+            let error = match (request.phase, request.last_failure) {
+                _ if context.now - request.progress_time <= timeout => return None,
+                (Phase::AwaitingFinish | Phase::Settling(_), _) => return None,
+                (Phase::AwaitingPin, None) => ServingError::PinTimeout { timeout },
+                (_, cause) => ServingError::ProgressTimeout { timeout, cause: cause.unwrap_or(Failure::Timeout) },
+            };
+            Some((*request_id, error))
+        };
+        for (request_id, error) in self.requests.iter().filter_map(find_error).collect::<Vec<_>>() {
+            self.end_request(context, request_id, ServingResponse::Failed(error));
+        }
+    }
+
+    /// Sends whatever has become possible. It follows every input.
+    pub fn advance_requests(&mut self, context: &mut Context, worker: &mut Worker) {
+        worker.close_streams(context, &std::mem::take(&mut self.closed_streams));
+        self.lease.propose_update(context, &self.requests);
+        self.send_chunks(context, worker);
+        worker.start_job(context);
+    }
+
+    /// Sends every decoding step, then prompt chunks while the window has room, least served client first.
+    fn send_chunks(&mut self, context: &mut Context, worker: &mut Worker) {
+        let config = context.ledger.get_config();
+        let mut decoding_streams = Vec::new();
+        let mut clients: BTreeMap<u64, ClientQueue> = BTreeMap::new();
+        let mut answer_count = 0;
+        for (&request_id, request) in
+            self.requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Running(_)))
+        {
+            answer_count += usize::from(request.task.get_purpose() == Purpose::Generation);
+            let client = clients.entry(request.client_id).or_default();
+            for (stream_index, stream) in request.task.streams.iter().enumerate() {
+                client.pending_token_count += stream.count_pending_tokens();
+                match stream.count_unsent_tokens(context.now) {
+                    0 => {}
+                    1 if stream.attempt.is_some() => decoding_streams.push((request_id, stream_index)),
+                    _ => client.streams.push_back((request_id, stream_index)),
+                }
+            }
+        }
+        let draft_limit = config.serving.get_draft_token_count(&config.model, answer_count);
+        for location in decoding_streams {
+            self.send_chunk(context, worker, location, draft_limit);
+        }
+        // Only half of the cache memory can be pending, so that scoring, which has no admission per stream, fits.
+        let window = (PROMPT_WINDOW_BYTES / get_row_bytes(&config.model))
+            .min(config.serving.cache_bytes / 2 / get_cache_bytes(&config.model, 1));
+        let mut pending_token_count: usize = clients.values().map(|client| client.pending_token_count).sum();
+        while pending_token_count <= window + answer_count
+            && let Some(client) = clients
+                .values_mut()
+                .filter(|client| !client.streams.is_empty())
+                .min_by_key(|client| client.pending_token_count)
+        {
+            let (token_count, has_more) = self.send_chunk(context, worker, client.streams[0], draft_limit);
+            client.pending_token_count += token_count;
+            pending_token_count += token_count;
+            client.streams.pop_front_if(|_| !has_more);
+        }
+    }
+
+    /// Sends a stream's next chunk. Returns its token count and whether the stream has more to send.
+    fn send_chunk(
+        &mut self,
+        context: &mut Context,
+        worker: &mut Worker,
+        location: (u64, usize),
+        draft_limit: usize,
+    ) -> (usize, bool) {
+        let (request_id, stream_index) = location;
+        let Some(Request { phase: Phase::Running(position), task, .. }) = self.requests.get_mut(&request_id) else {
+            return (0, false);
+        };
+        // The incarnation is random, so a restarted gateway does not meet its predecessor's caches.
+        let new_id =
+            StreamId { gateway: context.member_id, number: context.incarnation.wrapping_add(self.stream_count) };
+        let chunk = task.create_chunk(stream_index, new_id, context, draft_limit);
+        if chunk.index == 0 {
+            self.stream_count += 1;
+            self.open_streams.insert(new_id.number, location);
+        }
+        let token_count = chunk.token_count as usize;
+        worker.submit_chunk(context, *position, chunk);
+        (token_count, task.streams[stream_index].count_unsent_tokens(context.now) > 0)
+    }
+}
+
+/// One client's streams that have prompt tokens to send, as request and stream index.
+#[derive(Default)]
+struct ClientQueue {
+    pending_token_count: usize,
+    streams: VecDeque<(u64, usize)>,
+}

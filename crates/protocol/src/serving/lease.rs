@@ -1,0 +1,161 @@
+//! Keeps a gateway's lease in the ledger in step with its requests.
+//!
+//! One update is in flight at a time and carries everything that accumulated meanwhile: pins, reservations and
+//! settlements. A request takes its version from an update that was created after it arrived, so it never gets a
+//! version older than one that was already saved, unless both serving versions are in use.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::api::{ServingError, ServingResponse};
+use super::ledger::{Lease, LeaseCommand, LeaseUpdate, Settlement, Validation};
+use super::request::{Billing, Phase, Request};
+use crate::context::Context;
+use crate::ledger::{Command, MemberId};
+
+const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after the ledger had no room for a pin.
+const ACQUISITION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// Another gateway expires a lease that has not changed for this long.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(40);
+/// Bounds the size of one ledger entry.
+const MAX_UPDATE_REQUEST_COUNT: usize = 512;
+
+#[derive(Default)]
+pub(super) struct LeaseHolder {
+    /// A measurement that the ledger has not recorded yet.
+    pub validation: Option<Validation>,
+    pending: Option<PendingUpdate>,
+    update_time: Option<Instant>,
+    acquisition_retry_time: Option<Instant>,
+    /// For each non-empty lease of another gateway, its `next_number` and when that was first seen.
+    observed_leases: BTreeMap<MemberId, (u64, Instant)>,
+}
+
+struct PendingUpdate {
+    number: u64,
+    update: LeaseUpdate,
+    acquiring_requests: Vec<u64>,
+    proposal_time: Option<Instant>,
+}
+
+impl LeaseHolder {
+    /// Applies the outcome of the pending update to `requests`, and returns the requests that end, with their response.
+    pub fn resolve_update(
+        &mut self,
+        context: &Context,
+        requests: &mut BTreeMap<u64, Request>,
+    ) -> Vec<(u64, ServingResponse)> {
+        let mut endings = Vec::new();
+        let Some(lease) = context.ledger.serving.leases.get(&context.member_id) else { return endings };
+        let resolved = self.pending.take_if(|pending| lease.next_number > pending.number);
+        if let Some(pending) = resolved.filter(|pending| lease.applied_number == Some(pending.number)) {
+            self.validation.take_if(|validation| Some(*validation) == pending.update.validation);
+            let settlements = pending.update.settlements.iter().filter(|entry| entry.completion_tokens.is_some());
+            endings.extend(settlements.map(|settlement| (settlement.request_id, ServingResponse::Settled)));
+            for request_id in pending.acquiring_requests {
+                let Some(request) = requests.get_mut(&request_id) else { continue };
+                if let Billing::Unreserved(reservation) = &request.billing {
+                    if !lease.reservations.contains_key(&request_id) {
+                        // If the reservation would succeed by now, the next update repeats it.
+                        let error = context.ledger.metering.check_reservation(reservation).err();
+                        endings.extend(error.map(|error| (request_id, ServingResponse::Failed(error.into()))));
+                        continue;
+                    }
+                    request.billing = Billing::Reserved;
+                }
+                match lease.granted_pins.get(&request.task.get_purpose()) {
+                    Some(position) => request.phase = Phase::Running(*position),
+                    None => self.acquisition_retry_time = Some(context.now + ACQUISITION_RETRY_INTERVAL),
+                }
+            }
+        }
+        // `endings` is applied in order, so a request that was settled above is not reported as expired.
+        let expired_requests = requests.iter().filter(|(request_id, request)| {
+            let has_lost_reservation =
+                request.billing == Billing::Reserved && !lease.reservations.contains_key(request_id);
+            let purpose = request.task.get_purpose();
+            has_lost_reservation
+                || matches!(request.phase, Phase::Running(position) if !lease.pins.contains(&(purpose, position)))
+        });
+        endings.extend(expired_requests.map(|(id, _)| (*id, ServingResponse::Failed(ServingError::LeaseExpired))));
+        endings
+    }
+
+    /// Proposes an update if there is something to change or to renew, and repeats an unanswered proposal.
+    pub fn propose_update(&mut self, context: &mut Context, requests: &BTreeMap<u64, Request>) {
+        if self.pending.is_none() && context.is_registered() {
+            let empty_lease = Lease::default();
+            let lease = context.ledger.serving.leases.get(&context.member_id).unwrap_or(&empty_lease);
+            self.pending = self.create_update(context, lease, requests);
+        }
+        let is_due = |pending: &&mut PendingUpdate| {
+            pending.proposal_time.is_none_or(|time| context.now - time >= PROPOSAL_RETRY_INTERVAL)
+        };
+        if let Some(pending) = self.pending.as_mut().filter(is_due) {
+            (pending.proposal_time, self.update_time) = (Some(context.now), Some(context.now));
+            let (gateway, number, update) = (context.member_id, pending.number, Some(pending.update.clone()));
+            context.propose(Command::Lease(LeaseCommand { gateway, number, update }));
+        }
+    }
+
+    fn create_update(
+        &self,
+        context: &Context,
+        lease: &Lease,
+        requests: &BTreeMap<u64, Request>,
+    ) -> Option<PendingUpdate> {
+        let idle_update = LeaseUpdate { incarnation: context.incarnation, ..LeaseUpdate::default() };
+        let mut update = LeaseUpdate { validation: self.validation, ..idle_update.clone() };
+        let (mut acquiring_requests, mut used_pins) = (Vec::new(), BTreeSet::new());
+        let can_acquire =
+            context.ledger.saved.is_some() && self.acquisition_retry_time.is_none_or(|time| context.now >= time);
+        for (request_id, request) in requests {
+            match request.phase {
+                Phase::AwaitingPin if can_acquire && acquiring_requests.len() < MAX_UPDATE_REQUEST_COUNT => {
+                    acquiring_requests.push(*request_id);
+                    update.acquired_purposes.insert(request.task.get_purpose());
+                    if let Billing::Unreserved(reservation) = &request.billing {
+                        update.reservations.push((*request_id, reservation.clone()));
+                    }
+                }
+                Phase::Running(position) => drop(used_pins.insert((request.task.get_purpose(), position))),
+                _ => {}
+            }
+        }
+        update.released_pins = lease.pins.difference(&used_pins).copied().collect();
+        let create_settlement = |&request_id: &u64| match requests.get(&request_id) {
+            None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new() }),
+            Some(Request { phase: Phase::Settling(token_count), route, .. }) => {
+                Some(Settlement { request_id, completion_tokens: Some(*token_count), route: route.clone() })
+            }
+            Some(_) => None,
+        };
+        update.settlements =
+            lease.reservations.keys().filter_map(create_settlement).take(MAX_UPDATE_REQUEST_COUNT).collect();
+        let needs_renewal =
+            !lease.is_empty() && self.update_time.is_none_or(|time| context.now - time >= RENEWAL_INTERVAL);
+        let number = lease.next_number;
+        (needs_renewal || update != idle_update).then_some(PendingUpdate {
+            number,
+            update,
+            acquiring_requests,
+            proposal_time: None,
+        })
+    }
+
+    /// Proposes to free the pins and reservations of gateways that have stopped renewing them.
+    pub fn expire_leases(&mut self, context: &mut Context) {
+        let leases = &context.ledger.serving.leases;
+        self.observed_leases
+            .retain(|gateway, (number, _)| leases.get(gateway).is_some_and(|lease| lease.next_number == *number));
+        for (&gateway, lease) in leases.iter().filter(|(_, lease)| !lease.is_empty()) {
+            let (number, change_time) = self.observed_leases.entry(gateway).or_insert((lease.next_number, context.now));
+            if gateway != context.member_id && context.now - *change_time >= EXPIRY_TIMEOUT {
+                *change_time += RENEWAL_INTERVAL;
+                context.propose(Command::Lease(LeaseCommand { gateway, number: *number, update: None }));
+            }
+        }
+    }
+}

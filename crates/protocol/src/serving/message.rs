@@ -1,0 +1,124 @@
+//! Inference traffic. Stages between the first and the last receive activations only, never tokens.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{SampledToken, Sampling};
+use crate::ledger::MemberId;
+use crate::version::Position;
+
+/// Names one sequence's route and key-value caches. A retry opens a new stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamId {
+    pub gateway: MemberId,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ServingMessage {
+    /// To the next stage.
+    Batch(Batch),
+    /// Answers a batch on arrival. `load_microseconds` estimates the delay that a new stream would meet.
+    Receipt {
+        batch_number: u64,
+        refusals: Vec<(StreamId, Failure)>,
+        load_microseconds: u32,
+    },
+    /// To the next stage: these streams' caches can be freed.
+    Close(Vec<StreamId>),
+    /// From the last stage to the gateway, for a stream that is scored.
+    TargetsRequest {
+        stream_number: u64,
+    },
+    Targets {
+        stream_number: u64,
+        targets: Vec<u32>,
+    },
+    /// From the last stage to the gateway.
+    Results {
+        position: Position,
+        results: Vec<ChunkResult>,
+    },
+    /// From any stage to the gateway: the stream is late because it was moved to another replica.
+    Rerouted {
+        stream_number: u64,
+    },
+    /// From any stage to the gateway: the stream cannot continue.
+    Failed {
+        stream_number: u64,
+        failure: Failure,
+    },
+}
+
+/// Chunks of one version that take the same hop. An empty batch only asks for a receipt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub number: u64,
+    pub position: Position,
+    pub chunks: Vec<Chunk>,
+}
+
+/// The next rows of a stream: consecutive tokens, then a draft tree whose root is the last of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub stream: StreamId,
+    /// Counts the stream's chunks from zero.
+    pub index: u32,
+    /// An index at which the ledger pins the stream's version. A receiver that is behind it waits before it refuses.
+    pub ledger_index: u64,
+    /// The most rows that the stream's cache will hold, drafts included.
+    pub capacity: u32,
+    /// The nodes of the previous chunk's draft tree that stay in the cache, without the root.
+    pub accepted_nodes: Vec<u16>,
+    /// The number of consecutive tokens.
+    pub token_count: u32,
+    /// See `DraftTree::parents`.
+    pub draft_parents: Vec<u16>,
+    pub output: OutputKind,
+    /// In chunk 0, the members that have computed it. Each one is appended by its successor, not by itself.
+    pub route: Vec<MemberId>,
+    /// Little-endian f32 activations; inside a gateway, before stage 0, u32 tokens.
+    pub payload: Bytes,
+}
+
+impl Chunk {
+    pub(super) fn get_row_count(&self) -> usize {
+        self.token_count as usize + self.draft_parents.len()
+    }
+}
+
+/// What the last stage derives from a chunk's logits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OutputKind {
+    /// Nothing: the prompt continues in the next chunk.
+    Empty,
+    /// A sample after each node of the draft tree.
+    Samples(Sampling),
+    /// Each row's target with its log-probability.
+    Scores,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkResult {
+    pub stream_number: u64,
+    pub index: u32,
+    pub route: Vec<MemberId>,
+    pub tokens: Vec<SampledToken>,
+}
+
+/// Why a stream broke.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Failure {
+    #[error("no replica of stage {stage_index} answered")]
+    Unreachable { stage_index: usize },
+    #[error("a replica of stage {stage_index} does not hold step {} of epoch {}", position.step, position.epoch)]
+    MissingVersion { stage_index: usize, position: Position },
+    #[error("a replica of stage {stage_index} no longer has the key-value cache")]
+    MissingCache { stage_index: usize },
+    #[error("a replica of stage {stage_index} has no room in its queue or its cache memory")]
+    Overloaded { stage_index: usize },
+    #[error("stage {stage_index} received or computed malformed or non-finite values")]
+    InvalidData { stage_index: usize },
+    #[error("the pipeline returned no result")]
+    Timeout,
+}

@@ -1,0 +1,159 @@
+//! Inference through the live cluster: scoring of known sequences, and generation.
+//!
+//! A node of stage 0 is the *gateway* of the requests that it accepts. It has the ledger pin one saved version for
+//! each request, and sends chunks of tokens through one replica of each stage, all of which compute with that version
+//! or refuse. The last stage returns samples or log-probabilities directly to the gateway.
+
+mod api;
+mod compute;
+mod config;
+mod drafter;
+mod gateway;
+mod lease;
+mod ledger;
+mod message;
+mod ngram;
+mod request;
+mod router;
+mod sampler;
+mod stream;
+mod task;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_model::StageState;
+
+pub use self::api::{GenerationRequest, Payer, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
+pub(crate) use self::compute::BatchOutput;
+pub use self::config::ServingConfig;
+pub use self::drafter::{DraftLimits, DraftTree};
+use self::gateway::Gateway;
+pub use self::ledger::{LeaseCommand, ServingLedger, Validation};
+use self::message::StreamId;
+pub use self::message::{Failure, ServingMessage};
+pub use self::ngram::NgramModel;
+pub use self::sampler::{SampledToken, Sampling, compute_log_probability};
+use self::worker::Worker;
+use crate::context::Context;
+use crate::io::Output;
+use crate::ledger::MemberId;
+use crate::message::Message;
+use crate::version::{Position, Version};
+
+/// Inference as one node sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServingStatus {
+    /// The versions that the ledger has pinned.
+    pub pinned_versions: Vec<Position>,
+    /// The most recent validation loss in the ledger.
+    pub validation: Option<Validation>,
+    /// Requests in progress at this gateway.
+    pub request_count: usize,
+    /// Sequences with a key-value cache on this node.
+    pub stream_count: usize,
+    /// The memory set aside for those caches.
+    pub cache_bytes: usize,
+}
+
+/// A node's inference roles. The gateway stays idle outside stage 0.
+#[derive(Default)]
+pub(crate) struct Serving {
+    worker: Worker,
+    gateway: Gateway,
+}
+
+impl Serving {
+    pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {
+        if context.stage_index != 0 {
+            return send_response(context, request_id, ServingResponse::Failed(ServingError::NotGateway));
+        }
+        self.gateway.handle_request(context, request_id, request);
+        self.advance_gateway(context);
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, sender: MemberId, message: ServingMessage) {
+        let Some(sender_stage) = context.ledger.get_member_stage(sender) else { return };
+        let is_from_previous_stage = sender_stage + 1 == context.stage_index;
+        let is_from_last_stage = sender_stage + 1 == context.ledger.get_stage_count();
+        match message {
+            ServingMessage::Batch(batch) if is_from_previous_stage => self.worker.handle_batch(context, sender, batch),
+            ServingMessage::Close(streams) if is_from_previous_stage => {
+                self.worker.handle_close(context, sender, streams)
+            }
+            ServingMessage::Receipt { batch_number, refusals, load_microseconds } => {
+                let load = Duration::from_micros(load_microseconds.into());
+                self.worker.router.handle_receipt(context, sender, batch_number, refusals, load);
+            }
+            ServingMessage::Targets { stream_number, targets } => {
+                self.worker.handle_targets(context, StreamId { gateway: sender, number: stream_number }, targets);
+            }
+            ServingMessage::TargetsRequest { stream_number } if is_from_last_stage => {
+                self.gateway.send_targets(context, sender, stream_number);
+            }
+            ServingMessage::Results { position, results } if is_from_last_stage => {
+                results.into_iter().for_each(|result| self.gateway.handle_result(context, sender, position, result));
+                self.advance_gateway(context);
+            }
+            ServingMessage::Rerouted { stream_number } => self.gateway.handle_reroute(context, stream_number),
+            ServingMessage::Failed { stream_number, failure } => {
+                self.gateway.handle_failure(context, stream_number, failure);
+                self.advance_gateway(context);
+            }
+            _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this serving message")),
+        }
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, output: BatchOutput) {
+        self.worker.handle_job_result(context, output);
+    }
+
+    /// Must run before the replica sees the change, while `find_state` still returns the previous saved version.
+    pub fn handle_ledger_change(
+        &mut self,
+        context: &mut Context,
+        find_state: impl Fn(Version) -> Option<Arc<StageState>>,
+    ) {
+        self.worker.update_states(context, find_state);
+        self.gateway.handle_ledger_change(context);
+        self.advance_gateway(context);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<Arc<StageState>>) {
+        self.worker.update_states(context, find_state);
+        self.worker.handle_tick(context);
+        if context.stage_index == 0 {
+            self.gateway.handle_tick(context);
+        }
+        self.advance_gateway(context);
+    }
+
+    pub fn get_status(&self, ledger: &ServingLedger) -> ServingStatus {
+        let (stream_count, cache_bytes) = self.worker.get_cache_usage();
+        ServingStatus {
+            pinned_versions: ledger.get_pinned_versions(0).map(|version| version.position).collect(),
+            validation: ledger.validation,
+            request_count: self.gateway.get_request_count(),
+            stream_count,
+            cache_bytes,
+        }
+    }
+
+    fn advance_gateway(&mut self, context: &mut Context) {
+        if context.stage_index == 0 {
+            self.gateway.advance_requests(context, &mut self.worker);
+        }
+    }
+}
+
+fn send_message(context: &mut Context, recipient: MemberId, message: ServingMessage) {
+    context.send(recipient, Message::Serving(message));
+}
+
+fn send_response(context: &mut Context, request_id: u64, response: ServingResponse) {
+    context.environment.outputs.push_back(Output::Serving { request_id, response });
+}

@@ -1,0 +1,42 @@
+//! The state of one request at its gateway.
+
+use std::time::Instant;
+
+use super::message::Failure;
+use super::task::Task;
+use crate::ledger::MemberId;
+use crate::metering::ReservationRequest;
+use crate::version::Position;
+
+pub(super) struct Request {
+    pub task: Task,
+    pub phase: Phase,
+    pub billing: Billing,
+    /// Requests of one client share its part of the gateway's capacity.
+    pub client_id: u64,
+    /// The part of the gateway's capacity that the request holds, in bytes of cache.
+    pub weight: usize,
+    /// When the request was admitted or last advanced.
+    pub progress_time: Instant,
+    pub last_failure: Option<Failure>,
+    /// The route of the most recent result, which earns the credit.
+    pub route: Vec<MemberId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    /// The next lease update pins a version for it.
+    AwaitingPin,
+    Running(Position),
+    /// The answer is complete, and the caller has not yet said how much of it was delivered.
+    AwaitingFinish,
+    /// The next lease update charges for this many generated tokens.
+    Settling(u64),
+}
+
+#[derive(PartialEq)]
+pub(super) enum Billing {
+    Unmetered,
+    Unreserved(ReservationRequest),
+    Reserved,
+}

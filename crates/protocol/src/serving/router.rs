@@ -1,0 +1,206 @@
+//! Sends a node's computed chunks to the next stage.
+//!
+//! Each node chooses the next hop of a new stream itself, because only it knows the latency and liveness of its links.
+//! A stream whose first chunk is refused or unanswered moves to another replica; any later break goes to the gateway,
+//! which rebuilds the caches on a new stream.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::message::{Batch, Chunk, Failure, ServingMessage, StreamId};
+use super::send_message;
+use crate::context::Context;
+use crate::ledger::MemberId;
+use crate::version::Position;
+
+/// The delay that one open stream is assumed to add to a replica.
+pub(super) const STREAM_LOAD: Duration = Duration::from_micros(200);
+/// The part of the receipt timeout that does not depend on the link.
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The slowest link on which a batch is not mistaken for lost.
+const MIN_BYTES_PER_SECOND: f64 = 250e3;
+/// How long a replica is avoided after a refusal.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(5);
+/// While this node serves, it sends every replica of the next stage a batch at least this often.
+const POLL_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Router {
+    hops: BTreeMap<StreamId, Hop>,
+    peers: BTreeMap<MemberId, PeerState>,
+    unanswered_batches: BTreeMap<u64, SentBatch>,
+    next_batch_number: u64,
+}
+
+struct Hop {
+    peer: MemberId,
+    /// The replicas that have refused the stream or not answered.
+    failed_peers: BTreeSet<MemberId>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    /// The reported load plus that of the streams assigned since.
+    load: Duration,
+    send_time: Option<Instant>,
+    receipt_time: Option<Instant>,
+    refusal_time: Option<Instant>,
+    /// A batch has timed out since the last receipt.
+    is_silent: bool,
+}
+
+struct SentBatch {
+    peer: MemberId,
+    send_time: Instant,
+    position: Position,
+    chunks: Vec<Chunk>,
+}
+
+impl Router {
+    /// Sends each chunk on its stream's hop, in one batch per replica.
+    pub fn send_chunks(&mut self, context: &mut Context, position: Position, chunks: Vec<Chunk>) {
+        let failure = Failure::Unreachable { stage_index: context.stage_index + 1 };
+        let mut batches: BTreeMap<MemberId, Vec<Chunk>> = BTreeMap::new();
+        for chunk in chunks {
+            if chunk.index == 0 && !self.hops.contains_key(&chunk.stream) {
+                self.choose_hop(context, chunk.stream, BTreeSet::new(), failure);
+            }
+            if let Some(hop) = self.hops.get(&chunk.stream) {
+                batches.entry(hop.peer).or_default().push(chunk);
+            }
+        }
+        // Idle alternatives get an empty batch, so that their latency, load and liveness are known when needed.
+        if !batches.is_empty() {
+            for peer in &context.ledger.replicas[context.stage_index + 1] {
+                let send_time = self.peers.entry(*peer).or_default().send_time;
+                if send_time.is_none_or(|time| context.now - time >= POLL_INTERVAL) {
+                    batches.entry(*peer).or_default();
+                }
+            }
+        }
+        for (peer, chunks) in batches {
+            let number = self.next_batch_number;
+            self.next_batch_number += 1;
+            self.peers.entry(peer).or_default().send_time = Some(context.now);
+            send_message(context, peer, ServingMessage::Batch(Batch { number, position, chunks: chunks.clone() }));
+            self.unanswered_batches.insert(number, SentBatch { peer, send_time: context.now, position, chunks });
+        }
+    }
+
+    /// Frees the streams' caches in the following stages.
+    pub fn close_streams(&mut self, context: &mut Context, streams: &[StreamId]) {
+        let mut streams_by_peer: BTreeMap<MemberId, Vec<StreamId>> = BTreeMap::new();
+        for stream in streams {
+            if let Some(hop) = self.hops.remove(stream) {
+                streams_by_peer.entry(hop.peer).or_default().push(*stream);
+            }
+        }
+        for (peer, streams) in streams_by_peer {
+            send_message(context, peer, ServingMessage::Close(streams));
+        }
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        peer: MemberId,
+        batch_number: u64,
+        refusals: Vec<(StreamId, Failure)>,
+        load: Duration,
+    ) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        (state.load, state.receipt_time, state.is_silent) = (load, Some(context.now), false);
+        if !refusals.is_empty() {
+            state.refusal_time = Some(context.now);
+        }
+        let Some(batch) = self.unanswered_batches.get(&batch_number).filter(|batch| batch.peer == peer) else { return };
+        let position = batch.position;
+        self.reroute_streams(context, peer, position, refusals);
+        self.unanswered_batches.remove(&batch_number);
+    }
+
+    /// Treats the streams of overdue batches as refused.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let is_overdue = |batch: &SentBatch| {
+            let byte_count: usize = batch.chunks.iter().map(|chunk| chunk.payload.len()).sum();
+            let transfer_duration = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+            let timeout = RECEIPT_TIMEOUT + 4 * context.get_round_trip_time(batch.peer) + transfer_duration;
+            // A receipt for an earlier batch shows that the link is draining a backlog.
+            let receipt_time = self.peers.get(&batch.peer).and_then(|state| state.receipt_time);
+            let start_time = receipt_time.map_or(batch.send_time, |time| time.max(batch.send_time));
+            context.now - start_time > timeout || context.now - batch.send_time > 8 * timeout
+        };
+        let batches = self.unanswered_batches.iter();
+        let overdue_keys: Vec<u64> = batches.filter(|(_, batch)| is_overdue(batch)).map(|(key, _)| *key).collect();
+        let failure = Failure::Unreachable { stage_index: context.stage_index + 1 };
+        for key in &overdue_keys {
+            self.peers.entry(self.unanswered_batches[key].peer).or_default().is_silent = true;
+        }
+        for key in overdue_keys {
+            let batch = &self.unanswered_batches[&key];
+            let refusals = batch.chunks.iter().map(|chunk| (chunk.stream, failure)).collect();
+            self.reroute_streams(context, batch.peer, batch.position, refusals);
+            self.unanswered_batches.remove(&key);
+        }
+        self.peers.retain(|peer, _| context.ledger.is_replica(*peer));
+    }
+
+    /// Resends all the unanswered chunks of each stream to another replica, if they include its first chunk.
+    fn reroute_streams(
+        &mut self,
+        context: &mut Context,
+        peer: MemberId,
+        position: Position,
+        refusals: Vec<(StreamId, Failure)>,
+    ) {
+        let mut resent_chunks = Vec::new();
+        for (stream, failure) in refusals {
+            if self.hops.get(&stream).is_none_or(|hop| hop.peer != peer) {
+                continue;
+            }
+            let mut chunks = Vec::new();
+            for batch in self.unanswered_batches.values_mut() {
+                chunks.extend(batch.chunks.extract_if(.., |chunk| chunk.stream == stream));
+            }
+            let mut failed_peers = self.hops.remove(&stream).map(|hop| hop.failed_peers).unwrap_or_default();
+            failed_peers.insert(peer);
+            send_message(context, peer, ServingMessage::Close(vec![stream]));
+            if chunks.first().is_some_and(|chunk| chunk.index == 0) {
+                send_message(context, stream.gateway, ServingMessage::Rerouted { stream_number: stream.number });
+                self.choose_hop(context, stream, failed_peers, failure);
+                resent_chunks.extend(chunks.into_iter().filter(|_| self.hops.contains_key(&stream)));
+            } else {
+                report_failure(context, stream, failure);
+            }
+        }
+        self.send_chunks(context, position, resent_chunks);
+    }
+
+    /// Assigns the replica with the least expected delay, or reports `failure` if every replica has failed.
+    fn choose_hop(
+        &mut self,
+        context: &mut Context,
+        stream: StreamId,
+        failed_peers: BTreeSet<MemberId>,
+        failure: Failure,
+    ) {
+        let unknown_state = PeerState::default();
+        let get_cost = |peer: &MemberId| {
+            let state = self.peers.get(peer).unwrap_or(&unknown_state);
+            let has_refused = state.refusal_time.is_some_and(|time| context.now - time < AVOIDANCE_DURATION);
+            let is_unreachable = context.get_link(*peer).is_some_and(|link| !link.unreachable_duration.is_zero());
+            let delay = context.get_round_trip_time(*peer) / 2 + state.load;
+            (is_unreachable || state.is_silent, has_refused, !context.ledger.is_available(*peer), delay)
+        };
+        let replicas = &context.ledger.replicas[context.stage_index + 1];
+        let Some(peer) = replicas.difference(&failed_peers).copied().min_by_key(get_cost) else {
+            return report_failure(context, stream, failure);
+        };
+        self.peers.entry(peer).or_default().load += STREAM_LOAD;
+        self.hops.insert(stream, Hop { peer, failed_peers });
+    }
+}
+
+pub(super) fn report_failure(context: &mut Context, stream: StreamId, failure: Failure) {
+    send_message(context, stream.gateway, ServingMessage::Failed { stream_number: stream.number, failure });
+}

@@ -1,0 +1,115 @@
+//! A gateway's view of one sequence on its way through the pipeline.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use super::drafter::DraftTree;
+use super::message::{Chunk, OutputKind, StreamId};
+use crate::context::Context;
+
+/// The pause before the second retry of a stream. It doubles up to `MAX_BACKOFF_EXPONENT` times.
+const RETRY_BACKOFF: Duration = Duration::from_millis(200);
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+pub(super) struct Stream {
+    /// The sequence so far. A new attempt sends all of it again, which rebuilds the caches.
+    pub tokens: Vec<u32>,
+    /// The most rows that a cache will hold.
+    pub capacity: usize,
+    /// Failures since the last result.
+    pub failure_count: u32,
+    pub attempt: Option<Attempt>,
+    pub is_complete: bool,
+    retry_time: Option<Instant>,
+}
+
+/// The state of one route.
+pub(super) struct Attempt {
+    pub id: StreamId,
+    pub sent_chunks: VecDeque<SentChunk>,
+    /// When the last result or notice of a reroute arrived.
+    pub activity_time: Option<Instant>,
+    sent_token_count: usize,
+    next_index: u32,
+    accepted_nodes: Vec<u16>,
+}
+
+/// A chunk that awaits its result.
+pub(super) struct SentChunk {
+    pub index: u32,
+    pub token_range: Range<usize>,
+    pub tree: Option<DraftTree>,
+    pub send_time: Instant,
+}
+
+impl Stream {
+    pub fn new(tokens: Vec<u32>, capacity: usize) -> Self {
+        Self { tokens, capacity, failure_count: 0, attempt: None, is_complete: false, retry_time: None }
+    }
+
+    /// Returns the number of tokens that can be sent now.
+    pub fn count_unsent_tokens(&self, now: Instant) -> usize {
+        if self.is_complete || self.retry_time.is_some_and(|time| now < time) {
+            return 0;
+        }
+        self.tokens.len() - self.attempt.as_ref().map_or(0, |attempt| attempt.sent_token_count)
+    }
+
+    /// Returns the number of sent tokens, without drafts, that await a result.
+    pub fn count_pending_tokens(&self) -> usize {
+        self.attempt.iter().flat_map(|attempt| &attempt.sent_chunks).map(|chunk| chunk.token_range.len()).sum()
+    }
+
+    /// Creates the chunk of the next `token_count` tokens and the drafts of `tree`. A new attempt is named `new_id`.
+    pub fn create_chunk(
+        &mut self,
+        new_id: StreamId,
+        token_count: usize,
+        tree: Option<DraftTree>,
+        output: OutputKind,
+        context: &Context,
+    ) -> Chunk {
+        let attempt = self.attempt.get_or_insert_with(|| Attempt {
+            id: new_id,
+            sent_chunks: VecDeque::new(),
+            activity_time: None,
+            sent_token_count: 0,
+            next_index: 0,
+            accepted_nodes: Vec::new(),
+        });
+        let token_range = attempt.sent_token_count..attempt.sent_token_count + token_count;
+        let tokens = self.tokens[token_range.clone()].iter().chain(tree.iter().flat_map(|tree| &tree.tokens[1..]));
+        let chunk = Chunk {
+            stream: attempt.id,
+            index: attempt.next_index,
+            ledger_index: context.ledger.index,
+            capacity: self.capacity as u32,
+            accepted_nodes: std::mem::take(&mut attempt.accepted_nodes),
+            token_count: token_count as u32,
+            draft_parents: tree.as_ref().map(|tree| tree.parents.clone()).unwrap_or_default(),
+            output,
+            route: Vec::new(),
+            payload: tokens.flat_map(|token| token.to_le_bytes()).collect(),
+        };
+        attempt.sent_token_count = token_range.end;
+        attempt.next_index += 1;
+        attempt.sent_chunks.push_back(SentChunk { index: chunk.index, token_range, tree, send_time: context.now });
+        chunk
+    }
+
+    /// Keeps the cache rows of the accepted draft `nodes`, whose tokens the caller has appended to `tokens`.
+    pub fn accept_drafts(&mut self, nodes: &[usize]) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.sent_token_count += nodes.len();
+            attempt.accepted_nodes = nodes.iter().map(|node| *node as u16).collect();
+        }
+    }
+
+    /// Counts a failure. The first retry is immediate.
+    pub fn schedule_retry(&mut self, now: Instant) {
+        let exponent = self.failure_count.checked_sub(1).map(|count| count.min(MAX_BACKOFF_EXPONENT));
+        self.retry_time = exponent.map(|exponent| now + RETRY_BACKOFF * (1 << exponent));
+        self.failure_count += 1;
+    }
+}

@@ -1,0 +1,187 @@
+//! What distinguishes scoring from generation: the streams that a request needs, and the meaning of their results.
+
+use super::api::{GenerationRequest, Scores, ScoringRequest, ServingError, ServingResponse};
+use super::config::get_message_row_count;
+use super::drafter::{DraftLimits, DraftTree};
+use super::ledger::Purpose;
+use super::message::{Chunk, OutputKind, StreamId};
+use super::sampler::SampledToken;
+use super::stream::{SentChunk, Stream};
+use crate::config::RunConfig;
+use crate::context::Context;
+use crate::version::Position;
+
+/// Bounds the memory and the duration of one scoring request.
+const MAX_SCORED_TOKEN_COUNT: usize = 1 << 22;
+const MAX_SCORED_SEQUENCE_COUNT: usize = 1 << 14;
+
+pub(super) struct Task {
+    pub streams: Vec<Stream>,
+    kind: TaskKind,
+}
+
+enum TaskKind {
+    Scoring { request: ScoringRequest, log_probabilities: Vec<f32> },
+    Generation(GenerationRequest),
+}
+
+/// The last stage returned something that no correct replica computes.
+pub(super) struct InvalidResult;
+
+impl Task {
+    pub fn from_scoring(request: ScoringRequest, config: &RunConfig) -> Result<Self, ServingError> {
+        let ScoringRequest { inputs, targets, sequence_length, .. } = &request;
+        let (token_count, max_length) = (inputs.len(), config.model.sequence_length);
+        if !(1..=max_length).contains(sequence_length)
+            || !(1..=MAX_SCORED_TOKEN_COUNT.min(MAX_SCORED_SEQUENCE_COUNT * sequence_length)).contains(&token_count)
+            || !token_count.is_multiple_of(*sequence_length)
+            || targets.len() != token_count
+        {
+            return Err(ServingError::InvalidRequest(format!(
+                "{token_count} inputs and {} targets with sequence_length={sequence_length} must form 1 to \
+                 {MAX_SCORED_SEQUENCE_COUNT} sequences of at most {max_length} tokens, and at most \
+                 {MAX_SCORED_TOKEN_COUNT} tokens in all",
+                targets.len()
+            )));
+        }
+        check_vocabulary(inputs.iter().chain(targets), config)?;
+        let streams =
+            inputs.chunks(*sequence_length).map(|tokens| Stream::new(tokens.to_vec(), tokens.len())).collect();
+        Ok(Self { streams, kind: TaskKind::Scoring { request, log_probabilities: vec![0.0; token_count] } })
+    }
+
+    pub fn from_generation(mut request: GenerationRequest, config: &RunConfig) -> Result<Self, ServingError> {
+        let GenerationRequest { prompt, max_token_count, sampling, .. } = &request;
+        let (token_count, context_length) =
+            (prompt.len().saturating_add(*max_token_count), config.model.sequence_length);
+        if prompt.is_empty() || *max_token_count == 0 || token_count > context_length {
+            return Err(ServingError::InvalidRequest(format!(
+                "prompt_tokens={} and max_tokens={max_token_count} must be positive and total at most the context \
+                 length {context_length}",
+                prompt.len()
+            )));
+        }
+        if !sampling.is_valid() {
+            return Err(ServingError::InvalidRequest(format!(
+                "temperature={} must be finite and non-negative, and top_p={} must be between 0 and 1",
+                sampling.temperature, sampling.top_p
+            )));
+        }
+        check_vocabulary(prompt.iter(), config)?;
+        let run_limit = config.serving.get_draft_token_count(&config.model, 1) as u8;
+        let draft_limit = request.max_draft_tokens.map_or(run_limit, |limit| limit.min(run_limit));
+        let streams = vec![Stream::new(prompt.clone(), token_count + usize::from(draft_limit))];
+        request.max_draft_tokens = Some(draft_limit);
+        Ok(Self { streams, kind: TaskKind::Generation(request) })
+    }
+
+    pub fn get_purpose(&self) -> Purpose {
+        match self.kind {
+            TaskKind::Scoring { .. } => Purpose::Scoring,
+            TaskKind::Generation(_) => Purpose::Generation,
+        }
+    }
+
+    pub fn is_validation(&self) -> bool {
+        matches!(&self.kind, TaskKind::Scoring { request, .. } if request.is_validation)
+    }
+
+    /// Returns the number of tokens that the caller has received. Before the first, the version may still change.
+    pub fn count_generated_tokens(&self) -> usize {
+        match &self.kind {
+            TaskKind::Scoring { .. } => 0,
+            TaskKind::Generation(request) => self.streams[0].tokens.len() - request.prompt.len(),
+        }
+    }
+
+    pub fn get_targets(&self, stream_index: usize) -> Option<&[u32]> {
+        let TaskKind::Scoring { request, .. } = &self.kind else { return None };
+        request.targets.chunks(request.sequence_length).nth(stream_index)
+    }
+
+    /// Creates the next chunk of a stream that has unsent tokens. A draft tree has at most `draft_limit` tokens.
+    pub fn create_chunk(
+        &mut self,
+        stream_index: usize,
+        new_id: StreamId,
+        context: &Context,
+        draft_limit: usize,
+    ) -> Chunk {
+        let generated_count = self.count_generated_tokens();
+        let stream = &mut self.streams[stream_index];
+        let unsent_count = stream.count_unsent_tokens(context.now);
+        let token_count = unsent_count.min(get_message_row_count(&context.ledger.get_config().model));
+        let (tree, output) = match &self.kind {
+            TaskKind::Scoring { .. } => (None, OutputKind::Scores),
+            TaskKind::Generation(_) if token_count < unsent_count => (None, OutputKind::Empty),
+            TaskKind::Generation(request) => {
+                let limits = DraftLimits {
+                    token_count: draft_limit.min(request.max_draft_tokens.map_or(0, usize::from)),
+                    depth: request.max_token_count - generated_count - 1,
+                };
+                let tree = DraftTree::build(&stream.tokens, &request.sampling, &request.ngrams, limits);
+                (Some(tree), OutputKind::Samples(request.sampling))
+            }
+        };
+        stream.create_chunk(new_id, token_count, tree, output, context)
+    }
+
+    /// Applies the last stage's `tokens` for `chunk`, and returns what the caller is to be told.
+    pub fn apply_result(
+        &mut self,
+        stream_index: usize,
+        chunk: SentChunk,
+        tokens: &[SampledToken],
+        position: Position,
+        config: &RunConfig,
+    ) -> Result<Option<ServingResponse>, InvalidResult> {
+        let expected_count = match self.kind {
+            TaskKind::Scoring { .. } => chunk.token_range.len(),
+            TaskKind::Generation(_) => chunk.tree.as_ref().map_or(0, |tree| tree.tokens.len()),
+        };
+        let is_valid = |sample: &SampledToken| {
+            (sample.token as usize) < config.model.vocabulary_size && sample.log_probability.is_finite()
+        };
+        if tokens.len() != expected_count || !tokens.iter().all(is_valid) {
+            return Err(InvalidResult);
+        }
+        let stream = &mut self.streams[stream_index];
+        match (&mut self.kind, chunk.tree) {
+            (TaskKind::Scoring { request, log_probabilities }, _) => {
+                let start_index = stream_index * request.sequence_length + chunk.token_range.start;
+                for (slot, sample) in log_probabilities[start_index..].iter_mut().zip(tokens) {
+                    *slot = sample.log_probability;
+                }
+                stream.is_complete = chunk.token_range.end == request.sequence_length;
+                let Position { step, epoch } = position;
+                let create_scores = || Scores { step, epoch, log_probabilities: std::mem::take(log_probabilities) };
+                let is_complete = self.streams.iter().rev().all(|stream| stream.is_complete);
+                Ok(is_complete.then(create_scores).map(ServingResponse::Scores))
+            }
+            (TaskKind::Generation(_), None) => Ok(None),
+            (TaskKind::Generation(request), Some(tree)) => {
+                let path = tree.find_accepted_path(tokens);
+                let mut accepted_tokens = Vec::new();
+                for sample in path.iter().map(|node| tokens[*node]) {
+                    accepted_tokens.push(sample);
+                    stream.tokens.push(sample.token);
+                    let is_longest = stream.tokens.len() == request.prompt.len() + request.max_token_count;
+                    stream.is_complete = is_longest || request.stop_tokens.contains(&sample.token);
+                    if stream.is_complete {
+                        break;
+                    }
+                }
+                stream.accept_drafts(&path[1..accepted_tokens.len()]);
+                Ok(Some(ServingResponse::Tokens { position, tokens: accepted_tokens, is_final: stream.is_complete }))
+            }
+        }
+    }
+}
+
+fn check_vocabulary<'a>(mut tokens: impl Iterator<Item = &'a u32>, config: &RunConfig) -> Result<(), ServingError> {
+    let size = config.model.vocabulary_size;
+    match tokens.find(|token| **token as usize >= size) {
+        Some(token) => Err(ServingError::InvalidRequest(format!("token {token} is not below vocabulary_size={size}"))),
+        None => Ok(()),
+    }
+}

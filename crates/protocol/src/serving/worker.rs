@@ -1,0 +1,334 @@
+//! One stage's part of inference: admits chunks, keeps the key-value caches, and batches whatever is waiting.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shapeshift_model::{KeyValueCache, StageState};
+
+use super::compute::{BatchItem, BatchOutput, ItemOutput, compute_batch};
+use super::config::{get_cache_bytes, get_message_row_count, get_row_bytes};
+use super::message::{Batch, Chunk, ChunkResult, Failure, OutputKind, ServingMessage, StreamId};
+use super::router::{Router, STREAM_LOAD, report_failure};
+use super::send_message;
+use crate::context::Context;
+use crate::io::{JobLane, JobOutput, JobPriority};
+use crate::ledger::MemberId;
+use crate::version::{Position, Version};
+
+/// The bound on activations that wait for their turn, and separately on those that wait for the ledger.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// How long a batch waits for the ledger entry that pins its version.
+const LEDGER_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stream without chunks for this long is dropped, in case its `Close` was lost.
+const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(90);
+/// Bookkeeping that is charged to each stream besides its cache, so that a stage without blocks is bounded too.
+const STREAM_OVERHEAD_BYTES: usize = 1 << 10;
+
+#[derive(Default)]
+pub(super) struct Worker {
+    pub router: Router,
+    /// The pinned versions that this node holds, and the saved one.
+    states: BTreeMap<Position, Arc<StageState>>,
+    streams: BTreeMap<StreamId, StreamState>,
+    cache_bytes: usize,
+    queue: VecDeque<BatchItem>,
+    queued_bytes: usize,
+    early_batches: Vec<(MemberId, Batch, Instant)>,
+    is_computing: bool,
+    /// The smoothed time from a chunk's arrival to its departure.
+    service_duration: Duration,
+}
+
+struct StreamState {
+    position: Position,
+    /// An index at which the ledger pins `position`.
+    ledger_index: u64,
+    /// Where the most recent chunk came from.
+    sender: MemberId,
+    /// Absent before the first chunk and while a job uses it.
+    cache: Option<KeyValueCache>,
+    cache_bytes: usize,
+    capacity: u32,
+    next_index: u32,
+    /// The number of rows in the cache after the last admitted chunk, without its drafts.
+    token_count: usize,
+    /// The numbers of consecutive tokens and of drafts in that chunk.
+    chunk_shape: (u32, usize),
+    /// At the last stage, the targets of a scored stream.
+    targets: Option<Vec<u32>>,
+    activity_time: Instant,
+}
+
+impl Worker {
+    /// Keeps exactly the pinned versions and the saved one. `find_state` returns what the replica holds.
+    pub fn update_states(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<Arc<StageState>>) {
+        let pinned_versions = context.ledger.serving.get_pinned_versions(context.stage_index);
+        let versions = pinned_versions.chain(context.ledger.get_saved_version(context.stage_index));
+        let find_held = |version: Version| {
+            let held = self.states.get(&version.position).filter(|state| state.get_digest() == version.digest.0);
+            Some((version.position, held.cloned().or_else(|| find_state(version))?))
+        };
+        self.states = versions.filter_map(find_held).collect();
+        for (sender, batch, arrival_time) in std::mem::take(&mut self.early_batches) {
+            self.admit_batch(context, sender, batch, arrival_time);
+        }
+        self.start_job(context);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.router.handle_tick(context);
+        let is_abandoned = |(id, stream): &(&StreamId, &StreamState)| {
+            let ledger = context.ledger;
+            context.now - stream.activity_time > IDLE_STREAM_TIMEOUT
+                || !self.states.contains_key(&stream.position)
+                || (ledger.index >= stream.ledger_index && !ledger.serving.is_pinned_by(id.gateway, stream.position))
+        };
+        let abandoned: Vec<_> = self.streams.iter().filter(is_abandoned).map(|(id, _)| *id).collect();
+        self.close_streams(context, &abandoned);
+    }
+
+    /// Handles a batch from a member of the previous stage.
+    pub fn handle_batch(&mut self, context: &mut Context, sender: MemberId, batch: Batch) {
+        self.admit_batch(context, sender, batch, context.now);
+        self.start_job(context);
+    }
+
+    /// Queues a chunk of this node's own gateway. The caller then calls `start_job`.
+    pub fn submit_chunk(&mut self, context: &mut Context, position: Position, chunk: Chunk) {
+        let stream = chunk.stream;
+        if let Err(failure) = self.admit_chunk(context, context.member_id, position, chunk) {
+            report_failure(context, stream, failure);
+        }
+    }
+
+    pub fn handle_targets(&mut self, context: &mut Context, stream_id: StreamId, targets: Vec<u32>) {
+        if let Some(stream) =
+            self.streams.get_mut(&stream_id).filter(|stream| targets.len() <= stream.capacity as usize)
+        {
+            stream.targets = Some(targets);
+            self.start_job(context);
+        }
+    }
+
+    /// Closes those of `streams` that `sender` feeds. A replica that a stream was moved away from cannot close it.
+    pub fn handle_close(&mut self, context: &mut Context, sender: MemberId, mut streams: Vec<StreamId>) {
+        streams.retain(|id| self.streams.get(id).is_some_and(|stream| stream.sender == sender));
+        self.close_streams(context, &streams);
+    }
+
+    /// Frees the streams here and in the following stages.
+    pub fn close_streams(&mut self, context: &mut Context, streams: &[StreamId]) {
+        let removed_bytes: usize =
+            streams.iter().filter_map(|id| self.streams.remove(id)).map(|stream| stream.cache_bytes).sum();
+        if removed_bytes == 0 {
+            return;
+        }
+        self.cache_bytes -= removed_bytes;
+        self.queue.retain(|queued| self.streams.contains_key(&queued.chunk.stream));
+        self.queued_bytes = self.queue.iter().map(|queued| queued.chunk.payload.len()).sum();
+        self.router.close_streams(context, streams);
+    }
+
+    fn admit_batch(&mut self, context: &mut Context, sender: MemberId, batch: Batch, arrival_time: Instant) {
+        let count_bytes =
+            |batch: &Batch| batch.chunks.iter().map(|chunk| chunk.payload.len()).sum::<usize>() + STREAM_OVERHEAD_BYTES;
+        if !self.states.contains_key(&batch.position)
+            && batch.chunks.iter().any(|chunk| context.ledger.index < chunk.ledger_index)
+            && context.now - arrival_time < LEDGER_WAIT_TIMEOUT
+            && self.early_batches.iter().map(|(_, batch, _)| count_bytes(batch)).sum::<usize>() < MAX_QUEUED_BYTES
+        {
+            return self.early_batches.push((sender, batch, arrival_time));
+        }
+        let mut refusals = Vec::new();
+        for mut chunk in batch.chunks {
+            let stream = chunk.stream;
+            if chunk.index == 0 {
+                chunk.route.push(sender);
+            }
+            if let Err(failure) = self.admit_chunk(context, sender, batch.position, chunk) {
+                if matches!(failure, Failure::InvalidData { .. }) {
+                    context.reject_message(sender, failure);
+                }
+                refusals.push((stream, failure));
+            }
+        }
+        let load = self.service_duration + STREAM_LOAD * self.streams.len() as u32;
+        let load_microseconds = u32::try_from(load.as_micros()).unwrap_or(u32::MAX);
+        send_message(
+            context,
+            sender,
+            ServingMessage::Receipt { batch_number: batch.number, refusals, load_microseconds },
+        );
+    }
+
+    /// The one place where a chunk is checked against its version and its stream.
+    fn admit_chunk(
+        &mut self,
+        context: &mut Context,
+        sender: MemberId,
+        position: Position,
+        chunk: Chunk,
+    ) -> Result<(), Failure> {
+        let stage_index = context.stage_index;
+        let config = context.ledger.get_config();
+        if !self.states.contains_key(&position) {
+            return Err(Failure::MissingVersion { stage_index, position });
+        }
+        let row_bytes = if stage_index == 0 { size_of::<u32>() } else { get_row_bytes(&config.model) };
+        if chunk.token_count == 0
+            || chunk.token_count as usize > get_message_row_count(&config.model)
+            || chunk.draft_parents.len() > usize::from(u8::MAX)
+            || chunk.draft_parents.iter().enumerate().any(|(index, parent)| usize::from(*parent) > index)
+            || chunk.payload.len() != chunk.get_row_count() * row_bytes
+            || chunk.route.len() > stage_index
+            || context.ledger.get_member_stage(chunk.stream.gateway) != Some(0)
+            || matches!(chunk.output, OutputKind::Samples(sampling) if !sampling.is_valid())
+        {
+            return Err(Failure::InvalidData { stage_index });
+        }
+        if self.queued_bytes >= MAX_QUEUED_BYTES {
+            return Err(Failure::Overloaded { stage_index });
+        }
+        if chunk.index == 0 && !self.streams.contains_key(&chunk.stream) {
+            self.open_stream(context, position, &chunk)?;
+        }
+        let stream = self.streams.get_mut(&chunk.stream).filter(|stream| chunk.index <= stream.next_index);
+        let stream = stream.ok_or(Failure::MissingCache { stage_index })?;
+        if chunk.index < stream.next_index {
+            // A replica that was presumed lost has forwarded its copy after all.
+            return Ok(());
+        }
+        let (previous_token_count, previous_draft_count) = stream.chunk_shape;
+        let start_index = stream.token_count + chunk.accepted_nodes.len();
+        if stream.position != position
+            || start_index + chunk.get_row_count() > stream.capacity as usize
+            || chunk.accepted_nodes.iter().any(|node| !(1..=previous_draft_count).contains(&usize::from(*node)))
+        {
+            return Err(Failure::InvalidData { stage_index });
+        }
+        let accepted_rows = chunk.accepted_nodes.iter().map(|node| previous_token_count - 1 + u32::from(*node));
+        let retained_rows = (0..previous_token_count).chain(accepted_rows).collect();
+        stream.chunk_shape = (chunk.token_count, chunk.draft_parents.len());
+        stream.token_count = start_index + chunk.token_count as usize;
+        stream.next_index += 1;
+        (stream.sender, stream.activity_time) = (sender, context.now);
+        self.queued_bytes += chunk.payload.len();
+        let arrival_time = context.now;
+        self.queue.push_back(BatchItem {
+            chunk,
+            start_index,
+            retained_rows,
+            arrival_time,
+            cache: None,
+            targets: Vec::new(),
+        });
+        Ok(())
+    }
+
+    fn open_stream(&mut self, context: &mut Context, position: Position, chunk: &Chunk) -> Result<(), Failure> {
+        let config = context.ledger.get_config();
+        let cache_bytes = get_cache_bytes(&config.model, chunk.capacity as usize).max(STREAM_OVERHEAD_BYTES);
+        if self.cache_bytes + cache_bytes > config.serving.cache_bytes {
+            return Err(Failure::Overloaded { stage_index: context.stage_index });
+        }
+        self.cache_bytes += cache_bytes;
+        let stream = StreamState {
+            position,
+            ledger_index: chunk.ledger_index,
+            sender: context.member_id,
+            cache: None,
+            cache_bytes,
+            capacity: chunk.capacity,
+            next_index: 0,
+            token_count: 0,
+            chunk_shape: (0, 0),
+            targets: None,
+            activity_time: context.now,
+        };
+        self.streams.insert(chunk.stream, stream);
+        if needs_targets(context, chunk) {
+            let request = ServingMessage::TargetsRequest { stream_number: chunk.stream.number };
+            send_message(context, chunk.stream.gateway, request);
+        }
+        Ok(())
+    }
+
+    /// Submits the oldest waiting chunks of one version as one job, unless a job is running.
+    pub fn start_job(&mut self, context: &mut Context) {
+        if self.is_computing || self.queue.is_empty() {
+            return;
+        }
+        let row_limit = get_message_row_count(&context.ledger.get_config().model);
+        let (mut items, mut row_count, mut visited_streams) = (Vec::new(), 0, BTreeSet::new());
+        let mut version: Option<(Position, Arc<StageState>)> = None;
+        let mut index = 0;
+        while let Some(queued) = self.queue.get(index) {
+            if !items.is_empty() && row_count + queued.chunk.get_row_count() > row_limit {
+                break;
+            }
+            index += 1;
+            let Some(stream) = self.streams.get_mut(&queued.chunk.stream) else { continue };
+            let Some(state) = self.states.get(&stream.position) else { continue };
+            if !visited_streams.insert(queued.chunk.stream)
+                || (needs_targets(context, &queued.chunk) && stream.targets.is_none())
+                || version.get_or_insert_with(|| (stream.position, state.clone())).0 != stream.position
+            {
+                continue;
+            }
+            index -= 1;
+            let Some(mut item) = self.queue.remove(index) else { break };
+            row_count += item.chunk.get_row_count();
+            self.queued_bytes -= item.chunk.payload.len();
+            let targets = stream.targets.iter().flatten().skip(item.start_index).take(item.chunk.get_row_count());
+            (item.targets, item.cache) = (targets.copied().collect(), stream.cache.take());
+            items.push(item);
+        }
+        if let Some((position, state)) = version {
+            self.is_computing = true;
+            let task = move || JobOutput::Serving(compute_batch(state.get_weights(), position, items));
+            context.submit_job(JobLane::Pipeline, JobPriority::Interactive, task);
+        }
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, output: BatchOutput) {
+        self.is_computing = false;
+        let position = output.position;
+        let mut chunks = Vec::new();
+        let mut results_by_gateway: BTreeMap<MemberId, Vec<ChunkResult>> = BTreeMap::new();
+        for (BatchItem { chunk, cache, arrival_time, .. }, item_output) in output.items {
+            // A stream that was closed and reopened during the job has its first chunk queued again.
+            let is_reopened =
+                || self.queue.iter().any(|queued| queued.chunk.stream == chunk.stream && queued.chunk.index == 0);
+            let Some(stream) = self.streams.get_mut(&chunk.stream).filter(|_| !is_reopened()) else { continue };
+            stream.cache = cache;
+            self.service_duration = (self.service_duration * 7 + (context.now - arrival_time)) / 8;
+            match item_output {
+                ItemOutput::Activations(payload) => chunks.push(Chunk { payload, ..chunk }),
+                ItemOutput::Tokens(tokens) => {
+                    let Chunk { stream, index, route, .. } = chunk;
+                    let result = ChunkResult { stream_number: stream.number, index, route, tokens };
+                    results_by_gateway.entry(stream.gateway).or_default().push(result);
+                }
+                ItemOutput::Invalid => {
+                    report_failure(context, chunk.stream, Failure::InvalidData { stage_index: context.stage_index });
+                    self.close_streams(context, &[chunk.stream]);
+                }
+            }
+        }
+        self.router.send_chunks(context, position, chunks);
+        for (gateway, results) in results_by_gateway {
+            send_message(context, gateway, ServingMessage::Results { position, results });
+        }
+        self.start_job(context);
+    }
+
+    /// Returns the number of open streams and the memory that is set aside for their caches.
+    pub fn get_cache_usage(&self) -> (usize, usize) {
+        (self.streams.len(), self.cache_bytes)
+    }
+}
+
+fn needs_targets(context: &Context, chunk: &Chunk) -> bool {
+    chunk.output == OutputKind::Scores && context.stage_index + 1 == context.ledger.get_stage_count()
+}
