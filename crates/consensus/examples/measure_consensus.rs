@@ -31,9 +31,10 @@ async fn measure_group(voter_count: usize, sync_latency: Option<Duration>) {
 
     let leader = cluster.find_leader().expect("a command has just been committed");
     cluster.lock_world().sent_byte_counts.fill(0);
+    let initial_term_count = cluster.lock_world().checker.leaders.len();
     cluster.run_load(LOAD_DURATION).await;
     let leader_rate = cluster.lock_world().sent_byte_counts[leader] as f64 * 8e-6 / LOAD_DURATION.as_secs_f64();
-    let extra_election_count = cluster.lock_world().checker.leaders.len() - 1;
+    let extra_election_count = cluster.lock_world().checker.leaders.len() - initial_term_count;
 
     let mut samples: [Vec<Duration>; 4] = Default::default();
     for _ in 0..sample_count {

@@ -128,8 +128,10 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let (on_durable, completion) = create_completion();
+        let is_new_promise = self.read_state(|state| state.vote.is_none_or(|saved| saved.leader_id != vote.leader_id));
         self.submit_change(Change::Vote(*vote), on_durable)?;
-        completion.await
+        // Marking a saved vote as committed promises nothing new. Waiting would delay the leader's first heartbeat.
+        if is_new_promise { completion.await } else { Ok(()) }
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {

@@ -129,6 +129,8 @@ async fn run_raft<F: FileSystem>(
 impl<F: FileSystem> Session<'_, F> {
     async fn run_event_loop(mut self) -> Result<Infallible, Interruption> {
         let mut ticks = create_interval(self.member.config.election_timeout / TICKS_PER_TIMEOUT);
+        // The metrics are placeholders until openraft's task has run, so the first tick must not be immediate.
+        ticks.reset();
         let mut metrics = self.raft.metrics();
         loop {
             tokio::select! {

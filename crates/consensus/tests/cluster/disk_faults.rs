@@ -115,6 +115,27 @@ async fn rejoin_as_learner_when_leader_finds_disk_old() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refuse_deposed_leader_when_old_disk_forgot_its_vote() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    let deposed_leader = cluster.find_leader().unwrap();
+    let [restored_node, other_node] = [1, 2].map(|offset| (deposed_leader + offset) % 3);
+    cluster.lock_world().partitions[deposed_leader] = 1;
+    cluster.run_load(Duration::from_millis(500)).await;
+    let old_disk = cluster.disks[restored_node].duplicate_disk();
+    cluster.wait_for_commit([restored_node, other_node]).await;
+
+    // The restart makes `other_node` forget the sequence numbers that would expose the old disk.
+    cluster.crash_nodes([other_node]);
+    cluster.replace_disk(restored_node, old_disk);
+    cluster.start_nodes([other_node]);
+    cluster.run_load(Duration::from_secs(1)).await;
+    cluster.lock_world().partitions[restored_node] = 1;
+    assert_no_leader(&mut cluster).await;
+    cluster.lock_world().partitions.fill(0);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuse_second_bootstrap_by_wiped_majority() {
     let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
     cluster.crash_nodes([2]);

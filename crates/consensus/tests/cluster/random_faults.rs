@@ -32,7 +32,9 @@ impl FaultSchedule {
     fn apply_random_fault(&mut self) {
         let (cluster, rng) = (&mut self.cluster, &mut self.rng);
         let node = cluster.find_leader().filter(|_| rng.random_bool(0.4)).unwrap_or(rng.random_range(0..NODE_COUNT));
-        self.backups[node].push(cluster.disks[node].duplicate_disk());
+        for (backups, disk) in self.backups.iter_mut().zip(&cluster.disks) {
+            backups.push(disk.duplicate_disk());
+        }
         match rng.random_range(0..16) {
             0 | 1 => cluster.crash_nodes([node]),
             2 => {
@@ -76,6 +78,14 @@ impl FaultSchedule {
         cluster.configs[node].inquiry_timeout = Duration::from_secs(3600);
         self.damaged_node = Some((node, cluster.get_last_index()));
         self.data_loss_count += 1;
+        if self.rng.random() {
+            // The worst case: nobody remembers this node's sequence number, and the leader's log is unreachable.
+            if let Some(leader) = cluster.find_leader() {
+                cluster.lock_world().partitions[leader] = 3;
+            }
+            cluster.crash_nodes(0..NODE_COUNT);
+            cluster.start_nodes(0..NODE_COUNT);
+        }
         cluster.start_nodes([node]);
     }
 
