@@ -44,6 +44,9 @@ pub(crate) async fn bind_endpoint(
         .transport_config(build_transport_config(emulator.is_some(), controller_factory))
         .clear_ip_transports();
     if let Some(emulator) = emulator {
+        // Without any candidate address iroh retries hole punching every 100 ms on every connection. No probe is
+        // sent to this one, because an emulated endpoint has no IP transport.
+        builder = builder.external_addr(emulator.get_local_address());
         builder = builder.add_custom_transport(Arc::new(EmulatedTransport(emulator)));
     } else {
         // Even without a relay of its own, a node needs the relay transport to dial peers through theirs.

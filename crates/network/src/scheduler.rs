@@ -128,6 +128,9 @@ impl Scheduler {
         let slice_bytes = ((rate * SLICE_DURATION.as_secs_f64()) as usize).clamp(MIN_SLICE_BYTES, MAX_SLICE_BYTES);
         let granted_bytes = byte_count.min(slice_bytes);
         state.link_idle_time += Duration::from_secs_f64(granted_bytes as f64 * WIRE_OVERHEAD_FACTOR / rate);
+        if let Some(estimator) = &self.estimator {
+            estimator.lock().record_grant(now.into_std(), granted_bytes);
+        }
         if key.0 == Priority::Bulk {
             state.bulk_credit = (state.bulk_credit - granted_bytes as i64).max(-(slice_bytes as i64));
         } else if state.find_bulk_waiter().is_some() {

@@ -4,6 +4,7 @@
 //! the acknowledgements of every connection, and the scheduler paces at that rate from the first byte of a burst. A
 //! [`path::PathController`] per QUIC path only reacts to bottlenecks beyond the uplink.
 
+mod history;
 mod path;
 mod sampler;
 mod uplink;

@@ -39,6 +39,7 @@ pub(super) struct PathControllerFactory {
 impl ControllerFactory for PathControllerFactory {
     fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
         let mut controller = PathController {
+            path_id: rand::random(),
             estimator: self.estimator.clone(),
             window: 0,
             reduction: None,
@@ -69,6 +70,7 @@ impl Round {
 
 #[derive(Clone, Debug)]
 pub(super) struct PathController {
+    path_id: u64,
     estimator: Arc<Mutex<UplinkEstimator>>,
     window: u64,
     /// The time and the resulting window of the last reduction.
@@ -119,7 +121,7 @@ impl PathController {
 
 impl Controller for PathController {
     fn on_packet_sent(&mut self, now: Instant, byte_count: u16, _packet_number: u64) {
-        self.estimator.lock().record_sent(now, u64::from(byte_count) + DATAGRAM_OVERHEAD_BYTES);
+        self.estimator.lock().record_sent(now, self.path_id, u64::from(byte_count) + DATAGRAM_OVERHEAD_BYTES);
     }
 
     fn on_sent(&mut self, now: Instant, _byte_count: u64, _largest_packet_number: u64) {
@@ -135,7 +137,7 @@ impl Controller for PathController {
         }
         self.round.acked_bytes += byte_count;
         self.round.min_delay = self.round.min_delay.min(delay);
-        self.estimator.lock().record_ack(now, send_time, byte_count + DATAGRAM_OVERHEAD_BYTES, delay);
+        self.estimator.lock().record_ack(now, self.path_id, send_time, byte_count + DATAGRAM_OVERHEAD_BYTES, delay);
     }
 
     fn on_end_acks(&mut self, now: Instant, _in_flight: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
@@ -145,7 +147,7 @@ impl Controller for PathController {
 
     fn on_packet_lost(&mut self, byte_count: u16, _packet_number: u64, now: Instant) {
         self.round.lost_bytes += u64::from(byte_count);
-        self.estimator.lock().record_loss(now, byte_count.into());
+        self.estimator.lock().record_loss(now, self.path_id, byte_count.into());
     }
 
     /// Loss is evaluated per round, and a queue that sets ECN marks also shows as delay.

@@ -18,6 +18,7 @@ const PARTIAL_BIN_TIMEOUT: Duration = Duration::from_millis(150);
 const EMPTY_BIN_TIMEOUT: Duration = Duration::from_millis(600);
 /// Smaller bins hold only control traffic, whose delay varies with delayed acknowledgements.
 const MIN_BIN_BYTES: f64 = 2000.0;
+const MIN_DATA_PACKET_BYTES: u64 = 1000;
 /// A longer pause between bins ends a train.
 const MAX_SEND_GAP: Duration = Duration::from_millis(50);
 const MIN_SAMPLE_INTERVALS: u32 = 4;
@@ -25,11 +26,34 @@ const MIN_SAMPLE_SECONDS: f64 = 0.02;
 /// A sample of this size is complete regardless of its duration.
 const SUFFICIENT_SAMPLE_BYTES: f64 = 512_000.0;
 
+/// The paths that carried a set of packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Route {
+    /// Only small packets, which do not affect a rate.
+    #[default]
+    None,
+    Path(u64),
+    Mixed,
+}
+
+impl Route {
+    fn merge(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::None, route) | (route, Self::None) => route,
+            _ if self == other => self,
+            _ => Self::Mixed,
+        }
+    }
+}
+
 /// The delivery rate of one train.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RateSample {
+    pub route: Route,
     /// Bytes per second.
     pub rate: f64,
+    /// The rate at which the train was sent, in bytes per second.
+    pub send_rate: f64,
     /// The queueing delay grew in every interval. A descheduled process lengthens only one interval.
     pub has_growing_delay: bool,
     /// The fraction of the sent bytes without an acknowledgement.
@@ -38,6 +62,7 @@ pub(super) struct RateSample {
 
 #[derive(Clone, Copy, Debug)]
 struct Bin {
+    route: Route,
     start_time: Instant,
     last_ack_time: Option<Instant>,
     sent_bytes: f64,
@@ -60,6 +85,7 @@ impl Bin {
 /// Sums over the intervals between the centroids of consecutive bins.
 #[derive(Debug, Default)]
 struct Train {
+    route: Route,
     interval_count: u32,
     growing_interval_count: u32,
     sent_bytes: f64,
@@ -76,7 +102,7 @@ pub(super) struct RateSampler {
 }
 
 impl RateSampler {
-    pub fn record_sent(&mut self, now: Instant, byte_count: u64) {
+    pub fn record_sent(&mut self, now: Instant, path_id: u64, byte_count: u64) {
         let has_open_bin = self.bins.back().is_some_and(|bin| {
             now <= bin.start_time || (now - bin.start_time < MAX_BIN_DURATION && bin.sent_bytes < MAX_BIN_BYTES)
         });
@@ -85,6 +111,7 @@ impl RateSampler {
                 self.bins.pop_front();
             }
             self.bins.push_back(Bin {
+                route: Route::None,
                 start_time: now,
                 last_ack_time: None,
                 sent_bytes: 0.0,
@@ -95,6 +122,9 @@ impl RateSampler {
         }
         if let Some(bin) = self.bins.back_mut() {
             bin.sent_bytes += byte_count as f64;
+            if byte_count >= MIN_DATA_PACKET_BYTES {
+                bin.route = bin.route.merge(Route::Path(path_id));
+            }
         }
     }
 
@@ -132,6 +162,7 @@ impl RateSampler {
             gap.as_secs_f64() + bin.offset_sum / bin.acked_bytes - previous.offset_sum / previous.acked_bytes;
         let delay_growth = bin.delay_sum / bin.acked_bytes - previous.delay_sum / previous.acked_bytes;
         let train = &mut self.train;
+        train.route = train.route.merge(previous.route).merge(bin.route);
         train.interval_count += 1;
         train.growing_interval_count += u32::from(delay_growth > 0.2 * send_seconds);
         train.sent_bytes += (previous.sent_bytes + bin.sent_bytes) / 2.0;
@@ -147,7 +178,9 @@ impl RateSampler {
         }
         let train = std::mem::take(train);
         Some(RateSample {
+            route: train.route,
             rate: train.acked_bytes / seconds,
+            send_rate: train.sent_bytes / train.send_seconds,
             has_growing_delay: train.growing_interval_count == train.interval_count,
             unacknowledged_fraction: 1.0 - train.acked_bytes / train.sent_bytes,
         })

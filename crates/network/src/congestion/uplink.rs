@@ -1,21 +1,26 @@
 //! Estimates the capacity of the node's uplink and derives the pacing rate.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use super::sampler::{RateSample, RateSampler};
+use super::{
+    history::RateHistory,
+    sampler::{RateSample, RateSampler, Route},
+};
 
 /// The assumed capacity before the first measurement, in bytes per second: 100 Mbit/s.
 const INITIAL_RATE: f64 = 12.5e6;
+/// Until the uplink has been measured, only this many unacknowledged bytes are sent at `INITIAL_RATE`, and further
+/// bytes at `UNMEASURED_RATE`. The burst is long enough for a measurement, and short enough for a 10 Mbit/s link.
+const UNMEASURED_BURST_BYTES: f64 = 320e3;
+/// The burst is renewed at this interval, because lost bytes are never acknowledged.
+const UNMEASURED_BURST_INTERVAL: Duration = Duration::from_secs(1);
+const UNMEASURED_RATE: f64 = 1.25e6;
 const MIN_RATE: f64 = 32e3;
-const MAX_SAMPLE_COUNT: usize = 16;
 /// Pacing slightly above the estimate keeps the link busy and reveals spare capacity.
-const STEADY_GAIN: f64 = 1.15;
+const STEADY_GAIN: f64 = 1.1;
 /// The gain while samples exceed the estimate by `GROWTH_THRESHOLD`.
 const GROWTH_GAIN: f64 = 1.5;
-const GROWTH_THRESHOLD: f64 = 1.08;
+const GROWTH_THRESHOLD: f64 = 1.06;
 const MIN_GAIN: f64 = 0.2;
 /// The queueing delay above which the gain falls, by `DELAY_SLOPE` per second of delay.
 const DELAY_THRESHOLD: Duration = Duration::from_millis(10);
@@ -34,10 +39,14 @@ const LOSS_PRIOR_BYTES: f64 = 64e3;
 #[derive(Debug)]
 pub(crate) struct UplinkEstimator {
     sampler: RateSampler,
-    /// The latest delivery rates that were limited by the network, oldest first.
-    rates: VecDeque<f64>,
+    history: RateHistory,
+    /// Routes with a bottleneck beyond the uplink. Their delay and loss say nothing about the uplink.
+    slow_routes: Vec<Route>,
     capacity: f64,
     gain: f64,
+    /// The remainder of `UNMEASURED_BURST_BYTES`, or `None` once the uplink has been measured.
+    unmeasured_allowance: Option<f64>,
+    last_burst_time: Instant,
     /// The minimum queueing delays of the previous and the current window. A queue on the uplink delays every path.
     min_delays: [Option<Duration>; 2],
     window_start_time: Instant,
@@ -51,9 +60,12 @@ impl UplinkEstimator {
     pub fn new(now: Instant) -> Self {
         Self {
             sampler: RateSampler::default(),
-            rates: VecDeque::new(),
+            history: RateHistory::default(),
+            slow_routes: Vec::new(),
             capacity: INITIAL_RATE,
             gain: STEADY_GAIN,
+            unmeasured_allowance: Some(UNMEASURED_BURST_BYTES),
+            last_burst_time: now,
             min_delays: [None; 2],
             window_start_time: now,
             recent_acked_bytes: 0.0,
@@ -62,27 +74,41 @@ impl UplinkEstimator {
         }
     }
 
-    pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) {
-        self.sampler.record_sent(now, byte_count);
+    pub(super) fn record_sent(&mut self, now: Instant, path_id: u64, byte_count: u64) {
+        self.sampler.record_sent(now, path_id, byte_count);
     }
 
-    pub(super) fn record_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, queueing_delay: Duration) {
+    pub(super) fn record_ack(
+        &mut self,
+        now: Instant,
+        path_id: u64,
+        send_time: Instant,
+        byte_count: u64,
+        queueing_delay: Duration,
+    ) {
         self.advance_window(now);
-        self.min_delays[1] = Some(self.min_delays[1].map_or(queueing_delay, |delay| delay.min(queueing_delay)));
-        self.recent_acked_bytes += byte_count as f64;
+        if !self.slow_routes.contains(&Route::Path(path_id)) {
+            self.min_delays[1] = Some(self.min_delays[1].map_or(queueing_delay, |delay| delay.min(queueing_delay)));
+            self.recent_acked_bytes += byte_count as f64;
+        }
+        if let Some(allowance) = &mut self.unmeasured_allowance {
+            *allowance = (*allowance + byte_count as f64).min(UNMEASURED_BURST_BYTES);
+        }
         self.sampler.record_ack(now, send_time, byte_count, queueing_delay);
     }
 
-    pub(super) fn record_loss(&mut self, now: Instant, byte_count: u64) {
+    pub(super) fn record_loss(&mut self, now: Instant, path_id: u64, byte_count: u64) {
         self.advance_window(now);
-        self.recent_lost_bytes += byte_count as f64;
+        if !self.slow_routes.contains(&Route::Path(path_id)) {
+            self.recent_lost_bytes += byte_count as f64;
+        }
         self.uncharged_lost_bytes += byte_count;
     }
 
     /// Applies the samples that recent acknowledgements completed.
     pub(super) fn update_capacity(&mut self, now: Instant) {
         while let Some(sample) = self.sampler.take_sample(now) {
-            self.apply_sample(sample);
+            self.apply_sample(now, sample);
         }
     }
 
@@ -93,16 +119,30 @@ impl UplinkEstimator {
 
     /// Returns the median of the retained samples in bytes per second.
     pub fn get_measured_rate(&self) -> Option<f64> {
-        self.get_rate_quantile(0.5)
+        self.history.get_rate(0.5)
     }
 
     /// Returns the rate at which the node should send, in bytes per second.
     pub fn get_pacing_rate(&mut self, now: Instant) -> f64 {
         self.advance_window(now);
+        if self.unmeasured_allowance == Some(0.0) {
+            return UNMEASURED_RATE;
+        }
         let delay = self.min_delays.into_iter().flatten().min().unwrap_or_default();
         let delay_penalty = DELAY_SLOPE * delay.saturating_sub(DELAY_THRESHOLD).as_secs_f64();
         let loss_penalty = (LOSS_SLOPE * (self.get_loss_fraction() - LOSS_THRESHOLD)).clamp(0.0, MAX_LOSS_PENALTY);
         (self.capacity * (self.gain - delay_penalty - loss_penalty).max(MIN_GAIN)).max(MIN_RATE)
+    }
+
+    /// Records that the scheduler released `byte_count` bytes at the pacing rate.
+    pub fn record_grant(&mut self, now: Instant, byte_count: usize) {
+        let is_new_burst = now.saturating_duration_since(self.last_burst_time) > UNMEASURED_BURST_INTERVAL;
+        if let Some(allowance) = &mut self.unmeasured_allowance {
+            if is_new_burst {
+                (*allowance, self.last_burst_time) = (UNMEASURED_BURST_BYTES, now);
+            }
+            *allowance = (*allowance - byte_count as f64).max(0.0);
+        }
     }
 
     pub fn take_lost_bytes(&mut self) -> u64 {
@@ -111,12 +151,6 @@ impl UplinkEstimator {
 
     fn get_loss_fraction(&self) -> f64 {
         self.recent_lost_bytes / (self.recent_lost_bytes + self.recent_acked_bytes + LOSS_PRIOR_BYTES)
-    }
-
-    fn get_rate_quantile(&self, quantile: f64) -> Option<f64> {
-        let mut rates = Vec::from_iter(self.rates.iter().copied());
-        rates.sort_by(f64::total_cmp);
-        rates.get((rates.len() as f64 * quantile) as usize).copied()
     }
 
     fn advance_window(&mut self, now: Instant) {
@@ -135,20 +169,18 @@ impl UplinkEstimator {
         }
     }
 
-    fn apply_sample(&mut self, sample: RateSample) {
+    fn apply_sample(&mut self, now: Instant, sample: RateSample) {
         let has_overflow = sample.unacknowledged_fraction > 0.1 && self.get_loss_fraction() > 0.1;
-        // Any other low sample only shows that the application had little to send.
-        if !(sample.has_growing_delay || has_overflow || sample.rate > 0.9 * self.capacity) {
+        // Any other sample only shows that the application had little to send.
+        if !(sample.has_growing_delay || has_overflow || sample.send_rate > 0.85 * self.capacity) {
             return;
         }
-        let sustained_rate = self.rates.back().map_or(0.0, |previous| previous.min(sample.rate));
-        if self.rates.len() == MAX_SAMPLE_COUNT {
-            self.rates.pop_front();
-        }
-        self.rates.push_back(sample.rate);
-        let upper_quartile = self.get_rate_quantile(0.75).unwrap_or(INITIAL_RATE);
+        self.unmeasured_allowance = None;
+        let sustained_rate = self.history.add_sample(now, sample.route, sample.rate);
+        let upper_quartile = self.history.get_rate(0.75).unwrap_or(INITIAL_RATE);
         let is_growing = sustained_rate > GROWTH_THRESHOLD * upper_quartile;
         self.capacity = upper_quartile.max(sustained_rate);
+        self.slow_routes = self.history.list_slower_routes(self.capacity / 2.0);
         self.gain = if is_growing { GROWTH_GAIN } else { STEADY_GAIN };
     }
 }

@@ -17,6 +17,10 @@ use crate::statistics::DATAGRAM_OVERHEAD_BYTES;
 
 /// A batch is delivered when its last datagram arrives, so this bounds the extra delay of its first datagram.
 const MAX_BATCH_DURATION: Duration = Duration::from_micros(1250);
+/// A datagram up to this size is a bare acknowledgement. It waits for the datagrams that follow it within
+/// `MAX_ACK_AGGREGATION`, as on cable and wireless links, which saves the sender most of its wakeups.
+const MAX_ACK_BYTES: usize = 48;
+const MAX_ACK_AGGREGATION: Duration = Duration::from_millis(4);
 /// Every buffer holds at least this many bytes, so that slow links pass full datagrams.
 const MIN_BUFFER_BYTES: usize = 4500;
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -166,10 +170,22 @@ impl Downlink {
 
     /// Returns when `pop` should be called next.
     pub fn get_next_deadline(&self, conditions: &LinkConditions) -> Option<Instant> {
-        self.buffered.front().map(|(time, ..)| *time).or_else(|| {
-            let ((arrival_time, _), batch) = self.propagating.first_key_value()?;
-            Some(*arrival_time + get_transmission_time(batch.segment_size, conditions.downlink_bits_per_second))
-        })
+        if let Some((time, ..)) = self.buffered.front() {
+            return Some(*time);
+        }
+        let mut first_time = None;
+        let mut deadline = None;
+        for ((arrival_time, _), batch) in &self.propagating {
+            let time = *arrival_time + get_transmission_time(batch.segment_size, conditions.downlink_bits_per_second);
+            if time > *first_time.get_or_insert(time) + MAX_ACK_AGGREGATION {
+                break;
+            }
+            deadline = Some(time);
+            if batch.payload.len() > MAX_ACK_BYTES {
+                break;
+            }
+        }
+        deadline
     }
 
     fn buffer_batch(&mut self, conditions: &LinkConditions, last_arrival_time: Instant, batch: Batch) {
