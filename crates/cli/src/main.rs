@@ -1,6 +1,19 @@
 //! The `shapeshift` command line.
 
+mod cluster;
 mod commands;
+mod corpus;
+mod data_directory;
+mod founder;
+mod logging;
+mod progress;
+mod report;
+mod run_config;
+mod runtime;
+mod scenario;
+mod status_line;
+mod target;
+mod units;
 
 use std::process::ExitCode;
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
-use shapeshift_protocol::event::Event;
+use shapeshift_protocol::{Event, PublicKey};
 
 use crate::control::Connection;
 
@@ -55,19 +55,21 @@ pub struct Breakpoints {
 /// Sent to the supervisor. It replies with the fault indices that no longer need a breakpoint.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BreakpointHit {
+    /// The suspended node.
+    pub identity: PublicKey,
     /// The faults whose filters match the event.
     pub fault_indices: Vec<usize>,
 }
 
 impl Breakpoints {
-    pub(crate) fn match_event(&self, event: &Event) -> Option<BreakpointHit> {
+    pub(crate) fn match_event(&self, identity: PublicKey, event: &Event) -> Option<BreakpointHit> {
         if self.filters.is_empty() {
             return None;
         }
         let value = serde_json::to_value(event).ok()?;
         let matches = self.filters.iter().filter(|(_, filter)| contains_fields(&value, &filter.0));
         let fault_indices: Vec<_> = matches.map(|(fault_index, _)| *fault_index).collect();
-        (!fault_indices.is_empty()).then_some(BreakpointHit { fault_indices })
+        (!fault_indices.is_empty()).then_some(BreakpointHit { identity, fault_indices })
     }
 
     /// Waits until the supervisor has handled `hit`. Without a supervisor the breakpoints are dropped.
@@ -103,7 +105,7 @@ mod tests {
         ];
         let filters = filters.into_iter().map(parse_filter).enumerate().collect();
         let event = Event::SaveProposed { position: Position { step: 4, epoch: 1 }, is_rotation: false };
-        let hit = Breakpoints { filters, ..Breakpoints::default() }.match_event(&event);
+        let hit = Breakpoints { filters, ..Breakpoints::default() }.match_event(PublicKey([0; 32]), &event);
         assert_eq!(hit.unwrap().fault_indices, [0, 1]);
     }
 

@@ -17,7 +17,7 @@ const BASE_BYTES: u64 = 64 << 20;
 const MAX_TAPE_BYTES: u64 = 1 << 30;
 
 /// Checks the largest stage of `model`, because the stage is drawn only after the invitation is spent.
-pub fn check_capacity(model: &ModelConfig, limits: &Limits, directory: &Path) -> Result<(), NodeError> {
+pub(crate) fn check_capacity(model: &ModelConfig, limits: &Limits, directory: &Path) -> Result<(), NodeError> {
     let layouts = (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index));
     let parameter_count = layouts.map(|layout| layout.get_value_count() as u64).max().unwrap_or(0);
     let memory_bytes = BASE_BYTES + parameter_count * MEMORY_BYTES_PER_PARAMETER;

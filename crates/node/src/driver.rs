@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
 use crate::breakpoint::Breakpoints;
+use crate::capacity::check_capacity;
 use crate::compute::ComputePool;
 use crate::consensus;
 use crate::directory::NodeDirectory;
@@ -146,9 +147,13 @@ impl Driver {
                     consensus::submit_request(&stage_zero.consensus, request);
                 }
             }
+            Output::GenesisReceived(genesis) => {
+                check_capacity(&genesis.config.model, &self.settings.limits, &self.directory.0)?;
+            }
+            Output::Serving { .. } => {}
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,
             Output::Event(event) => {
-                let hit = self.breakpoints.match_event(&event);
+                let hit = self.breakpoints.match_event(self.identity, &event);
                 self.history.append_event(event);
                 if let Some(hit) = hit {
                     self.breakpoints.wait_for_supervisor(hit).await;

@@ -24,7 +24,6 @@ mod stopped;
 mod transport;
 
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
-pub use capacity::check_capacity;
 pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeMetrics, NodeStatus};

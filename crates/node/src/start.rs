@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use shapeshift_network::{Network, NetworkConfig, is_emulated_address};
 use shapeshift_protocol::Node;
+use shapeshift_protocol::admission::InvitationToken;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::io::NodeOptions;
@@ -38,6 +39,8 @@ pub struct StartOptions {
     pub secret_key: SecretKey,
     /// Required by a first voter.
     pub genesis: Option<Genesis>,
+    /// Required by every other node.
+    pub invitation: Option<InvitationToken>,
 }
 
 /// A node that listens, and whose event loop has yet to be run.
@@ -47,7 +50,7 @@ impl StartedNode {
     /// Opens the node's state and sockets. The current Tokio runtime becomes the network thread.
     pub async fn start(options: StartOptions) -> Result<Self, NodeError> {
         let network_config = options.build_network_config()?;
-        let StartOptions { directory, settings, secret_key, genesis } = options;
+        let StartOptions { directory, settings, secret_key, genesis, invitation } = options;
         let supervision = settings.supervision.clone().unwrap_or_default();
         let disk_emulator = DiskEmulator::new(DiskConditions {
             sync_latency: supervision.disk_sync_latency,
@@ -75,6 +78,7 @@ impl StartedNode {
         let node_options = NodeOptions {
             secret_key,
             genesis: genesis.map(Arc::new),
+            invitation,
             addresses: addresses.clone(),
             entropy: rand::random(),
             unix_time: Duration::from_secs_f64(get_unix_seconds()),
@@ -130,9 +134,10 @@ impl StartOptions {
     /// Settings that the volunteer left open follow the contacts: their relay, their link emulation, and loopback if
     /// the whole run is on this machine.
     fn build_network_config(&self) -> Result<NetworkConfig, NodeError> {
-        let (run_id, contacts) = match &self.genesis {
-            Some(genesis) => (genesis.get_run_id(), &genesis.voters),
-            None => return Err(NodeError::NoRun(self.directory.0.clone())),
+        let (run_id, contacts) = match (&self.genesis, &self.invitation) {
+            (Some(genesis), _) => (genesis.get_run_id(), &genesis.voters),
+            (None, Some(invitation)) => (invitation.run_id, &invitation.contacts),
+            (None, None) => return Err(NodeError::NoRun(self.directory.0.clone())),
         };
         let addresses: Vec<_> = contacts.iter().flat_map(|contact| &contact.addresses).collect();
         let is_local = addresses.iter().all(|address| is_loopback_address(address));

@@ -1,13 +1,52 @@
 //! One module per subcommand. Each exports `Arguments` and `run_command`.
 
 mod completions;
+mod export_stage;
+mod exposure;
+mod init;
+mod invite;
+mod keygen;
+mod local;
+mod node;
 mod prepare;
+mod propose;
+mod reference;
+mod relay;
+mod sign;
+mod status;
+mod submit;
 
 /// The subcommands, in the order that `--help` lists them.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Start a cluster of node processes on this machine, train and stop. Resumes a stored run.
+    Local(local::Arguments),
+    /// Run the same training in one process: synchronous, uncompressed and unrotated.
+    Reference(reference::Arguments),
+    /// Run one volunteer's node.
+    Node(node::Arguments),
+    /// Show the saved step, the epoch, the stages and the reasons for any wait.
+    Status(status::Arguments),
+    /// Write a node's own saved stage as safetensors.
+    ExportStage(export_stage::Arguments),
     /// Turn a corpus into hashed token shards.
     Prepare(prepare::Arguments),
+    /// Create a founder's or a volunteer's key.
+    Keygen(keygen::Arguments),
+    /// Write a run's genesis.
+    Init(init::Arguments),
+    /// Issue open or vetted invitations.
+    Invite(invite::Arguments),
+    /// Create a founders' proposal, such as to pause or extend the run.
+    Propose(propose::Arguments),
+    /// Add a founder's signature to invitations or proposals.
+    Sign(sign::Arguments),
+    /// Submit signed proposals through a running node.
+    Submit(submit::Arguments),
+    /// List which identity has held which stage, over which epochs.
+    Exposure(exposure::Arguments),
+    /// Relay traffic for nodes that cannot reach each other directly.
+    Relay(relay::Arguments),
     /// Print a shell completion script.
     Completions(completions::Arguments),
 }
@@ -15,7 +54,20 @@ pub enum Command {
 /// Runs one subcommand to completion.
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Local(arguments) => local::run_command(arguments),
+        Command::Reference(arguments) => reference::run_command(arguments),
+        Command::Node(arguments) => node::run_command(arguments),
+        Command::Status(arguments) => status::run_command(arguments),
+        Command::ExportStage(arguments) => export_stage::run_command(arguments),
         Command::Prepare(arguments) => prepare::run_command(arguments),
+        Command::Keygen(arguments) => keygen::run_command(arguments),
+        Command::Init(arguments) => init::run_command(arguments),
+        Command::Invite(arguments) => invite::run_command(arguments),
+        Command::Propose(arguments) => propose::run_command(arguments),
+        Command::Sign(arguments) => sign::run_command(arguments),
+        Command::Submit(arguments) => submit::run_command(arguments),
+        Command::Exposure(arguments) => exposure::run_command(arguments),
+        Command::Relay(arguments) => relay::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
     }
 }

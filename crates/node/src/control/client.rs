@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
+use shapeshift_protocol::Ledger;
 use shapeshift_protocol::version::Position;
 
 use super::{Connection, ControlRequest};
@@ -53,6 +54,14 @@ impl ControlClient {
     /// Returns the node's status.
     pub async fn get_status(directory: &Path) -> Result<NodeStatus, NodeError> {
         Self::query_node(directory, &ControlRequest::GetStatus).await
+    }
+
+    /// Returns the node's copy of the ledger.
+    pub async fn get_ledger(directory: &Path) -> Result<Ledger, NodeError> {
+        let mut client = Self::send_request(directory, &ControlRequest::GetLedger).await?;
+        let byte_count = client.read_reply(LOCAL_REQUEST_TIMEOUT).await?;
+        let bytes = client.connection.read_bytes(byte_count).await.map_err(|error| client.describe_error(error))?;
+        Ledger::from_bytes(&bytes).map_err(|error| client.describe_error(io::Error::other(error)))
     }
 
     /// Returns the node's saved stage as a `safetensors` file.

@@ -20,6 +20,10 @@ pub enum ControlRequest {
     GetBriefStatus,
     /// Answered by the saved version's position, followed by its `safetensors` file as raw bytes.
     ExportStage,
+    /// Answered by the length of `Ledger::to_bytes`, followed by those bytes.
+    GetLedger,
+    /// Passes a founders' proposal, in its text form, toward the ledger. Answered by `()`.
+    SubmitProposal(String),
     /// Changes the emulated link, including its side of a partition. Answered by `()`.
     SetLinkConditions(LinkConditions),
 }

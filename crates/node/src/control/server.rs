@@ -3,6 +3,8 @@
 use std::io;
 
 use serde::Serialize;
+use shapeshift_protocol::admission::Proposal;
+use shapeshift_protocol::{Input, Ledger};
 
 use super::{Connection, ControlRequest, Listener};
 use crate::dataset::run_blocking;
@@ -30,6 +32,12 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle) -> io::
             write_reply(connection, reply).await
         }
         ControlRequest::ExportStage => export_stage(connection, handle).await,
+        ControlRequest::GetLedger => send_ledger(connection, handle).await,
+        ControlRequest::SubmitProposal(text) => {
+            let proposal = text.parse::<Proposal>().map_err(|error| NodeError::Refused(error.to_string()));
+            write_reply(connection, proposal.map(|proposal| handle.send_input(Input::SubmitProposal(proposal.into()))))
+                .await
+        }
         ControlRequest::SetLinkConditions(conditions) => {
             let reply = handle.call_driver(move |driver| driver.transport.network.set_link_conditions(conditions));
             write_reply(connection, reply.await.and_then(|result| Ok(result?))).await
@@ -39,6 +47,18 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle) -> io::
 
 async fn write_reply<T: Serialize>(connection: &mut Connection, reply: Result<T, NodeError>) -> io::Result<()> {
     connection.write_frame(&reply.map_err(|error| error.to_string())).await
+}
+
+async fn send_ledger(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
+    let bytes = handle.call_driver(|driver| driver.node.get_ledger().map(Ledger::to_bytes)).await;
+    match bytes.and_then(|bytes| bytes.ok_or_else(|| NodeError::Refused("the node has not joined its run yet".into())))
+    {
+        Ok(bytes) => {
+            write_reply(connection, Ok(bytes.len())).await?;
+            connection.write_bytes(&bytes).await
+        }
+        Err(error) => write_reply::<()>(connection, Err(error)).await,
+    }
 }
 
 async fn export_stage(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {

@@ -1,0 +1,14 @@
+//! A cluster of node processes on one machine.
+
+mod directory;
+mod faults;
+mod node;
+mod process;
+mod save_log;
+mod setup;
+mod supervisor;
+
+pub use self::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY};
+pub use self::process::{exit_with_supervisor, is_supervised_child};
+pub use self::setup::{Cluster, ClusterOptions};
+pub use self::supervisor::Supervisor;

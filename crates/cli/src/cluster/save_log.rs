@@ -1,0 +1,115 @@
+//! The saved steps of a run, collected from the histories of stage 0 and kept across sessions.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Context;
+use shapeshift_node::{HistoryReader, HistoryRecord, NodeDirectory, RollingFile, get_unix_seconds};
+use shapeshift_protocol::Event;
+
+use crate::report::StepRecord;
+
+pub struct SaveLog {
+    pub steps: Vec<StepRecord>,
+    /// When this session's first step began.
+    pub training_start_time: Option<f64>,
+    pub session_start_time: f64,
+    readers: BTreeMap<usize, HistoryReader>,
+    file: RollingFile,
+}
+
+impl SaveLog {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let file = RollingFile::open(path, u64::MAX).with_context(|| format!("cannot open {}", path.display()))?;
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let steps = bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect();
+        Ok(Self {
+            steps,
+            training_start_time: None,
+            session_start_time: get_unix_seconds(),
+            readers: BTreeMap::new(),
+            file,
+        })
+    }
+
+    pub fn get_saved_step(&self) -> u64 {
+        self.steps.last().map_or(0, |record| record.step)
+    }
+
+    /// Adds a member of stage 0 to the sources. Several sources leave no gap when one of them fails.
+    pub fn follow_node(&mut self, node_index: usize, directory: &NodeDirectory) {
+        self.readers.entry(node_index).or_insert_with(|| HistoryReader::new(&directory.get_history_path()));
+    }
+
+    /// Returns the steps that were saved since the last call.
+    pub fn read_new_steps(&mut self) -> &[StepRecord] {
+        let mut records: Vec<_> = self.readers.values_mut().flat_map(HistoryReader::read_new_records).collect();
+        records.sort_by(|left, right| left.time.total_cmp(&right.time));
+        let known_count = self.steps.len();
+        records.into_iter().for_each(|record| self.handle_record(record));
+        &self.steps[known_count..]
+    }
+
+    fn handle_record(&mut self, HistoryRecord { time, event, .. }: HistoryRecord) {
+        match event {
+            Event::StepStarted { .. } if time >= self.session_start_time => {
+                self.training_start_time.get_or_insert(time);
+            }
+            Event::Saved { position, training_loss, .. } if position.step > self.get_saved_step() => {
+                let previous = self.steps.last();
+                let interval_seconds = match (previous.map(|record| record.time), self.training_start_time) {
+                    (previous_time, Some(start_time)) => time - previous_time.unwrap_or(0.0).max(start_time),
+                    // The step was computed in an earlier session, which was killed before it reported the save.
+                    (_, None) => previous.map_or(0.0, |record| record.interval_seconds),
+                };
+                let (step, epoch, interval_seconds) = (position.step, position.epoch, interval_seconds.max(0.0));
+                let record = StepRecord { step, epoch, loss: training_loss, time, interval_seconds };
+                if let Ok(line) = serde_json::to_string(&record) {
+                    // A full disk costs this line in a later session's report, and must not stop the run.
+                    let _ = self.file.write_all((line + "\n").as_bytes());
+                }
+                self.steps.push(record);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shapeshift_protocol::version::{Digest, Position};
+
+    use super::*;
+
+    /// Feeds a step start and then saves, at the given offsets from the start of the session.
+    fn feed_session(log: &mut SaveLog, start_offset: f64, saves: &[(u64, f64)]) {
+        let start = Event::StepStarted { position: Position { step: 1, epoch: 0 }, attempt: 0 };
+        let saves = saves.iter().map(|&(step, offset)| {
+            let (position, digest) = (Position { step, epoch: 0 }, Digest([0; 32]));
+            let event = Event::Saved {
+                ledger_index: step,
+                position,
+                is_rotation: false,
+                training_loss: None,
+                digest,
+                holders: Vec::new(),
+                replica_count: 3,
+            };
+            (event, offset)
+        });
+        for (event, offset) in [(start, start_offset)].into_iter().chain(saves) {
+            log.handle_record(HistoryRecord { format_version: 1, time: log.session_start_time + offset, event });
+        }
+    }
+
+    #[test]
+    fn counts_each_step_once_and_excludes_the_time_between_sessions() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        feed_session(&mut SaveLog::open(file.path()).unwrap(), 10.0, &[(1, 12.0), (1, 12.5), (2, 15.0)]);
+        let mut log = SaveLog::open(file.path()).unwrap();
+        feed_session(&mut log, 1000.0, &[(2, 1000.5), (3, 1004.0)]);
+        let intervals: Vec<_> = log.steps.iter().map(|record| (record.step, record.interval_seconds.round())).collect();
+        assert_eq!(intervals, [(1, 2.0), (2, 3.0), (3, 4.0)]);
+    }
+}

@@ -1,0 +1,280 @@
+//! Creates a local cluster's run, or reopens it, with the code of `init` and `invite`.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use rayon::prelude::*;
+use shapeshift_data::Dataset;
+use shapeshift_network::{format_emulated_address, is_emulated_address};
+use shapeshift_node::{Breakpoints, Limits, NodeSettings, Supervision, create_private_directory, write_json};
+use shapeshift_protocol::admission::MINIMUM_VOTER_COUNT;
+use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
+
+use super::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION, Manifest, NodeRecord};
+use crate::corpus::CorpusOptions;
+use crate::data_directory::{check_unused_directory, lock_directory};
+use crate::founder::{Founders, generate_random_bytes, read_genesis, read_key, write_key};
+use crate::run_config::{RunOptions, list_differences};
+use crate::scenario::{NodeProfile, Scenario, UniformLink};
+
+/// Below the ephemeral range, so that no outgoing socket takes a node's port between sessions.
+const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
+const MAX_NODE_COUNT: usize = 8192;
+
+#[derive(clap::Args)]
+pub struct ClusterOptions {
+    /// All state, with one subdirectory per node. A run that it already holds is resumed.
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
+    pub data_dir: PathBuf,
+    #[command(flatten)]
+    pub run: RunOptions,
+    #[command(flatten)]
+    corpus: CorpusOptions,
+    /// A TOML file with replicas per stage, link classes, regions, compute and disk speeds, churn and faults.
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
+    /// Uniform emulated links, such as 100mbit,80ms. [default: unshaped]
+    #[arg(long, value_name = "RATE,RTT")]
+    link: Option<UniformLink>,
+    /// Fixes the initial weights and the data order, never transforms or keys. [default: random]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Serve the API and the dashboard. DIR/api-key then holds a key.
+    #[arg(long, value_name = "ADDR")]
+    pub http: Option<SocketAddr>,
+}
+
+/// A locked cluster directory whose nodes are ready to start.
+pub struct Cluster {
+    pub directory: ClusterDirectory,
+    pub genesis: Genesis,
+    pub founders: Founders,
+    pub scenario: Scenario,
+    pub(super) manifest: Manifest,
+    profiles: Vec<NodeProfile>,
+    http: Option<SocketAddr>,
+    _locks: [File; 2],
+}
+
+fn count_nodes(config: &RunConfig, is_counted: impl Fn(usize) -> bool) -> usize {
+    let stage_indices = (0..config.model.stage_count).filter(|stage_index| is_counted(*stage_index));
+    stage_indices.map(|stage_index| config.placement.get_formation_size(stage_index)).sum()
+}
+
+impl ClusterOptions {
+    fn build_config(&self, base: RunConfig, scenario: &Scenario) -> anyhow::Result<RunConfig> {
+        let mut config = self.run.override_config(base)?;
+        if self.run.replicas.is_none() {
+            scenario.set_replica_counts(&mut config)?;
+        }
+        let node_count = count_nodes(&config, |_| true);
+        ensure!(node_count <= MAX_NODE_COUNT, "stages and replicas give {node_count} nodes, above {MAX_NODE_COUNT}");
+        scenario.validate(config.model.stage_count, node_count).context("invalid --scenario")?;
+        Ok(config)
+    }
+}
+
+impl Cluster {
+    /// Creates or reopens the cluster. An error in the options leaves the directory as it was.
+    pub fn open(options: &ClusterOptions) -> anyhow::Result<Self> {
+        let scenario = Scenario::load(options.scenario.as_deref(), options.link)?;
+        let directory = ClusterDirectory(std::path::absolute(&options.data_dir)?);
+        if !directory.get_manifest_path().exists() {
+            options.build_config(RunConfig::default(), &scenario)?;
+            if !directory.get_lock_path().exists() {
+                check_unused_directory(&directory.0, "a local cluster's directory")?;
+            }
+        }
+        let is_new_directory = !directory.0.exists();
+        let directory_lock = lock_directory(&directory.0)?;
+        let lock_path = directory.get_lock_path();
+        let supervisor_lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
+        let supervisor_lock = supervisor_lock.with_context(|| format!("cannot lock {}", lock_path.display()))?;
+        if directory.get_manifest_path().exists() {
+            check_resumption(&directory, options, &scenario)?;
+        } else {
+            let has_state = directory.get_node_directory(0).get_state_path().exists();
+            ensure!(!has_state, "{} is missing, but the nodes hold state", directory.get_manifest_path().display());
+            create_run(&directory, options, &scenario).inspect_err(|_| {
+                let _ = remove_incomplete_run(&directory).and_then(|()| std::fs::remove_file(&lock_path));
+                let _ = is_new_directory.then(|| std::fs::remove_dir(&directory.0));
+            })?;
+        }
+        let genesis = read_genesis(&directory.get_genesis_path())?;
+        Ok(Self {
+            profiles: scenario.assign_profiles(count_nodes(&genesis.config, |_| true)),
+            manifest: directory.read_manifest()?,
+            founders: Founders::open(&directory.0)?,
+            http: options.http,
+            _locks: [supervisor_lock, directory_lock],
+            directory,
+            genesis,
+            scenario,
+        })
+    }
+
+    pub(super) fn get_profile(&self, node_index: usize) -> &NodeProfile {
+        &self.profiles[self.manifest.nodes[node_index].profile_index % self.profiles.len()]
+    }
+
+    /// Creates the identity that replaces a departed node, and returns its index.
+    pub(super) fn add_replacement(&mut self, departed_index: usize) -> anyhow::Result<usize> {
+        let last_port = self.manifest.nodes.iter().map(|node| node.port).max().unwrap_or(PORT_RANGE.start);
+        let port = list_free_ports(self.manifest.host, last_port + 1).next().context("no free UDP port")?;
+        let departed = &mut self.manifest.nodes[departed_index];
+        departed.has_departed = true;
+        let record = NodeRecord { port, has_departed: false, ..departed.clone() };
+        self.manifest.nodes.push(record);
+        self.directory.write_manifest(&self.manifest)?;
+        Ok(self.manifest.nodes.len() - 1)
+    }
+
+    /// Writes the key, invitation and settings of every node that has not departed. Returns all identities.
+    pub(super) fn prepare_nodes(&self) -> anyhow::Result<Vec<PublicKey>> {
+        let prepare_node = |node_index| self.prepare_node(node_index, &self.genesis.voters);
+        (0..self.manifest.nodes.len()).into_par_iter().map(prepare_node).collect()
+    }
+
+    /// Updates a node's directory for this session. A new invitation names `contacts`.
+    pub(super) fn prepare_node(&self, node_index: usize, contacts: &[Contact]) -> anyhow::Result<PublicKey> {
+        let directory = self.directory.get_node_directory(node_index);
+        let identity = ensure_key(&self.directory, node_index)?.get_public_key();
+        let is_first_voter = self.genesis.voters.iter().any(|voter| voter.public_key == identity);
+        let has_settings = directory.get_settings_path().exists();
+        let mut invitation = if has_settings { NodeSettings::read(&directory)?.invitation } else { None };
+        if is_first_voter {
+            write_json(&directory.get_genesis_path(), &self.genesis)?;
+        } else if invitation.is_none() {
+            let invitee = self.manifest.nodes[node_index].is_vetted.then_some(identity);
+            invitation = Some(self.founders.invite(&self.genesis, invitee, contacts.to_vec())?.to_string());
+        }
+        let profile = self.get_profile(node_index);
+        let faults = self.scenario.faults.iter().enumerate();
+        let filters = faults.filter_map(|(index, fault)| Some((index, fault.on.clone()?))).collect();
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let thread_count = profile.thread_count.or(NonZeroUsize::new((core_count / self.profiles.len()).max(1)));
+        let settings = NodeSettings {
+            invitation,
+            listen: Some(self.manifest.get_address(node_index)),
+            http: self.http.filter(|_| node_index == 0),
+            dataset_directory: is_first_voter.then(|| self.directory.get_dataset_path()),
+            limits: Limits { thread_count, ..Limits::default() },
+            supervision: Some(Supervision {
+                lock_path: self.directory.get_lock_path(),
+                seed: self.manifest.seed,
+                link: profile.link.clone().or(has_emulated_links(&self.genesis).then(Default::default)),
+                compute_slowdown: profile.compute_slowdown,
+                disk_bytes_per_second: profile.disk_bytes_per_second,
+                disk_sync_latency: profile.disk_sync_latency,
+                breakpoints: Breakpoints { supervisor_directory: self.directory.0.clone(), filters },
+            }),
+            ..NodeSettings::default()
+        };
+        settings.write(&directory)?;
+        Ok(identity)
+    }
+}
+
+/// Reads a node's key, after creating it if the node is new.
+fn ensure_key(directory: &ClusterDirectory, node_index: usize) -> anyhow::Result<SecretKey> {
+    let node_directory = directory.get_node_directory(node_index);
+    let path = node_directory.get_key_path();
+    if !path.exists() {
+        create_private_directory(&node_directory.0)?;
+        write_key(&path, &SecretKey::from_bytes(generate_random_bytes()?))?;
+    }
+    read_key(&path)
+}
+
+/// Deletes what an interrupted or failed creation left. No node has run in such a directory.
+fn remove_incomplete_run(directory: &ClusterDirectory) -> std::io::Result<()> {
+    let voter_paths = (0..MINIMUM_VOTER_COUNT).map(|index| directory.get_node_directory(index).0);
+    let paths = voter_paths.chain([directory.get_dataset_path(), directory.0.join("founders")]);
+    paths.filter(|path| path.exists()).try_for_each(std::fs::remove_dir_all)?;
+    [directory.get_genesis_path()].into_iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)
+}
+
+fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
+    remove_incomplete_run(directory).with_context(|| format!("cannot clear {}", directory.0.display()))?;
+    let mut config = options.build_config(RunConfig::default(), scenario)?;
+    let dataset = options.corpus.prepare_for_run(&mut config, &directory.get_dataset_path())?;
+    let node_count = count_nodes(&config, |_| true);
+    let vetted_count = count_nodes(&config, |index| config.placement.is_guarded(index, config.model.stage_count));
+    let (host, first_port) = choose_loopback_address();
+    let create_record =
+        |(index, port)| NodeRecord { port, is_vetted: index < vetted_count, profile_index: index, has_departed: false };
+    let nodes: Vec<_> = list_free_ports(host, first_port).take(node_count).enumerate().map(create_record).collect();
+    ensure!(nodes.len() == node_count, "{host} has {} free UDP ports, but {node_count} are needed", nodes.len());
+    let manifest = Manifest { format_version: FORMAT_VERSION, seed: options.seed, host, nodes };
+
+    let create_voter = |node_index| {
+        let address = manifest.get_address(node_index);
+        let address =
+            if scenario.has_emulated_links() { format_emulated_address(address) } else { address.to_string() };
+        Ok(Contact { public_key: ensure_key(directory, node_index)?.get_public_key(), addresses: vec![address] })
+    };
+    let voters = (0..MINIMUM_VOTER_COUNT).map(create_voter).collect::<anyhow::Result<_>>()?;
+    let genesis = Founders::create(&directory.0)?.create_genesis(config, voters, get_digest(&dataset)?)?;
+    write_json(&directory.get_genesis_path(), &genesis)?;
+    directory.write_manifest(&manifest)
+}
+
+fn has_emulated_links(genesis: &Genesis) -> bool {
+    genesis.voters.iter().flat_map(|voter| &voter.addresses).any(|address| is_emulated_address(address))
+}
+
+fn get_digest(dataset: &Dataset) -> anyhow::Result<[u8; 32]> {
+    Ok(dataset.get_manifest().context("the dataset has no manifest")?.get_digest())
+}
+
+/// Refuses options that contradict the stored run. Omitted options keep their stored values. The step count and the
+/// rotation interval may differ, because founders can change them.
+fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
+    let (manifest, genesis) = (directory.read_manifest()?, read_genesis(&directory.get_genesis_path())?);
+    let mut config = options.build_config(genesis.config.clone(), scenario)?;
+    let mut differences = Vec::new();
+    let stored_dataset = Dataset::open(&directory.get_dataset_path())?;
+    if options.corpus.is_specified() {
+        let candidate_path = directory.get_dataset_path().with_extension("partial");
+        let digest = options.corpus.prepare_dataset(&candidate_path).map(|manifest| manifest.get_digest());
+        let _ = std::fs::remove_dir_all(&candidate_path);
+        if digest? != genesis.dataset_digest {
+            differences.push("the tokens differ from those of --corpus and --validation-corpus".to_owned());
+        }
+    }
+    let vocabulary_size = stored_dataset.get_tokenizer().get_vocabulary_size();
+    config.model.vocabulary_size = config.model.vocabulary_size.max(vocabulary_size);
+    config.training.steps = genesis.config.training.steps;
+    config.rotation.interval = genesis.config.rotation.interval;
+    differences.extend(list_differences(&genesis.config, &config)?);
+    if let Some(seed) = options.seed.filter(|seed| manifest.seed != Some(*seed)) {
+        let stored_seed = manifest.seed.map_or("random".to_owned(), |seed| seed.to_string());
+        differences.push(format!("--seed is {stored_seed}, not {seed}"));
+    }
+    if scenario.has_emulated_links() && !has_emulated_links(&genesis) {
+        differences
+            .push("links are not emulated, so --link and a scenario's links and partitions are unavailable".into());
+    }
+    if !differences.is_empty() {
+        let (path, differences) = (directory.0.display(), differences.join("; "));
+        bail!("cannot resume the run in {path}, where {differences}. Use another --data-dir for a new run");
+    }
+    Ok(())
+}
+
+/// Returns a loopback address of its own where all of 127/8 is usable, so that concurrent clusters never compete for a
+/// port that one of them has yet to bind, and the first port to try.
+fn choose_loopback_address() -> (Ipv4Addr, u16) {
+    let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
+    let host = Ipv4Addr::new(127, second, third, fourth);
+    let host = if UdpSocket::bind((host, 0)).is_ok() { host } else { Ipv4Addr::LOCALHOST };
+    (host, rand::random_range(PORT_RANGE.start..PORT_RANGE.end - MAX_NODE_COUNT as u16))
+}
+
+fn list_free_ports(host: Ipv4Addr, first_port: u16) -> impl Iterator<Item = u16> {
+    (first_port..u16::MAX).filter(move |port| UdpSocket::bind((host, *port)).is_ok())
+}

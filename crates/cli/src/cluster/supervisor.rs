@@ -1,0 +1,327 @@
+//! Runs a local cluster's processes and observes their progress.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rustix::process::Signal;
+use serde_json::json;
+use shapeshift_node::control::{Connection, ControlClient, ControlRequest, Listener};
+use shapeshift_node::{NodeError, NodeStatus, get_unix_seconds};
+use shapeshift_protocol::Status;
+use tokio::task::JoinSet;
+use tokio::time::{Interval, MissedTickBehavior};
+
+use super::faults::FaultSchedule;
+use super::node::{ClusterNode, Totals};
+use super::save_log::SaveLog;
+use super::setup::Cluster;
+use crate::progress::ProgressDisplay;
+use crate::report::{ClusterReport, Report};
+use crate::status_line::summarize_wait_reasons;
+use crate::target::rank_role;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the observed node, and a node without a known process, is asked for its status.
+const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Every other node is polled at most once a second, and less often so that the total stays below this rate.
+const MAX_POLLS_PER_SECOND: f64 = 100.0;
+/// A status of the run that is older than this gives way to any other node's.
+const STALE_STATUS_AGE: Duration = Duration::from_secs(2);
+/// `nodes.json` first appears once every stage is known, or after this time.
+const NODE_LIST_DELAY: Duration = Duration::from_secs(20);
+/// A reason for waiting is shown once no step was saved for this many seconds.
+const STALL_SECONDS: f64 = 2.0;
+
+/// The reply of the node at an index.
+type PollResult = (usize, Result<NodeStatus, NodeError>);
+
+/// Owns the processes. Dropping it kills them, which is safe at any moment.
+pub struct Supervisor {
+    pub cluster: Cluster,
+    pub display: ProgressDisplay,
+    pub(super) nodes: Vec<ClusterNode>,
+    pub(super) save_log: SaveLog,
+    pub(super) schedule: FaultSchedule,
+    /// The node whose status describes the run, and when it last answered.
+    observer: Option<(usize, Instant)>,
+    run_status: Option<Status>,
+    listener: Listener,
+    ticks: Interval,
+    polls: JoinSet<PollResult>,
+    start_time: Instant,
+    resumed_from_step: u64,
+    node_list: String,
+}
+
+impl Supervisor {
+    /// Starts every node that has not departed. Call this and all other methods on the main thread.
+    pub fn start(cluster: Cluster) -> anyhow::Result<Self> {
+        let directory = cluster.directory.clone();
+        let _ = std::fs::remove_file(directory.get_node_list_path());
+        let listener = Listener::bind(&directory.0).context("cannot create the supervisor's control socket")?;
+        let create_node = |(index, identity)| ClusterNode::new(identity, directory.get_node_directory(index));
+        let nodes: Vec<_> =
+            cluster.prepare_nodes()?.into_iter().enumerate().map(create_node).collect::<Result<_, _>>()?;
+        let mut save_log = SaveLog::open(&directory.get_save_log_path())?;
+        (0..cluster.genesis.voters.len()).for_each(|index| save_log.follow_node(index, &nodes[index].directory));
+        save_log.read_new_steps();
+        let (saved_step, training) = (save_log.get_saved_step(), &cluster.genesis.config.training);
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut supervisor = Self {
+            display: ProgressDisplay::new(saved_step, training.steps, training.batch_tokens),
+            schedule: FaultSchedule::new(&cluster.scenario),
+            observer: None,
+            run_status: None,
+            polls: JoinSet::new(),
+            start_time: Instant::now(),
+            resumed_from_step: saved_step,
+            node_list: String::new(),
+            cluster,
+            nodes,
+            save_log,
+            listener,
+            ticks,
+        };
+        let (node_count, path) = (supervisor.list_present_nodes().len(), directory.0.display());
+        let stage_count = supervisor.cluster.genesis.config.model.stage_count;
+        let resumption = if saved_step > 0 { format!(", resuming after step {saved_step}") } else { String::new() };
+        supervisor
+            .display
+            .show_message(&format!("Starting {node_count} nodes for {stage_count} stages in {path}{resumption}"));
+        for node_index in supervisor.list_present_nodes() {
+            supervisor.nodes[node_index].start_process()?;
+        }
+        Ok(supervisor)
+    }
+
+    /// Returns the indices of the nodes that churn has not removed.
+    pub(super) fn list_present_nodes(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|index| !self.cluster.manifest.nodes[*index].has_departed).collect()
+    }
+
+    /// Returns the latest status of the run.
+    pub fn get_run_status(&self) -> Option<&Status> {
+        self.run_status.as_ref()
+    }
+
+    /// Supervises until a node that the ledger has confirmed reports a status that satisfies `condition`.
+    pub async fn supervise_until(&mut self, condition: impl Fn(&Status) -> bool) -> anyhow::Result<()> {
+        while !self.run_status.as_ref().is_some_and(|status| status.is_registered && condition(status)) {
+            self.handle_next_event().await?;
+        }
+        self.show_new_steps();
+        self.write_node_list();
+        Ok(())
+    }
+
+    /// Supervises while `future` runs.
+    pub async fn supervise_during<T>(&mut self, future: impl Future<Output = T>) -> anyhow::Result<T> {
+        let mut future = std::pin::pin!(future);
+        loop {
+            let event = tokio::select! {
+                result = &mut future => return Ok(result),
+                event = self.wait_for_event() => event,
+            };
+            self.handle_event(event).await?;
+        }
+    }
+
+    async fn handle_next_event(&mut self) -> anyhow::Result<()> {
+        let event = self.wait_for_event().await;
+        self.handle_event(event).await
+    }
+
+    async fn wait_for_event(&mut self) -> SupervisorEvent {
+        tokio::select! {
+            _ = self.ticks.tick() => SupervisorEvent::Tick,
+            Some(Ok(result)) = self.polls.join_next() => SupervisorEvent::Polled(Box::new(result)),
+            connection = self.listener.accept() => SupervisorEvent::Breakpoint(connection),
+        }
+    }
+
+    async fn handle_event(&mut self, event: SupervisorEvent) -> anyhow::Result<()> {
+        match event {
+            SupervisorEvent::Tick => self.handle_tick().await?,
+            SupervisorEvent::Polled(result) => self.handle_poll_result(*result),
+            SupervisorEvent::Breakpoint(connection) => self.handle_breakpoint(connection).await,
+        }
+        Ok(())
+    }
+
+    async fn handle_tick(&mut self) -> anyhow::Result<()> {
+        let is_initialized = self.resumed_from_step > 0 || self.run_status.as_ref().is_some_and(|it| it.is_initialized);
+        let is_starting = self.run_status.as_ref().is_none_or(|status| !status.is_registered);
+        for (node_index, node) in self.nodes.iter_mut().enumerate() {
+            match node.reap_child() {
+                // The first node alone binds --http, and formation needs every node.
+                Some(failure) if !is_initialized || (node_index == 0 && is_starting) => bail!(failure),
+                Some(failure) => self.display.show_message(&format!("warning: {failure}")),
+                None => {}
+            }
+        }
+        self.show_new_steps();
+        self.advance_schedule().await?;
+        let now = Instant::now();
+        for node_index in self.list_present_nodes() {
+            if self.nodes[node_index].next_poll_time.is_some_and(|time| time <= now) {
+                self.start_poll(node_index);
+            }
+        }
+        self.show_wait_reason();
+        self.write_node_list();
+        Ok(())
+    }
+
+    fn start_poll(&mut self, node_index: usize) {
+        let is_observer = self.observer.is_some_and(|(index, _)| index == node_index);
+        let request = if is_observer { ControlRequest::GetStatus } else { ControlRequest::GetBriefStatus };
+        let directory = self.nodes[node_index].directory.0.clone();
+        self.nodes[node_index].next_poll_time = None;
+        self.polls.spawn(async move { (node_index, ControlClient::query_node(&directory, &request).await) });
+    }
+
+    fn handle_poll_result(&mut self, (node_index, reply): PollResult) {
+        let now = Instant::now();
+        match reply {
+            Ok(mut reply) => {
+                self.observe_run(node_index, &reply);
+                reply.status.stages.clear();
+                self.nodes[node_index].record_status(reply);
+            }
+            Err(NodeError::NotRunning { .. }) => self.nodes[node_index].record_absence(),
+            Err(_) => {}
+        }
+        let is_observer = self.observer.is_some_and(|(index, _)| index == node_index);
+        let slow_interval = Duration::from_secs_f64((self.nodes.len() as f64 / MAX_POLLS_PER_SECOND).max(1.0));
+        let node = &mut self.nodes[node_index];
+        let is_fast = is_observer || node.status.is_none() || node.stage_index == Some(0);
+        node.next_poll_time = Some(now + if is_fast { FAST_POLL_INTERVAL } else { slow_interval });
+    }
+
+    /// Takes the status of the run from the best-informed node.
+    fn observe_run(&mut self, node_index: usize, reply: &NodeStatus) {
+        let is_observer = match self.observer {
+            Some((index, time)) if index != node_index && time.elapsed() < STALE_STATUS_AGE => {
+                self.nodes[index].status.as_ref().is_none_or(|current| rank_role(reply) > rank_role(current))
+            }
+            _ => true,
+        };
+        if !is_observer {
+            return;
+        }
+        self.observer = Some((node_index, Instant::now()));
+        let stages = reply.status.stages.iter();
+        let stage_indices: std::collections::HashMap<_, _> =
+            stages.flat_map(|stage| stage.members.iter().map(|member| (member.identity, stage.stage_index))).collect();
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            node.stage_index = node.stage_index.or(stage_indices.get(&node.identity).copied());
+            if node.stage_index == Some(0) {
+                self.save_log.follow_node(index, &node.directory);
+            }
+        }
+        if reply.status.is_registered {
+            self.display.set_total_steps(reply.status.total_steps);
+        }
+        self.run_status = Some(reply.status.clone());
+    }
+
+    fn show_new_steps(&mut self) {
+        self.save_log.read_new_steps().iter().for_each(|record| self.display.show_step(record));
+    }
+
+    fn show_wait_reason(&mut self) {
+        if self.save_log.steps.last().is_some_and(|record| get_unix_seconds() - record.time < STALL_SECONDS) {
+            return;
+        }
+        let present_nodes = self.list_present_nodes();
+        let statuses = present_nodes.iter().filter_map(|index| self.nodes[*index].status.as_ref());
+        let reason = match &self.run_status {
+            _ if present_nodes.iter().all(|index| self.nodes[*index].get_process_id().is_none()) => {
+                Some("no node is running; nodes.json listed the commands that restart them".to_owned())
+            }
+            Some(status) if status.is_initialized => summarize_wait_reasons(status),
+            _ => {
+                let joined_count = statuses.filter(|reply| reply.status.is_registered).count();
+                Some(format!("{joined_count} of {} nodes have joined", present_nodes.len()))
+            }
+        };
+        reason.into_iter().for_each(|reason| self.display.show_wait(&reason));
+    }
+
+    /// Rewrites `nodes.json` if it has changed. It is not synced, because process IDs do not outlive a power loss.
+    fn write_node_list(&mut self) {
+        let running_nodes = self.nodes.iter().filter_map(|node| Some((node, node.get_process_id()?)));
+        let is_complete = running_nodes.clone().all(|(node, _)| node.stage_index.is_some());
+        if self.node_list.is_empty() && !is_complete && self.start_time.elapsed() < NODE_LIST_DELAY {
+            return;
+        }
+        let fingerprint =
+            format!("{:?}", running_nodes.clone().map(|(node, pid)| (pid, node.stage_index)).collect::<Vec<_>>());
+        if fingerprint == self.node_list {
+            return;
+        }
+        let entries = running_nodes.map(|(node, pid)| {
+            let ClusterNode { identity, stage_index, directory, command, .. } = node;
+            json!({ "identity": identity, "stage_index": stage_index, "pid": pid, "data_dir": directory.0, "command": command })
+        });
+        let path = self.cluster.directory.get_node_list_path();
+        let temporary_path = path.with_added_extension("partial");
+        let text = format!("{:#}\n", entries.collect::<serde_json::Value>());
+        if std::fs::write(&temporary_path, text).and_then(|()| std::fs::rename(&temporary_path, &path)).is_ok() {
+            self.node_list = fingerprint;
+        }
+    }
+
+    /// Collects every node's counters and builds the report, without the validation loss.
+    pub async fn build_report(&mut self) -> Report {
+        self.polls = JoinSet::new();
+        self.list_present_nodes().into_iter().for_each(|node_index| self.start_poll(node_index));
+        let deadline = tokio::time::Instant::now() + STALE_STATUS_AGE;
+        while let Ok(Some(Ok(result))) = tokio::time::timeout_at(deadline, self.polls.join_next()).await {
+            self.handle_poll_result(result);
+        }
+        self.show_new_steps();
+        let status = self.run_status.clone().unwrap_or_default();
+        let batch_tokens = self.cluster.genesis.config.training.batch_tokens;
+        let session_tokens = status.saved_step.saturating_sub(self.resumed_from_step) * batch_tokens as u64;
+        let list_totals = |get_value: fn(&Totals) -> u64| self.nodes.iter().map(move |node| get_value(&node.totals));
+        let uplink_bytes: u64 = list_totals(|totals| totals.uplink_bytes).sum();
+        let control_bytes = list_totals(|totals| totals.control_uplink_bytes).max().unwrap_or(0);
+        let log = &self.save_log;
+        let cluster_report = ClusterReport {
+            node_count: self.list_present_nodes().len(),
+            resumed_from_step: self.resumed_from_step,
+            startup_seconds: log.training_start_time.map_or(0.0, |time| time - log.session_start_time),
+            max_connection_count: list_totals(|totals| totals.peak_connection_count as u64).max().unwrap_or(0) as usize,
+            max_control_uplink_bytes_per_second: control_bytes as f64 / self.start_time.elapsed().as_secs_f64(),
+            departure_count: self.schedule.departure_count,
+            faults: self.schedule.list_records(&log.steps),
+        };
+        Report {
+            rotation_count: status.rotation_count,
+            uplink_bytes_per_saved_token: if session_tokens > 0 {
+                uplink_bytes as f64 / session_tokens as f64
+            } else {
+                0.0
+            },
+            rejected_message_count: list_totals(|totals| totals.rejected_message_count).sum(),
+            peak_node_memory_bytes: list_totals(|totals| totals.peak_memory_bytes).max().unwrap_or(0),
+            cluster: Some(cluster_report),
+            ..Report::from_steps(&log.steps, status.saved_step, batch_tokens)
+        }
+    }
+}
+
+enum SupervisorEvent {
+    Tick,
+    Polled(Box<PollResult>),
+    Breakpoint(Connection),
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(|node| node.send_signal(Signal::KILL));
+        self.nodes.iter_mut().for_each(ClusterNode::kill_process);
+    }
+}

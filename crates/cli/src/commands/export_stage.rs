@@ -1,0 +1,38 @@
+//! `shapeshift export-stage`: writes a node's own saved stage.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use shapeshift_node::control::ControlClient;
+use shapeshift_node::{NodeDirectory, NodeError, StoppedNode};
+
+use crate::founder::read_key;
+use crate::progress::print_line;
+use crate::report::write_output_file;
+use crate::runtime::block_on;
+use crate::target::is_node_directory;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory of one node, running or stopped.
+    #[arg(long, value_name = "NODE_DIR")]
+    data_dir: PathBuf,
+    /// The safetensors file to write. Its metadata holds the step and the epoch.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let directory = NodeDirectory(arguments.data_dir);
+    ensure!(is_node_directory(&directory.0), "--data-dir {} is not a node's directory", directory.0.display());
+    let (position, bytes) = match block_on(async { Ok(ControlClient::export_stage(&directory.0).await) })? {
+        Err(NodeError::NotRunning { .. }) => {
+            let node = StoppedNode::read(&directory)?.ok_or_else(|| NodeError::NoSavedStage(directory.0.clone()))?;
+            node.export_stage(&read_key(&directory.get_key_path())?.get_public_key())?
+        }
+        result => result?,
+    };
+    write_output_file(&arguments.output, &bytes)?;
+    print_line(&format!("Wrote step {} of epoch {} to {}", position.step, position.epoch, arguments.output.display()));
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! `shapeshift invite`.
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use shapeshift_protocol::genesis::{Contact, Genesis};
+use shapeshift_protocol::identity::PublicKey;
+
+use crate::founder::{DEFAULT_VALIDITY, FounderOptions, fetch_ledger, parse_contact};
+
+/// Enough that one is likely to be up, and few enough that a token stays short.
+const CONTACT_COUNT: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    founder: FounderOptions,
+    /// The number of open invitations.
+    #[arg(long, value_name = "N", default_value = "1", conflicts_with_all = ["vetted", "vetted_file"])]
+    count: NonZeroUsize,
+    /// Issue a vetted invitation for this identity. It needs a majority of founders; see `sign`. May be repeated.
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    vetted: Vec<PublicKey>,
+    /// Issue a vetted invitation for each public key in this file, one a line.
+    #[arg(long, value_name = "FILE")]
+    vetted_file: Option<PathBuf>,
+    /// How long the invitations can be used.
+    #[arg(long, value_name = "DURATION", default_value = DEFAULT_VALIDITY, value_parser = humantime::parse_duration)]
+    expires_in: Duration,
+    /// A member that the volunteer contacts first. Default: the current voters with --data-dir, else the first voters.
+    #[arg(long = "contact", value_name = "PUBLIC_KEY@HOST:PORT", value_parser = parse_contact)]
+    contacts: Vec<Contact>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let (genesis, founders) = arguments.founder.load()?;
+    let contacts = choose_contacts(&arguments, &genesis);
+    let mut invitees: Vec<_> = arguments.vetted.iter().copied().map(Some).collect();
+    if let Some(path) = &arguments.vetted_file {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        for line in text.split_whitespace() {
+            invitees.push(Some(line.parse().with_context(|| format!("invalid line in {}", path.display()))?));
+        }
+    }
+    let open_count = if invitees.is_empty() && arguments.vetted_file.is_none() { arguments.count.get() } else { 0 };
+    let mut shortfall = None;
+    for invitee in invitees.into_iter().chain(std::iter::repeat_n(None, open_count)) {
+        let token = founders.invite_for(&genesis, invitee, contacts.clone(), arguments.expires_in)?;
+        shortfall = token.verify_signatures(&genesis).err();
+        writeln!(std::io::stdout(), "{token}")?;
+    }
+    if let Some(shortfall) = shortfall {
+        eprintln!("Each invitation has {shortfall}. Pass them to another founder for `shapeshift sign`.");
+    }
+    Ok(())
+}
+
+fn choose_contacts(arguments: &Arguments, genesis: &Genesis) -> Vec<Contact> {
+    if !arguments.contacts.is_empty() {
+        return arguments.contacts.clone();
+    }
+    let ledger = arguments.founder.data_dir.as_deref().and_then(|directory| fetch_ledger(directory).ok());
+    let mut voters = ledger.map_or_else(|| genesis.voters.clone(), |ledger| ledger.get_voter_contacts());
+    voters.truncate(CONTACT_COUNT);
+    voters
+}

@@ -1,0 +1,176 @@
+//! `shapeshift node`: runs one volunteer's node.
+
+use std::fs::File;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, StartedNode, write_json};
+use shapeshift_protocol::admission::InvitationToken;
+use shapeshift_protocol::{Input, SecretKey};
+
+use crate::cluster::exit_with_supervisor;
+use crate::data_directory::{check_unused_directory, lock_directory};
+use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
+use crate::progress::print_line;
+use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
+use crate::status_line::show_status_line;
+use crate::units::{BitRate, ByteCount};
+
+/// How long a graceful leave may take before the process exits anyway.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Every option is stored in the data directory, so a restart needs only --data-dir.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory for the node's key, settings and stage.
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The invitation to join with.
+    #[arg(long, value_name = "TOKEN", env = "SHAPESHIFT_INVITE", hide_env_values = true)]
+    invite: Option<String>,
+    /// The key from `keygen` that a vetted invitation or the genesis names. [default: a new key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The genesis from `init`. A first voter passes it instead of an invitation.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The dataset from `prepare`. At least one first voter needs it; the rest of stage 0 fetches it.
+    #[arg(long, value_name = "DIR")]
+    dataset: Option<PathBuf>,
+    /// The UDP address to bind. [default: a free port]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// An address to publish instead of the detected ones. Repeatable.
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Vec<String>,
+    /// The collective's relay, such as http://relay.example.org:3340. [default: the invitation's, if it names one]
+    #[arg(long, value_name = "URL")]
+    relay: Option<String>,
+    /// Send all traffic through the relay, which hides this machine's IP address from other nodes.
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    relay_only: Option<bool>,
+    /// Serve the dashboard and metrics, and on a node of stage 0 the API.
+    #[arg(long, value_name = "ADDR")]
+    http: Option<SocketAddr>,
+    /// The threads for one computation. [default: all cores]
+    #[arg(long, value_name = "N", help_heading = "Limits")]
+    threads: Option<NonZeroUsize>,
+    /// The upload rate, such as 20mbit. [default: unlimited]
+    #[arg(long, value_name = "RATE", help_heading = "Limits")]
+    max_upload: Option<BitRate>,
+    /// The memory for the stage, such as 8GB. [default: what is available]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    max_memory: Option<ByteCount>,
+    /// The disk space for the stage, such as 20GB. [default: what is free]
+    #[arg(long, value_name = "SIZE", help_heading = "Limits")]
+    max_disk: Option<ByteCount>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    raise_descriptor_limit();
+    let (options, _lock) = prepare_directory(arguments)?;
+    crate::logging::log_to_file(&options.directory.get_log_path())?;
+    block_on(run_node(options)).inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
+}
+
+impl Arguments {
+    fn override_settings(&self, settings: &mut NodeSettings) -> anyhow::Result<()> {
+        settings.invitation = self.invite.as_ref().map(|token| token.trim().to_owned()).or(settings.invitation.take());
+        settings.listen = self.listen.or(settings.listen);
+        settings.relay = self.relay.clone().or(settings.relay.take());
+        settings.is_relay_only = self.relay_only.unwrap_or(settings.is_relay_only);
+        settings.http = self.http.or(settings.http);
+        if !self.advertise.is_empty() {
+            settings.advertise.clone_from(&self.advertise);
+        }
+        if let Some(path) = &self.dataset {
+            shapeshift_data::DatasetManifest::read(path).context("invalid --dataset")?;
+            settings.dataset_directory = Some(std::path::absolute(path)?);
+        }
+        let limits = &mut settings.limits;
+        limits.thread_count = self.threads.or(limits.thread_count);
+        limits.upload_bits_per_second = self.max_upload.map(|rate| rate.0).or(limits.upload_bits_per_second);
+        limits.memory_bytes = self.max_memory.map(|size| size.0).or(limits.memory_bytes);
+        limits.disk_bytes = self.max_disk.map(|size| size.0).or(limits.disk_bytes);
+        Ok(())
+    }
+}
+
+/// Validates the options against the directory, and only then locks and updates it.
+fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File)> {
+    let directory = NodeDirectory(arguments.data_dir.clone());
+    let (key_path, genesis_path) = (directory.get_key_path(), directory.get_genesis_path());
+    let mut settings = NodeSettings::default();
+    if directory.get_settings_path().exists() {
+        settings = NodeSettings::read(&directory)?;
+    } else if !key_path.exists() && !arguments.key.iter().any(|path| path.parent() == Some(&directory.0)) {
+        check_unused_directory(&directory.0, "a node's directory")?;
+    }
+    if let Some(supervision) = &settings.supervision {
+        exit_with_supervisor(&supervision.lock_path)?;
+    }
+    arguments.override_settings(&mut settings)?;
+    let invitation = settings.invitation.as_deref().map(str::parse::<InvitationToken>).transpose();
+    let invitation = invitation.context("invalid --invite")?;
+    let stored_genesis_path = genesis_path.exists().then_some(&genesis_path);
+    let genesis = arguments.genesis.as_ref().or(stored_genesis_path).map(|path| read_genesis(path)).transpose()?;
+
+    let stored_key = key_path.exists().then(|| read_key(&key_path)).transpose()?;
+    let given_key = arguments.key.as_deref().map(read_key).transpose()?;
+    if let Some((stored, given)) = stored_key.as_ref().zip(given_key.as_ref()) {
+        let (stored, given) = (stored.get_public_key(), given.get_public_key());
+        ensure!(stored == given, "{} belongs to identity {stored}, but --key is {given}", directory.0.display());
+    }
+    let is_new_key = stored_key.is_none() && given_key.is_none();
+    let secret_key = stored_key.or(given_key).unwrap_or(SecretKey::from_bytes(generate_random_bytes()?));
+    let identity = secret_key.get_public_key();
+    match (&invitation, &genesis) {
+        (Some(invitation), _) => {
+            let hint = if is_new_key { "; pass its key with --key" } else { "" };
+            invitation.redeem(identity).map_err(|error| anyhow::anyhow!("invalid --invite: {error}{hint}"))?;
+        }
+        (None, Some(genesis)) if !genesis.get_voter_keys().contains(&identity) => {
+            bail!("identity {identity} is not a first voter of the genesis; pass a voter's --key, or --invite")
+        }
+        _ => {}
+    }
+
+    let options = StartOptions { directory: directory.clone(), settings, secret_key, genesis, invitation };
+    options.validate()?;
+    let lock = lock_directory(&directory.0)?;
+    if !key_path.exists() {
+        write_key(&key_path, &options.secret_key)?;
+    }
+    if let Some(genesis) = arguments.genesis.and(options.genesis.as_ref()) {
+        write_json(&genesis_path, genesis)?;
+    }
+    options.settings.write(&directory)?;
+    Ok((options, lock))
+}
+
+async fn run_node(options: StartOptions) -> anyhow::Result<()> {
+    let mut signals = StopSignals::register()?;
+    let has_status_line = !crate::cluster::is_supervised_child();
+    print_line(&format!("Identity {}", options.secret_key.get_public_key()));
+    let node = StartedNode::start(options).await?;
+    let handle = node.get_handle();
+    let leave_on_signal = async {
+        signals.wait_for_signal().await;
+        tracing::info!("leaving");
+        handle.send_input(Input::Leave);
+        tokio::select! {
+            signal = signals.wait_for_signal() => format!("Stopped by a second {signal}."),
+            () = tokio::time::sleep(LEAVE_TIMEOUT) => format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over."),
+        }
+    };
+    let outcome = tokio::select! {
+        result = node.run_to_exit() => result.map(|()| "Left the run.".to_owned())?,
+        outcome = leave_on_signal => outcome,
+        never = show_status_line(&handle), if has_status_line => match never {},
+    };
+    print_line(&format!("{outcome} Start the node with the same --data-dir to return."));
+    Ok(())
+}

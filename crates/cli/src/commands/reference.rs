@@ -1,0 +1,82 @@
+//! `shapeshift reference`: the training of `local` in one process, synchronous, uncompressed and unrotated.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Context;
+use shapeshift_model::{ReferenceTrainer, compute_mean_loss};
+use shapeshift_node::{create_private_directory, get_peak_memory_bytes, get_unix_seconds};
+
+use crate::corpus::{CorpusOptions, get_validation_sequence_count};
+use crate::progress::{ProgressDisplay, print_line};
+use crate::report::{Report, ReportOptions, StepRecord};
+use crate::run_config::RunOptions;
+use crate::runtime::{StopSignals, block_on};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where the token shards are kept during the run. [default: the system's temporary directory]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    run: RunOptions,
+    #[command(flatten)]
+    corpus: CorpusOptions,
+    /// Fixes the initial weights and the data order, identically to `local`. [default: random]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    #[command(flatten)]
+    report: ReportOptions,
+    /// Accepted so that the options of `local` can be reused; one process has no links.
+    #[arg(long, value_name = "RATE,RTT")]
+    link: Option<crate::scenario::UniformLink>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    block_on(train_reference(arguments))
+}
+
+async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
+    let mut config = arguments.run.build_config()?;
+    let parent_directory = std::path::absolute(arguments.data_dir.unwrap_or_else(std::env::temp_dir))?;
+    arguments.report.check_path(Some(&parent_directory))?;
+    create_private_directory(&parent_directory)?;
+    let dataset_directory = tempfile::Builder::new().prefix("shapeshift-reference-").tempdir_in(&parent_directory);
+    let dataset_directory =
+        dataset_directory.with_context(|| format!("cannot create a directory in {}", parent_directory.display()))?;
+    let dataset = arguments.corpus.prepare_for_run(&mut config, dataset_directory.path())?;
+
+    let (total_steps, sequence_length) = (config.training.steps, config.model.sequence_length);
+    let seed = arguments.seed.unwrap_or_else(rand::random);
+    let mut trainer = ReferenceTrainer::new(&config.model, &config.optimizer, seed, total_steps)?;
+    let mut display = ProgressDisplay::new(0, total_steps, config.training.batch_tokens);
+    let sequence_count = config.get_sequences_per_step() as u64;
+    let mut signals = StopSignals::register()?;
+    let mut steps = Vec::new();
+    for step in 1..=total_steps {
+        let start_time = Instant::now();
+        let sequences = (step - 1) * sequence_count..step * sequence_count;
+        let batch = dataset.read_training_sequences(&trainer.get_data_seed(), sequences, sequence_length)?;
+        let task = tokio::task::spawn_blocking(move || (trainer.train_step(&batch.inputs, &batch.targets), trainer));
+        let loss;
+        (loss, trainer) = tokio::select! {
+            result = task => result?,
+            signal = signals.wait_for_signal() => anyhow::bail!("interrupted by {signal} during step {step}"),
+        };
+        let loss = Some(loss.with_context(|| format!("step {step} failed"))? as f32);
+        let interval_seconds = start_time.elapsed().as_secs_f64();
+        let record = StepRecord { step, epoch: 0, loss, time: get_unix_seconds(), interval_seconds };
+        display.show_step(&record);
+        steps.push(record);
+    }
+    display.finish_bar();
+
+    let validation = dataset.read_validation_sequences(get_validation_sequence_count(&config), sequence_length)?;
+    let report = Report {
+        validation_loss: Some(compute_mean_loss(trainer.get_stages(), &validation.inputs, &validation.targets)?),
+        peak_node_memory_bytes: get_peak_memory_bytes().unwrap_or_default(),
+        ..Report::from_steps(&steps, total_steps, config.training.batch_tokens)
+    };
+    print_line(&report.format_summary());
+    arguments.report.write_report(&report)
+}

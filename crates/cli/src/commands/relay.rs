@@ -1,0 +1,33 @@
+//! `shapeshift relay`: forwards encrypted traffic between nodes that cannot reach each other directly.
+
+use std::net::SocketAddr;
+
+use shapeshift_network::{Relay, RelayConfig};
+
+use crate::progress::print_line;
+use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
+use crate::units::BitRate;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The address to bind, for TCP and UDP, such as 0.0.0.0:3340.
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    /// The rate at which each node may send through the relay, such as 20mbit. [default: unlimited]
+    #[arg(long, value_name = "RATE")]
+    max_client_rate: Option<BitRate>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    raise_descriptor_limit();
+    crate::logging::log_to_standard_error();
+    let client_limit_bits_per_second = arguments.max_client_rate.map(|rate| rate.0);
+    block_on(async {
+        let mut signals = StopSignals::register()?;
+        let relay = Relay::bind(RelayConfig { listen: arguments.listen, client_limit_bits_per_second }).await?;
+        print_line(&format!("Relay listening on {}", relay.get_url()));
+        signals.wait_for_signal().await;
+        relay.shut_down().await;
+        Ok(())
+    })
+}

@@ -1,0 +1,90 @@
+//! `shapeshift status`: the run as a node sees it, or as it last saw it.
+
+use std::path::Path;
+
+use serde_json::json;
+use shapeshift_node::control::ControlClient;
+use shapeshift_node::{NodeDirectory, StoppedNode};
+use shapeshift_protocol::status::Status;
+
+use crate::founder::read_key;
+use crate::progress::print_line;
+use crate::runtime::block_on;
+use crate::status_line::format_status_line;
+use crate::target::{TargetOptions, find_running_node, is_node_directory, list_node_directories};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: TargetOptions,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let directory = &arguments.target.data_dir;
+    let reply = block_on(async {
+        let Some(node_directory) = find_running_node(directory).await? else { return Ok(None) };
+        Ok(Some(ControlClient::get_status(&node_directory).await?))
+    })?;
+    let is_node = is_node_directory(directory);
+    let mut status = reply.as_ref().map_or_else(|| read_stopped_status(directory), |reply| Ok(reply.status.clone()))?;
+    if !is_node {
+        status.stage_index = None;
+    }
+    if arguments.json {
+        let mut value = match &reply {
+            Some(reply) if is_node => serde_json::to_value(reply)?,
+            _ => serde_json::to_value(&status)?,
+        };
+        value["is_running"] = json!(reply.is_some());
+        print_line(&serde_json::to_string_pretty(&value)?);
+    } else {
+        print_status(&status, is_node);
+    }
+    Ok(())
+}
+
+/// Returns the newest status that a stored ledger in `directory` gives.
+fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
+    let mut newest = Status::default();
+    let directories = list_node_directories(directory)?;
+    let is_node = is_node_directory(directory);
+    for node_directory in directories.into_iter().map(NodeDirectory) {
+        let node = match StoppedNode::read(&node_directory) {
+            Err(error) if is_node => return Err(anyhow::Error::from(error).context("the node does not answer")),
+            node => node.ok().flatten(),
+        };
+        if let Some(node) = node.filter(|node| node.ledger.index >= newest.ledger_index) {
+            let stage_index = node.get_stage_index(&read_key(&node_directory.get_key_path())?.get_public_key());
+            newest = Status { stage_index, ..Status::from_ledger(&node.ledger) };
+        }
+    }
+    let reason = format!("no node is running in {}; this is the last stored state", directory.display());
+    Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], ..newest })
+}
+
+fn print_status(status: &Status, is_node: bool) {
+    if is_node {
+        print_line(&format!("Node:   {}", format_status_line(&Status { wait_reasons: Vec::new(), ..status.clone() })));
+    }
+    let loss = status.training_loss.map(|loss| format!(", loss {loss:.4}")).unwrap_or_default();
+    let pause = if status.is_paused { ", paused" } else { "" };
+    let Status { saved_step, total_steps, saved_tokens, epoch, rotation_count, .. } = status;
+    print_line(&format!("Saved:  step {saved_step} of {total_steps}, {saved_tokens} tokens{loss}{pause}"));
+    let rotation = status.pending_epoch.map(|epoch| format!(", rotating to epoch {epoch}")).unwrap_or_default();
+    print_line(&format!("Epoch:  {epoch}, after {rotation_count} rotations{rotation}"));
+    status.wait_reasons.iter().for_each(|reason| print_line(&format!("Waits:  {reason}")));
+    status.warnings.iter().for_each(|warning| print_line(&format!("Notice: {warning}")));
+    if !status.stages.is_empty() {
+        print_line("\nStage  Replicas  Available  Others  Guarded");
+    }
+    for stage in &status.stages {
+        let other_count = stage.members.iter().filter(|member| !member.is_replica).count();
+        let guarded = if stage.guarded { "yes" } else { "no" };
+        let (index, replica_count, available_count) =
+            (stage.stage_index, stage.replica_count, stage.available_replica_count);
+        print_line(&format!("{index:>5}  {replica_count:>8}  {available_count:>9}  {other_count:>6}  {guarded:>7}"));
+    }
+}

@@ -1,0 +1,42 @@
+//! Checks and locks for the directory that `--data-dir` names.
+
+use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use shapeshift_node::create_private_directory;
+
+/// A process that was just killed holds its locks until the kernel has released its memory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Fails unless `directory` is missing or empty, so that no foreign file is overwritten.
+pub fn check_unused_directory(directory: &Path, expected_kind: &str) -> anyhow::Result<()> {
+    let entries = match std::fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        entries => entries.with_context(|| format!("cannot use --data-dir {}", directory.display()))?,
+    };
+    let mut names = entries.flatten().map(|entry| entry.file_name());
+    match names.find(|name| name != "lost+found" && Path::new(name).extension().is_none_or(|it| it != "partial")) {
+        Some(name) => {
+            bail!("--data-dir {} is not {expected_kind} and not empty: it contains {name:?}", directory.display())
+        }
+        None => Ok(()),
+    }
+}
+
+/// Creates `directory` if necessary, and locks it for as long as the returned file is open.
+pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    create_private_directory(directory)?;
+    let file = File::open(directory).with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
+            Err(TryLockError::WouldBlock) => bail!("--data-dir {} is in use by another process", directory.display()),
+            Err(TryLockError::Error(error)) => bail!("cannot lock --data-dir {}: {error}", directory.display()),
+        }
+    }
+}

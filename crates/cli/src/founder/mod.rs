@@ -1,0 +1,153 @@
+//! What founders do: create a run, invite volunteers and sign proposals. `local` uses the same functions.
+
+mod keys;
+mod ledger;
+mod options;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use shapeshift_node::{create_private_directory, read_json};
+use shapeshift_protocol::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
+use shapeshift_protocol::config::RunConfig;
+use shapeshift_protocol::genesis::{Contact, Genesis, MINIMUM_FOUNDER_COUNT};
+use shapeshift_protocol::identity::{PublicKey, SecretKey};
+
+pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
+pub use self::ledger::{fetch_ledger, submit_proposal};
+pub use self::options::{FounderOptions, parse_contact, read_lines};
+
+/// How long an invitation or a proposal stays valid unless `--expires-in` is given.
+pub const DEFAULT_VALIDITY: &str = "7d";
+
+/// The founders' keys that are on this machine: one in a real collective, all of them in a local cluster.
+pub struct Founders {
+    keys: Vec<SecretKey>,
+}
+
+fn get_founder_key_path(cluster_directory: &Path, founder_index: usize) -> PathBuf {
+    cluster_directory.join("founders").join(format!("founder-{founder_index}.key"))
+}
+
+/// Returns the wall-clock time in seconds.
+pub fn get_unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_secs())
+}
+
+/// Builds and validates a genesis with a fresh nonce.
+pub fn create_genesis(
+    config: RunConfig,
+    founders: Vec<PublicKey>,
+    voters: Vec<Contact>,
+    dataset_digest: [u8; 32],
+) -> anyhow::Result<Genesis> {
+    let genesis = Genesis { config, founders, voters, dataset_digest, nonce: generate_random_bytes()? };
+    validate_genesis(&genesis)?;
+    Ok(genesis)
+}
+
+fn validate_genesis(genesis: &Genesis) -> anyhow::Result<()> {
+    genesis.config.validate()?;
+    Ok(genesis.validate()?)
+}
+
+/// Reads and validates a genesis file.
+pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
+    let genesis = read_json(path)?;
+    validate_genesis(&genesis).with_context(|| format!("invalid genesis {}", path.display()))?;
+    Ok(genesis)
+}
+
+impl Founders {
+    /// Creates the founders' keys of a local cluster, except those that exist.
+    pub fn create(cluster_directory: &Path) -> anyhow::Result<Self> {
+        create_private_directory(&cluster_directory.join("founders"))?;
+        let paths = (0..MINIMUM_FOUNDER_COUNT).map(|index| get_founder_key_path(cluster_directory, index));
+        let keys = paths.map(|path| if path.exists() { read_key(&path) } else { create_key(&path) });
+        Ok(Self { keys: keys.collect::<anyhow::Result<_>>()? })
+    }
+
+    /// Reads the founders' keys of a local cluster.
+    pub fn open(cluster_directory: &Path) -> anyhow::Result<Self> {
+        let paths: Vec<_> =
+            (0..MINIMUM_FOUNDER_COUNT).map(|index| get_founder_key_path(cluster_directory, index)).collect();
+        ensure!(
+            paths[0].exists(),
+            "{} holds no founders' keys; pass a founder's key with --key",
+            cluster_directory.display()
+        );
+        Self::read(&paths)
+    }
+
+    /// Reads the given key files.
+    pub fn read(paths: &[PathBuf]) -> anyhow::Result<Self> {
+        Ok(Self { keys: paths.iter().map(|path| read_key(path)).collect::<anyhow::Result<_>>()? })
+    }
+
+    /// Builds a genesis that names these founders.
+    pub fn create_genesis(
+        &self,
+        config: RunConfig,
+        voters: Vec<Contact>,
+        dataset_digest: [u8; 32],
+    ) -> anyhow::Result<Genesis> {
+        create_genesis(config, self.keys.iter().map(SecretKey::get_public_key).collect(), voters, dataset_digest)
+    }
+
+    /// Issues a vetted invitation for `invitee`, or else an open one, with the default validity.
+    pub fn invite(
+        &self,
+        genesis: &Genesis,
+        invitee: Option<PublicKey>,
+        contacts: Vec<Contact>,
+    ) -> anyhow::Result<InvitationToken> {
+        self.invite_for(genesis, invitee, contacts, humantime::parse_duration(DEFAULT_VALIDITY)?)
+    }
+
+    /// Issues an invitation that expires after `validity`.
+    pub fn invite_for(
+        &self,
+        genesis: &Genesis,
+        invitee: Option<PublicKey>,
+        contacts: Vec<Contact>,
+        validity: Duration,
+    ) -> anyhow::Result<InvitationToken> {
+        let expires_at = get_unix_time().saturating_add(validity.as_secs());
+        let mut token = match invitee {
+            Some(identity) => InvitationToken::new_vetted(genesis, identity, expires_at),
+            None => InvitationToken::new_open(genesis, generate_random_bytes()?, expires_at),
+        };
+        token.contacts = contacts;
+        self.sign_invitation(genesis, &mut token)?;
+        Ok(token)
+    }
+
+    /// Adds signatures until the invitation has enough, which keeps the token short.
+    pub fn sign_invitation(&self, genesis: &Genesis, token: &mut InvitationToken) -> anyhow::Result<()> {
+        for key in &self.keys {
+            if token.verify_signatures(genesis).is_err() {
+                token.sign(genesis, key)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates a proposal that expires after `validity`, signed by these founders.
+    pub fn create_proposal(
+        &self,
+        genesis: &Genesis,
+        action: FounderAction,
+        validity: Duration,
+    ) -> anyhow::Result<Proposal> {
+        let expires_at = get_unix_time().saturating_add(validity.as_secs());
+        let mut proposal = Proposal::new(genesis, ProposalTerms { id: generate_random_bytes()?, expires_at, action });
+        self.sign_proposal(genesis, &mut proposal)?;
+        Ok(proposal)
+    }
+
+    /// Adds these founders' signatures to `proposal`.
+    pub fn sign_proposal(&self, genesis: &Genesis, proposal: &mut Proposal) -> anyhow::Result<()> {
+        Ok(self.keys.iter().try_for_each(|key| proposal.sign(genesis, key))?)
+    }
+}

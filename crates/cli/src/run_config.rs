@@ -1,0 +1,97 @@
+//! Builds a run's configuration from a TOML file and the flags that override it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use shapeshift_protocol::config::RunConfig;
+
+#[derive(Clone, Default, clap::Args)]
+pub struct RunOptions {
+    /// A TOML file with model, optimizer, batch, rotation and placement settings. Flags override it.
+    #[arg(long, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// The number of pipeline stages. [default: 32]
+    #[arg(long, value_name = "N")]
+    pub stages: Option<usize>,
+    /// The replicas that each stage needs before training starts. Stage 0 has at least 3. [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(2..=1024))]
+    pub replicas: Option<u16>,
+    /// The run's total number of steps, which sets the learning-rate schedule.
+    #[arg(long, value_name = "N")]
+    pub steps: Option<u64>,
+    /// The tokens in one step; a multiple of the sequence length.
+    #[arg(long, value_name = "N")]
+    pub batch_tokens: Option<usize>,
+    /// The time between rotations. [default: 30s]
+    #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
+    pub rotation_interval: Option<Duration>,
+}
+
+impl RunOptions {
+    /// Returns the validated configuration of a new run.
+    pub fn build_config(&self) -> anyhow::Result<RunConfig> {
+        self.override_config(RunConfig::default())
+    }
+
+    /// Applies the flags to the file's configuration, or to `base` without a file, and validates the result.
+    pub fn override_config(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
+        let mut config = self.config.as_deref().map_or(Ok(base), |path| read_toml("--config", path))?;
+        config.model.stage_count = self.stages.unwrap_or(config.model.stage_count);
+        config.training.steps = self.steps.unwrap_or(config.training.steps);
+        config.training.batch_tokens = self.batch_tokens.unwrap_or(config.training.batch_tokens);
+        config.rotation.interval = self.rotation_interval.unwrap_or(config.rotation.interval);
+        if let Some(replica_count) = self.replicas {
+            config.placement.formation_size = replica_count.into();
+            config.placement.formation_sizes.clear();
+        }
+        config.validate()?;
+        config.placement.validate(config.model.stage_count)?;
+        Ok(config)
+    }
+}
+
+/// Reads the TOML file that the option `option_name` names.
+pub fn read_toml<T: DeserializeOwned>(option_name: &str, path: &Path) -> anyhow::Result<T> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {option_name} {}", path.display()))?;
+    toml::from_str(&text).map_err(|error| anyhow!("invalid {option_name} {}: {error}", path.display()))
+}
+
+/// Describes each parameter whose value differs between the stored and the requested configuration.
+pub fn list_differences(stored: &RunConfig, requested: &RunConfig) -> anyhow::Result<Vec<String>> {
+    let mut differences = Vec::new();
+    collect_differences("", &serde_json::to_value(stored)?, &serde_json::to_value(requested)?, &mut differences);
+    Ok(differences)
+}
+
+fn collect_differences(path: &str, stored: &Value, requested: &Value, differences: &mut Vec<String>) {
+    match stored {
+        Value::Object(fields) if requested.is_object() => {
+            for (name, value) in fields {
+                let path = if path.is_empty() { name.clone() } else { format!("{path}.{name}") };
+                collect_differences(&path, value, &requested[name], differences);
+            }
+        }
+        _ if stored != requested => differences.push(format!("{path} is {stored}, not {requested}")),
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_override_the_file_and_differences_name_the_parameter() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "[model]\nstage_count = 8\nwidth = 64").unwrap();
+        let options = RunOptions { config: Some(file.path().into()), stages: Some(4), ..RunOptions::default() };
+        let differences = list_differences(&RunConfig::default(), &options.build_config().unwrap()).unwrap();
+        assert_eq!(differences.len(), 2);
+        assert!(differences.contains(&"model.stage_count is 32, not 4".to_owned()), "{differences:?}");
+        assert!(differences.contains(&"model.width is 128, not 64".to_owned()), "{differences:?}");
+    }
+}

@@ -1,0 +1,202 @@
+//! Link, compute and disk classes, regions, and their assignment to nodes.
+
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use shapeshift_network::LinkConditions;
+
+use super::{Action, Scenario};
+use crate::units::{BitRate, ByteCount};
+
+const MAX_SLOWDOWN: f64 = 1000.0;
+const MAX_REGION_COUNT: usize = 256;
+
+/// The value of `--link`.
+#[derive(Clone, Copy, Debug)]
+pub struct UniformLink {
+    rate: BitRate,
+    round_trip: Duration,
+}
+
+impl FromStr for UniformLink {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (rate, round_trip) = text.split_once(',').ok_or("expected RATE,RTT, such as 100mbit,80ms")?;
+        let round_trip =
+            humantime::parse_duration(round_trip.trim()).map_err(|error| format!("`{round_trip}`: {error}"))?;
+        let rate: BitRate = rate.parse()?;
+        LinkConditions::new(rate.0, round_trip).validate().map_err(|error| error.to_string())?;
+        Ok(Self { rate, round_trip })
+    }
+}
+
+impl UniformLink {
+    pub(super) fn to_classes(self) -> (Vec<LinkClass>, Regions) {
+        let class = LinkClass { uplink: Some(self.rate), downlink: Some(self.rate), ..LinkClass::default() };
+        (vec![class], Regions { round_trip_within: self.round_trip, ..Regions::default() })
+    }
+}
+
+/// Regions of equal size. Without names there is one.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Regions {
+    pub names: Vec<String>,
+    #[serde(with = "humantime_serde")]
+    round_trip_within: Duration,
+    #[serde(with = "humantime_serde")]
+    round_trip_between: Duration,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct LinkClass {
+    weight: Option<NonZeroU32>,
+    uplink: Option<BitRate>,
+    downlink: Option<BitRate>,
+    loss: f64,
+    #[serde(with = "humantime_serde")]
+    jitter: Duration,
+    #[serde(with = "humantime_serde")]
+    buffer: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct ComputeClass {
+    weight: Option<NonZeroU32>,
+    slowdown: Option<f64>,
+    threads: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct DiskClass {
+    weight: Option<NonZeroU32>,
+    write_per_second: Option<ByteCount>,
+    #[serde(with = "humantime_serde")]
+    sync_latency: Duration,
+}
+
+/// The emulated machine of one node.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeProfile {
+    pub region: Option<String>,
+    pub link: Option<LinkConditions>,
+    pub compute_slowdown: f64,
+    pub thread_count: Option<NonZeroUsize>,
+    pub disk_bytes_per_second: Option<NonZeroU64>,
+    pub disk_sync_latency: Duration,
+}
+
+/// Gives each class its share of `node_count` nodes, in random order.
+fn assign_classes<T: Clone + Default>(
+    classes: &[T],
+    get_weight: impl Fn(&T) -> Option<NonZeroU32>,
+    node_count: usize,
+    rng: &mut ChaCha8Rng,
+) -> Vec<T> {
+    let get_weight = |class: &T| get_weight(class).map_or(1, |weight| weight.get() as usize);
+    let total_weight: usize = classes.iter().map(get_weight).sum();
+    let (mut assigned, mut cumulative_weight) = (Vec::new(), 0);
+    for class in classes {
+        cumulative_weight += get_weight(class);
+        assigned.resize((node_count * cumulative_weight + total_weight / 2) / total_weight, class.clone());
+    }
+    assigned.resize(node_count, T::default());
+    assigned.shuffle(rng);
+    assigned
+}
+
+impl Scenario {
+    pub(super) fn validate_classes(&self) -> anyhow::Result<()> {
+        let region_count = self.regions.names.len();
+        ensure!(region_count <= MAX_REGION_COUNT, "regions.names has {region_count} entries, above {MAX_REGION_COUNT}");
+        self.build_link(&LinkClass::default(), 0).validate().context("regions")?;
+        for (index, class) in self.links.iter().enumerate() {
+            self.build_link(class, 0).validate().with_context(|| format!("links[{index}]"))?;
+        }
+        for slowdown in self.compute.iter().filter_map(|class| class.slowdown) {
+            ensure!(
+                (1.0..=MAX_SLOWDOWN).contains(&slowdown),
+                "compute.slowdown = {slowdown} must be from 1 to {MAX_SLOWDOWN}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether nodes need the link emulator. An emulated node reaches only other emulated nodes.
+    pub fn has_emulated_links(&self) -> bool {
+        !self.links.is_empty()
+            || self.regions != Regions::default()
+            || self.faults.iter().any(|fault| fault.action == Action::Partition)
+    }
+
+    /// Returns the profiles of the first `node_count` nodes. They depend only on the scenario.
+    pub fn assign_profiles(&self, node_count: usize) -> Vec<NodeProfile> {
+        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
+        let region_indices: Vec<_> = (0..self.regions.names.len()).collect();
+        let regions = assign_classes(&region_indices, |_| None, node_count, rng);
+        let links = assign_classes(&self.links, |class| class.weight, node_count, rng);
+        let compute = assign_classes(&self.compute, |class| class.weight, node_count, rng);
+        let disks = assign_classes(&self.disks, |class| class.weight, node_count, rng);
+        let build_profile = |index: usize| NodeProfile {
+            region: self.regions.names.get(regions[index]).cloned(),
+            link: self.has_emulated_links().then(|| self.build_link(&links[index], regions[index])),
+            compute_slowdown: compute[index].slowdown.unwrap_or(1.0),
+            thread_count: compute[index].threads,
+            disk_bytes_per_second: disks[index].write_per_second.and_then(|rate| NonZeroU64::new(rate.0)),
+            disk_sync_latency: disks[index].sync_latency,
+        };
+        (0..node_count).map(build_profile).collect()
+    }
+
+    fn build_link(&self, class: &LinkClass, region_index: usize) -> LinkConditions {
+        let Regions { names, round_trip_within, round_trip_between } = &self.regions;
+        let indices = 0..names.len().max(1);
+        let get_round_trip = |row, column| if row == column { *round_trip_within } else { *round_trip_between };
+        let build_row = |row| indices.clone().map(|column| get_round_trip(row, column)).collect();
+        let defaults = LinkConditions::default();
+        LinkConditions {
+            uplink_bits_per_second: class.uplink.map(|rate| rate.0),
+            downlink_bits_per_second: class.downlink.map(|rate| rate.0),
+            buffer_duration: class.buffer.unwrap_or(defaults.buffer_duration),
+            region: region_index as u8,
+            round_trip_times: indices.clone().map(build_row).collect(),
+            jitter: class.jitter,
+            loss_probability: class.loss,
+            ..defaults
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn classes_receive_their_shares_reproducibly() {
+        let text = "regions.names = ['a', 'b']\n[[links]]\nweight = 2\nuplink = '1mbit'\n[[links]]\nuplink = '2mbit'";
+        let scenario: Scenario = toml::from_str(text).unwrap();
+        let profiles = scenario.assign_profiles(30);
+        let links = profiles.iter().flat_map(|profile| &profile.link);
+        assert_eq!(links.filter(|link| link.uplink_bits_per_second == Some(1_000_000)).count(), 20);
+        assert_eq!(profiles.iter().filter(|profile| profile.region.as_deref() == Some("a")).count(), 15);
+        assert_eq!(profiles, scenario.assign_profiles(30));
+        assert!(Scenario::default().assign_profiles(3).iter().all(|profile| profile.link.is_none()));
+    }
+
+    #[test]
+    fn uniform_link_equals_the_network_crates_symmetric_link() {
+        let scenario = Scenario::load(None, "100mbit,80ms".parse().ok()).unwrap();
+        let expected = LinkConditions::new(100_000_000, Duration::from_millis(80));
+        assert_eq!(scenario.assign_profiles(1)[0].link, Some(expected));
+    }
+}

@@ -1,0 +1,83 @@
+//! The one line that says what a node is doing or waiting for.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use shapeshift_node::NodeHandle;
+use shapeshift_protocol::status::{DownloadProgress, Status};
+
+use crate::progress::{create_terminal_bar, print_line};
+use crate::units::ByteCount;
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// Without a terminal, a line whose numbers alone have changed is printed this rarely.
+const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Redraws the line on a terminal, and otherwise prints it when it changes.
+pub async fn show_status_line(handle: &NodeHandle) -> Infallible {
+    let bar =
+        create_terminal_bar("{spinner} {wide_msg}").map(|bar| bar.with_finish(indicatif::ProgressFinish::AndClear));
+    let (mut last_line, mut last_time) = (String::new(), Instant::now());
+    let remove_digits = |line: &str| line.replace(|character: char| character.is_ascii_digit(), "");
+    loop {
+        if let Ok(reply) = handle.get_status().await {
+            let line = format_status_line(&reply.status);
+            if let Some(bar) = &bar {
+                bar.set_message(line);
+                bar.tick();
+            } else if remove_digits(&line) != remove_digits(&last_line)
+                || (line != last_line && last_time.elapsed() >= PLAIN_LINE_INTERVAL)
+            {
+                print_line(&line);
+                (last_line, last_time) = (line, Instant::now());
+            }
+        }
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+/// Summarizes `status` from the point of view of its node.
+pub fn format_status_line(status: &Status) -> String {
+    let mut parts: Vec<_> = status.stage_index.iter().map(|stage_index| format!("stage {stage_index}")).collect();
+    parts.push(status.activity.clone());
+    parts.extend(status.download.as_ref().map(format_download));
+    if status.is_initialized {
+        parts.push(format!("step {}/{}, epoch {}", status.saved_step, status.total_steps, status.epoch));
+    }
+    parts.extend(status.training_loss.map(|loss| format!("loss {loss:.3}")));
+    parts.extend(summarize_wait_reasons(status).filter(|reason| *reason != status.activity));
+    parts.join(" | ")
+}
+
+/// Returns the first reason for waiting, and how many more there are.
+pub fn summarize_wait_reasons(status: &Status) -> Option<String> {
+    let (first, others) = status.wait_reasons.split_first()?;
+    Some(if others.is_empty() { first.clone() } else { format!("{first} (and {} more)", others.len()) })
+}
+
+fn format_download(download: &DownloadProgress) -> String {
+    let DownloadProgress { received_bytes, total_bytes, remaining_seconds } = *download;
+    let percent = received_bytes * 100 / total_bytes.max(1);
+    let remaining =
+        remaining_seconds.map(|seconds| humantime::format_duration(Duration::from_secs(seconds.ceil() as u64)));
+    let estimate = remaining.map(|duration| format!(", {duration} left")).unwrap_or_default();
+    format!("{} of {} ({percent}%){estimate}", ByteCount(received_bytes), ByteCount(total_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shows_download_progress_and_estimate() {
+        let download =
+            DownloadProgress { received_bytes: 50_000_000, total_bytes: 250_000_000, remaining_seconds: Some(75.5) };
+        let status = Status {
+            stage_index: Some(3),
+            activity: "downloading".into(),
+            download: Some(download),
+            ..Status::default()
+        };
+        assert_eq!(format_status_line(&status), "stage 3 | downloading | 50.0 MB of 250.0 MB (20%), 1m 16s left");
+    }
+}

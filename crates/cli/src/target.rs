@@ -1,0 +1,91 @@
+//! Resolves `--data-dir`, which is a node's directory or a local cluster's, to a running node.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use shapeshift_node::control::{ControlClient, ControlRequest};
+use shapeshift_node::{NodeDirectory, NodeStatus};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::cluster::ClusterDirectory;
+
+/// How long to wait for other nodes once one has answered.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Clone, clap::Args)]
+pub struct TargetOptions {
+    /// A node's directory, or a local cluster's.
+    #[arg(long, value_name = "DIR", default_value = crate::cluster::DEFAULT_DATA_DIRECTORY)]
+    pub data_dir: PathBuf,
+}
+
+/// Returns whether `directory` is a node's rather than a cluster's.
+pub fn is_node_directory(directory: &Path) -> bool {
+    NodeDirectory(directory.to_owned()).get_settings_path().exists()
+}
+
+/// Lists the node itself, or a cluster's nodes with the first voters first.
+pub fn list_node_directories(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    if is_node_directory(directory) {
+        return Ok(vec![directory.to_owned()]);
+    }
+    let cluster = ClusterDirectory(directory.to_owned());
+    if !cluster.get_manifest_path().exists() {
+        bail!("--data-dir {} is neither a node's directory nor a local cluster's", directory.display());
+    }
+    Ok((0..cluster.read_manifest()?.nodes.len()).map(|index| cluster.get_node_directory(index).0).collect())
+}
+
+/// Returns the directory of the node to ask. In a cluster that is the running node with the newest ledger, preferring
+/// stage 0. `None` means that no node answers.
+pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBuf>> {
+    let directories = list_node_directories(directory)?;
+    let (first_voters, others) =
+        directories.split_at(directories.len().min(shapeshift_protocol::admission::MINIMUM_VOTER_COUNT));
+    let mut replies = query_nodes(first_voters).await;
+    if !replies.iter().any(|(_, reply)| reply.status.is_coordinator) {
+        replies.extend(query_nodes(others).await);
+    }
+    let best = replies.into_iter().max_by_key(|(_, reply)| (rank_role(reply), reply.status.ledger_index));
+    Ok(best.map(|(directory, _)| directory))
+}
+
+/// Orders nodes by how well their role lets them describe the run.
+pub fn rank_role(reply: &NodeStatus) -> impl Ord + use<> {
+    let status = &reply.status;
+    (status.stage_index == Some(0), status.is_registered, status.is_coordinator)
+}
+
+/// Like [`find_running_node`], but fails if no node answers.
+pub async fn find_node(directory: &Path) -> anyhow::Result<PathBuf> {
+    let node_directory = find_running_node(directory).await?;
+    node_directory.with_context(|| format!("no running node answers in --data-dir {}", directory.display()))
+}
+
+/// Sends `request` to the node that [`find_node`] selects.
+pub async fn send_request(directory: &Path, request: &ControlRequest) -> anyhow::Result<ControlClient> {
+    Ok(ControlClient::send_request(&find_node(directory).await?, request).await?)
+}
+
+async fn query_nodes(directories: &[PathBuf]) -> Vec<(PathBuf, NodeStatus)> {
+    let mut queries = JoinSet::new();
+    for directory in directories.iter().cloned() {
+        queries.spawn(async move {
+            let reply = ControlClient::query_node(&directory, &ControlRequest::GetBriefStatus).await;
+            reply.ok().map(|reply| (directory, reply))
+        });
+    }
+    let mut replies = Vec::new();
+    while replies.is_empty()
+        && let Some(reply) = queries.join_next().await
+    {
+        replies.extend(reply.ok().flatten());
+    }
+    let deadline = Instant::now() + STRAGGLER_TIMEOUT;
+    while let Ok(Some(reply)) = tokio::time::timeout_at(deadline, queries.join_next()).await {
+        replies.extend(reply.ok().flatten());
+    }
+    replies
+}
