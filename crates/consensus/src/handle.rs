@@ -107,7 +107,15 @@ impl Consensus {
 
     /// Records that `index` is committed in this generation. No vote goes to a candidate with a shorter log.
     pub fn set_witnessed_index(&self, index: u64) {
-        self.settings.send_modify(|settings| settings.witnessed_index = settings.witnessed_index.max(index));
+        self.settings.send_modify(|settings| settings.witnessed.index = settings.witnessed.index.max(index));
+    }
+
+    /// Records that an entry of `term` is committed, which is true of every term whose leader has named itself.
+    ///
+    /// This member then follows no leader of a lower term and votes for no log that ends in one. The index alone does
+    /// not exclude a deposed leader, whose log may be long but divergent.
+    pub fn set_witnessed_term(&self, term: u64) {
+        self.settings.send_modify(|settings| settings.witnessed.term = settings.witnessed.term.max(term));
     }
 
     /// Returns the member's view of the group.

@@ -13,7 +13,7 @@ use crate::PeerId;
 use crate::config::WRITE_TIMEOUT_FACTOR;
 use crate::durable_state::DurableState;
 use crate::message::Report;
-use crate::types::{LogId, RaftId, StoredMembership, get_index};
+use crate::types::{LogId, RaftId, StoredMembership, Witnessed};
 
 pub(crate) const ROUNDS_PER_REQUEST_TIMEOUT: u32 = 2;
 /// A campaign that counted a forgotten vote has timed out by this round, so its result is visible in the reports.
@@ -24,16 +24,19 @@ const MAX_CONTACT_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct VoteFloor {
     committed: Option<LogId>,
-    witnessed_index: u64,
+    witnessed: Witnessed,
     /// The newest reported entry and an expiry time. The entry may be uncommitted and its only holder may fail.
     tentative: Option<(LogId, Instant)>,
 }
 
 impl VoteFloor {
-    pub fn permits_candidate(&self, last_log_id: Option<LogId>, witnessed_index: u64) -> bool {
+    pub fn permits_candidate(&self, last_log_id: Option<LogId>, witnessed: Witnessed) -> bool {
         let tentative = self.tentative.filter(|(_, expiry)| Instant::now() < *expiry).map(|(log_id, _)| log_id);
-        last_log_id >= self.committed.max(tentative)
-            && get_index(last_log_id) >= self.witnessed_index.max(witnessed_index)
+        last_log_id >= self.committed.max(tentative) && self.witnessed.merge_with(witnessed).is_covered_by(last_log_id)
+    }
+
+    pub fn get_witnessed_term(&self, witnessed: Witnessed) -> u64 {
+        self.witnessed.merge_with(witnessed).term
     }
 }
 
@@ -44,7 +47,6 @@ pub(crate) struct Verification {
     /// The membership of the newest log.
     newest_membership: Option<StoredMembership>,
     newest_log_id: Option<LogId>,
-    longest_log_index: u64,
     term: u64,
     floor: VoteFloor,
     /// Peers that sent Raft requests. They may be voters that an old disk does not know.
@@ -61,7 +63,6 @@ impl Verification {
             own_membership: state.get_membership(),
             newest_membership: state.get_membership(),
             newest_log_id: state.get_last_log_id(),
-            longest_log_index: get_index(state.get_last_log_id()),
             term: state.get_term(),
             floor: VoteFloor::default(),
             contacts: BTreeSet::new(),
@@ -93,8 +94,7 @@ impl Verification {
         self.answered_rounds.insert(sender, report.inquiry.round_index);
         self.term = self.term.max(report.term);
         self.floor.committed = self.floor.committed.max(report.committed);
-        self.floor.witnessed_index = self.floor.witnessed_index.max(report.witnessed_index);
-        self.longest_log_index = self.longest_log_index.max(get_index(report.last_log_id));
+        self.floor.witnessed = self.floor.witnessed.merge_with(report.witnessed);
         if report.last_log_id > self.newest_log_id {
             self.newest_log_id = report.last_log_id;
             self.newest_membership = report.membership.or_else(|| self.own_membership.clone());
@@ -102,14 +102,14 @@ impl Verification {
     }
 
     /// Returns whether the member may participate.
-    pub fn check_completion(&mut self, witnessed_index: u64, inquiry_timeout: Duration) -> bool {
+    pub fn check_completion(&mut self, witnessed: Witnessed, inquiry_timeout: Duration) -> bool {
         if self.get_awaited_peers().is_empty() || self.intersects_every_quorum() {
             return true;
         }
         // A bare majority cannot rule out an old disk, but must be enough to restart. Witnesses are the only check.
         if self.own_membership.iter().chain(&self.newest_membership).any(|membership| self.has_majority(membership)) {
             let has_timed_out = self.majority_time.get_or_insert_with(Instant::now).elapsed() >= inquiry_timeout;
-            return has_timed_out && self.longest_log_index >= witnessed_index.max(self.floor.witnessed_index);
+            return has_timed_out && self.floor.witnessed.merge_with(witnessed).is_covered_by(self.newest_log_id);
         }
         false
     }

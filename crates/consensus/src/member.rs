@@ -17,7 +17,7 @@ use crate::message::{Body, Inquiry, Report, Request};
 use crate::session::run_session;
 use crate::state_machine::Applier;
 use crate::transport::Transport;
-use crate::types::{INITIAL_NONCE, LogId, RaftId, create_abstention};
+use crate::types::{INITIAL_NONCE, LogId, RaftId, Witnessed, create_abstention};
 use crate::{ConsensusConfig, ConsensusError, Event, PeerId, Role, StateMachine, Status, StoredState};
 
 /// The values that the caller sets on the handle.
@@ -25,7 +25,7 @@ use crate::{ConsensusConfig, ConsensusError, Event, PeerId, Role, StateMachine, 
 pub(crate) struct Settings {
     /// Empty until the caller sets it; the leader then keeps the current peers.
     pub desired_voters: BTreeSet<PeerId>,
-    pub witnessed_index: u64,
+    pub witnessed: Witnessed,
 }
 
 /// Why a member stopped participating.
@@ -130,8 +130,8 @@ impl<F: FileSystem> Member<F> {
         RaftId { peer: self.config.peer_id, nonce: self.transport.get_position().nonce }
     }
 
-    pub fn get_witnessed_index(&self) -> u64 {
-        self.settings.borrow().witnessed_index
+    pub fn get_witnessed_position(&self) -> Witnessed {
+        self.settings.borrow().witnessed
     }
 
     /// Emits an [`Event::Leader`] if `peer` or its term differs from the last one.
@@ -199,7 +199,7 @@ impl<F: FileSystem> Member<F> {
             term: state.get_term(),
             last_log_id: state.get_last_log_id(),
             committed: state.committed,
-            witnessed_index: self.get_witnessed_index(),
+            witnessed: self.get_witnessed_position(),
             membership: state.get_membership().filter(|membership| *membership.log_id() != inquiry.membership_log_id),
         };
         self.transport.send_message(peer, Body::Report(report));
@@ -208,7 +208,7 @@ impl<F: FileSystem> Member<F> {
     fn has_seen_election(&self, state: &DurableState) -> bool {
         self.has_history
             || state.get_term() > self.initial_state.term
-            || self.get_witnessed_index() > self.initial_state.index
+            || self.get_witnessed_position().index > self.initial_state.index
     }
 
     /// Chooses a Raft ID for `log` and participates under it.
@@ -279,7 +279,7 @@ impl<F: FileSystem> Member<F> {
         let membership_log_id = state.get_membership().and_then(|membership| *membership.log_id());
         let mut rounds = self.create_round_interval();
         let mut round_count: u32 = 0;
-        while !verification.check_completion(self.get_witnessed_index(), self.config.inquiry_timeout) {
+        while !verification.check_completion(self.get_witnessed_position(), self.config.inquiry_timeout) {
             match self.wait_for_message(&mut rounds, state).await? {
                 None => {
                     for peer in verification.get_recipients() {

@@ -5,7 +5,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, V
 use serde::{Deserialize, Serialize};
 
 use crate::durable_state::DiskPosition;
-use crate::types::{LogId, RaftId, SnapshotMeta, StoredMembership, Types, Vote};
+use crate::types::{LogId, RaftId, SnapshotMeta, StoredMembership, Types, Vote, Witnessed};
 
 pub(crate) const WIRE_VERSION: u8 = 1;
 /// Size of a snapshot chunk, and the size at which a batch of entries ends.
@@ -90,7 +90,7 @@ pub(crate) struct Report {
     pub term: u64,
     pub last_log_id: Option<LogId>,
     pub committed: Option<LogId>,
-    pub witnessed_index: u64,
+    pub witnessed: Witnessed,
     pub membership: Option<StoredMembership>,
 }
 

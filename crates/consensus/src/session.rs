@@ -172,7 +172,7 @@ impl<F: FileSystem> Session<'_, F> {
     }
 
     fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
-        self.floor.permits_candidate(last_log_id, self.member.get_witnessed_index())
+        self.floor.permits_candidate(last_log_id, self.member.get_witnessed_position())
     }
 
     fn get_last_log_id(&self) -> Option<LogId> {
@@ -188,10 +188,14 @@ impl<F: FileSystem> Session<'_, F> {
             }
             Request::TransferLeader(request) => self.permits_candidate(request.last_log_id().copied()),
             Request::Append(_) | Request::Snapshot(_) => {
-                if request.get_vote().leader_id.term >= self.log_store.read_state(DurableState::get_term) {
+                let term = request.get_vote().leader_id.term;
+                let is_stale = term < self.log_store.read_state(DurableState::get_term);
+                let is_deposed = term < self.floor.get_witnessed_term(self.member.get_witnessed_position());
+                if !is_stale && !is_deposed {
                     self.timer.record_leader_contact(sender);
                 }
-                true
+                // openraft answers a stale leader with the higher vote, which makes it step down.
+                is_stale || !is_deposed
             }
         };
         if !is_permitted || self.replies.len() >= MAX_PENDING_REQUEST_COUNT {

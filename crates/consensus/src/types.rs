@@ -64,6 +64,26 @@ pub(crate) struct SnapshotData {
     pub bytes: Bytes,
 }
 
+/// What nodes outside the group know to be committed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Witnessed {
+    /// The highest index of a committed entry.
+    pub index: u64,
+    /// The highest term in which an entry was committed.
+    pub term: u64,
+}
+
+impl Witnessed {
+    pub fn merge_with(self, other: Self) -> Self {
+        Self { index: self.index.max(other.index), term: self.term.max(other.term) }
+    }
+
+    /// Returns whether a log that ends at `last_log_id` can hold everything that was witnessed.
+    pub fn is_covered_by(self, last_log_id: Option<LogId>) -> bool {
+        get_index(last_log_id) >= self.index && last_log_id.as_ref().map_or(0, get_term) >= self.term
+    }
+}
+
 /// Returns the term in which `log_id` was proposed.
 pub(crate) fn get_term(log_id: &LogId) -> u64 {
     log_id.leader_id.term

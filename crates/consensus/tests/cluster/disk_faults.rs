@@ -114,8 +114,9 @@ async fn rejoin_as_learner_when_leader_finds_disk_old() {
     assert_ne!(leader, follower);
 }
 
-#[tokio::test(start_paused = true)]
-async fn refuse_deposed_leader_when_old_disk_forgot_its_vote() {
+/// Isolates the leader, lets the other two nodes commit in a new term, stops them, and gives one its disk from before
+/// that term. Returns that node and the other.
+async fn forget_new_term() -> (Cluster, usize, usize) {
     let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
     let deposed_leader = cluster.find_leader().unwrap();
     let [restored_node, other_node] = [1, 2].map(|offset| (deposed_leader + offset) % 3);
@@ -123,11 +124,32 @@ async fn refuse_deposed_leader_when_old_disk_forgot_its_vote() {
     cluster.run_load(Duration::from_millis(500)).await;
     let old_disk = cluster.disks[restored_node].duplicate_disk();
     cluster.wait_for_commit([restored_node, other_node]).await;
+    cluster.crash_nodes([restored_node, other_node]);
+    cluster.disks[restored_node] = old_disk;
+    // Messages in flight carry sequence numbers that would expose the old disk.
+    cluster.run_load(Duration::from_millis(500)).await;
+    (cluster, restored_node, other_node)
+}
 
-    // The restart makes `other_node` forget the sequence numbers that would expose the old disk.
-    cluster.crash_nodes([other_node]);
-    cluster.replace_disk(restored_node, old_disk);
-    cluster.start_nodes([other_node]);
+#[tokio::test(start_paused = true)]
+async fn refuse_deposed_leader_after_report_of_higher_term() {
+    let (mut cluster, restored_node, other_node) = forget_new_term().await;
+    // Keeps the vote floor from expiring while `other_node` is cut off.
+    cluster.configs[restored_node].inquiry_timeout = Duration::from_secs(3600);
+    cluster.start_nodes([restored_node, other_node]);
+    cluster.run_load(Duration::from_secs(1)).await;
+    cluster.lock_world().partitions[restored_node] = 1;
+    assert_no_leader(&mut cluster).await;
+    cluster.lock_world().partitions.fill(0);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_deposed_leader_below_witnessed_term() {
+    let (mut cluster, restored_node, other_node) = forget_new_term().await;
+    let term = *cluster.lock_world().checker.leaders.keys().last().unwrap();
+    cluster.start_nodes([restored_node, other_node]);
+    cluster.get_handle(restored_node).unwrap().set_witnessed_term(term);
     cluster.run_load(Duration::from_secs(1)).await;
     cluster.lock_world().partitions[restored_node] = 1;
     assert_no_leader(&mut cluster).await;
