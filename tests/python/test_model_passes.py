@@ -59,7 +59,7 @@ def apply_block(residual: Tensor, weights: dict[str, Tensor], prefix: str, confi
     head_width = config["width"] // config["head_count"]
     normalized = normalize_rows(residual, config)
     queries, keys, values = (
-        (normalized @ weights[prefix + name]).unflatten(-1, (-1, head_width)).transpose(1, 2)
+        torch.unflatten(normalized @ weights[prefix + name], -1, (-1, head_width)).transpose(1, 2)
         for name in ("query", "key", "value")
     )
     queries, keys = rotate_heads(queries, config["rope_theta"]), rotate_heads(keys, config["rope_theta"])
@@ -94,7 +94,7 @@ def compute_relative_error(actual: list[float], expected: Tensor) -> float:
 @pytest.mark.parametrize("shape", SHAPES)
 def test_logits_and_gradients_match_pytorch(shape: str, precision: str, tmp_path: Path) -> None:
     torch.set_num_threads(1)
-    config = BASE_CONFIG | SHAPES[shape] | {"training_precision": precision}
+    config: dict[str, Any] = BASE_CONFIG | SHAPES[shape] | {"training_precision": precision}
     command = ["cargo", "run", "--quiet", "--package", "shapeshift-model", "--example", "export_passes", "--"]
     subprocess.run([*command, json.dumps(config), str(tmp_path)], cwd=REPOSITORY_ROOT, check=True)
     results = json.loads((tmp_path / "results.json").read_text())

@@ -8,6 +8,8 @@ use crate::Scalar;
 
 /// The most memory that one thread keeps for reuse.
 const MAX_POOLED_BYTE_COUNT: usize = 32 << 20;
+/// The largest allocation that is kept for reuse.
+const MAX_POOLED_LINE_COUNT: usize = MAX_POOLED_BYTE_COUNT / 4 / size_of::<CacheLine>();
 /// Size classes per power of two, which bounds a buffer's unused capacity to an eighth.
 const CLASSES_PER_OCTAVE: usize = 8;
 
@@ -33,6 +35,24 @@ fn get_size_class(line_count: usize) -> (usize, usize) {
     (shift * CLASSES_PER_OCTAVE + mantissa, mantissa << shift)
 }
 
+/// Allocates zeroed lines, on huge pages where they fit: those take fewer page faults and TLB misses.
+fn allocate_lines(line_count: usize) -> Box<[CacheLine]> {
+    let mut lines = Vec::with_capacity(line_count);
+    #[cfg(target_os = "linux")]
+    {
+        const HUGE_PAGE_SIZE: usize = 2 << 20;
+        let pointer = lines.as_mut_ptr() as *mut u8;
+        let offset = pointer.align_offset(HUGE_PAGE_SIZE);
+        let length = (line_count * size_of::<CacheLine>()).saturating_sub(offset) / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE;
+        if length > 0 {
+            // SAFETY: the range is inside the allocation, and the advice changes no contents. A refusal is harmless.
+            unsafe { libc::madvise(pointer.add(offset).cast(), length, libc::MADV_HUGEPAGE) };
+        }
+    }
+    lines.resize(line_count, CacheLine([0; 64]));
+    lines.into_boxed_slice()
+}
+
 impl Pool {
     fn take_allocation(&mut self, class_index: usize) -> Option<Box<[CacheLine]>> {
         let lines = self.free_lists.get_mut(class_index)?.pop()?;
@@ -42,7 +62,7 @@ impl Pool {
 
     fn store_allocation(&mut self, lines: Box<[CacheLine]>) {
         let byte_count = size_of_val(&*lines);
-        if byte_count == 0 || byte_count > MAX_POOLED_BYTE_COUNT / 4 {
+        if !(1..=MAX_POOLED_LINE_COUNT).contains(&lines.len()) {
             return;
         }
         if self.byte_count + byte_count > MAX_POOLED_BYTE_COUNT {
@@ -73,9 +93,13 @@ pub struct Buffer<T: Scalar = f32> {
 impl<T: Scalar> Buffer<T> {
     /// Returns `length` initialized but arbitrary values, which the caller must overwrite.
     pub fn allocate(length: usize) -> Self {
-        let (class_index, line_count) = get_size_class(length.div_ceil(size_of::<CacheLine>() / size_of::<T>()));
+        let line_count = length.div_ceil(size_of::<CacheLine>() / size_of::<T>());
+        if line_count > MAX_POOLED_LINE_COUNT {
+            return Self { lines: allocate_lines(line_count), length, element_type: PhantomData };
+        }
+        let (class_index, line_count) = get_size_class(line_count);
         let pooled = POOL.try_with(|pool| pool.borrow_mut().take_allocation(class_index)).ok().flatten();
-        let lines = pooled.unwrap_or_else(|| vec![CacheLine([0; 64]); line_count].into_boxed_slice());
+        let lines = pooled.unwrap_or_else(|| allocate_lines(line_count));
         Self { lines, length, element_type: PhantomData }
     }
 
@@ -91,6 +115,25 @@ impl<T: Scalar> Buffer<T> {
         let mut buffer = Self::allocate(values.len());
         buffer.copy_from_slice(values);
         buffer
+    }
+}
+
+impl<T: Scalar> Clone for Buffer<T> {
+    fn clone(&self) -> Self {
+        Self::copy_from(self)
+    }
+}
+
+impl<T: Scalar + PartialEq> PartialEq for Buffer<T> {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+/// Omits the values, which may be secret.
+impl<T: Scalar> std::fmt::Debug for Buffer<T> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_struct("Buffer").field("length", &self.length).finish_non_exhaustive()
     }
 }
 

@@ -11,6 +11,7 @@ mod gemm;
 mod matrix;
 mod rope;
 mod rows;
+mod stored;
 mod vector;
 
 pub use attention::{
@@ -28,3 +29,4 @@ pub use rows::{
     add_values, apply_swiglu, backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy, compute_dot_product,
     compute_rms_norm,
 };
+pub use stored::StoredValues;

@@ -17,22 +17,24 @@ use shapeshift_model::{
 const STAGE_INDEX: usize = 1;
 const MIN_ROUND_COUNT: usize = 3;
 
-/// Returns the minimum and the median of each component of `run_round`'s results, after one warm-up round.
+/// Returns the minimum, median and mean of each component of `run_round`'s results, after one warm-up round.
 fn measure_rounds<const N: usize>(
     seconds: f64,
     mut run_round: impl FnMut() -> Result<[f64; N], ModelError>,
-) -> Result<[[f64; N]; 2], ModelError> {
+) -> Result<[[f64; N]; 3], ModelError> {
     run_round()?;
     let (start, mut rounds) = (Instant::now(), Vec::new());
     while rounds.len() < MIN_ROUND_COUNT || start.elapsed().as_secs_f64() < seconds {
         rounds.push(run_round()?);
     }
-    Ok([0, rounds.len() / 2].map(|rank| {
+    let mean = std::array::from_fn(|index| rounds.iter().map(|round| round[index]).sum::<f64>() / rounds.len() as f64);
+    let [minimum, median] = [0, rounds.len() / 2].map(|rank| {
         std::array::from_fn(|index| {
             rounds.sort_by(|left, right| left[index].total_cmp(&right[index]));
             rounds[rank][index]
         })
-    }))
+    });
+    Ok([minimum, median, mean])
 }
 
 fn add_elapsed_seconds<R>(seconds: &mut f64, operation: impl FnOnce() -> R) -> R {
@@ -43,7 +45,7 @@ fn add_elapsed_seconds<R>(seconds: &mut f64, operation: impl FnOnce() -> R) -> R
 }
 
 /// Returns the seconds per microbatch of the forward pass, the backward pass and the weight gradient.
-fn time_training(stages: &[&StageWeights], rows: &[f32], seconds: f64) -> Result<[[f64; 3]; 2], ModelError> {
+fn time_training(stages: &[&StageWeights], rows: &[f32], seconds: f64) -> Result<[[f64; 3]; 3], ModelError> {
     let mut sums: Vec<_> = stages.iter().map(|weights| GradientSum::new(weights)).collect();
     measure_rounds(seconds, || {
         let (mut times, mut tapes) = ([0.0; 3], Vec::new());
@@ -59,7 +61,7 @@ fn time_training(stages: &[&StageWeights], rows: &[f32], seconds: f64) -> Result
 }
 
 /// Returns the seconds per token of decoding one request for `sequence_length` tokens.
-fn time_decoding(weights: &StageWeights, rows: &[f32], seconds: f64) -> Result<[[f64; 1]; 2], ModelError> {
+fn time_decoding(weights: &StageWeights, rows: &[f32], seconds: f64) -> Result<[[f64; 1]; 3], ModelError> {
     let config = weights.get_config();
     measure_rounds(seconds, || {
         let (mut cache, start) = (KeyValueCache::new(weights), Instant::now());
@@ -90,9 +92,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             (0..in_flight_count).map(|_| StageState::initialize(&config, STAGE_INDEX, &seed)).collect();
         let stages: Vec<_> = states.iter().map(StageState::get_weights).collect();
         let rows: Vec<f32> = (0..token_count * config.get_boundary_width()).map(|index| (index as f32).sin()).collect();
-        let [best_times, median_times] = time_training(&stages, &rows, seconds)?;
-        let [_, [decode_seconds]] = time_decoding(stages[0], &rows, seconds / 10.0)?;
-        let [best_seconds, median_seconds]: [f64; 2] = [best_times, median_times].map(|times| times.iter().sum());
+        let [best_times, median_times, mean_times] = time_training(&stages, &rows, seconds)?;
+        let [_, [decode_seconds], _] = time_decoding(stages[0], &rows, seconds / 10.0)?;
+        let [best_seconds, median_seconds, mean_seconds]: [f64; 3] =
+            [best_times, median_times, mean_times].map(|times| times.iter().sum());
         // Each trainable weight takes three multiply-adds a token, a frozen one two, and causal attention six for
         // each visible position and head element.
         let layout = stages[0].get_layout();
@@ -100,6 +103,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             3 * (config.sequence_length + 1) * config.width * config.get_stage_blocks(STAGE_INDEX).len();
         let work = 2 * layout.get_value_count() + layout.get_trainable_value_count() + attention_work;
         Ok(serde_json::json!({
+            "mean_tokens_per_second": (token_count as f64 / mean_seconds).round(),
             "median_tokens_per_second": (token_count as f64 / median_seconds).round(),
             "best_tokens_per_second": (token_count as f64 / best_seconds).round(),
             "best_gflop_per_second": (2.0 * (work * token_count) as f64 / best_seconds / 1e9).round(),

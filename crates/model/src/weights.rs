@@ -1,5 +1,7 @@
 //! A stage's weights and the sum of their gradients.
 
+use shapeshift_kernels::Buffer;
+
 use crate::passes::PassCache;
 use crate::{Layout, ModelConfig, ModelError};
 
@@ -62,13 +64,13 @@ impl std::fmt::Debug for StageWeights {
 /// The sum of microbatch gradients, in the layout of the stage's trainable matrices.
 #[derive(Clone, Debug, PartialEq)]
 pub struct GradientSum {
-    values: Vec<f32>,
+    values: Buffer,
 }
 
 impl GradientSum {
     /// Returns a zero gradient for `weights`.
     pub fn new(weights: &StageWeights) -> Self {
-        Self { values: vec![0.0; weights.layout.get_trainable_value_count()] }
+        Self { values: Buffer::allocate_zeroed(weights.layout.get_trainable_value_count()) }
     }
 
     /// Returns the flat buffer.

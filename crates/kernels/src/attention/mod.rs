@@ -17,7 +17,7 @@ use crate::vector::{LANE_COUNT, dispatch_vector};
 use crate::{Buffer, MatrixView, MatrixViewMut, WriteMode};
 
 /// The number of queries whose scores are held at once. A block skips all keys after its last query.
-const QUERY_BLOCK_SIZE: usize = 16;
+const QUERY_BLOCK_SIZE: usize = 32;
 
 /// The heads of an attention layer. Consecutive query heads share a key and value head.
 #[derive(Clone, Copy, Debug)]

@@ -8,6 +8,13 @@ use super::packing::{get_panel_width, pack_panels};
 use crate::vector::{Avx512Vector, LANE_COUNT, Vector};
 use crate::{Buffer, MatrixView};
 
+/// Returns the values from `start` on. An empty result still points into mapped memory, because a masked load from an
+/// unmapped address takes a page walk even if all its lanes are masked.
+#[inline(always)]
+fn skip_values(values: &[f32], start: usize) -> &[f32] {
+    &values[start.min(values.len())..]
+}
+
 /// Rounds 16 values of `low` and then 16 of `high` to nearest-even bf16. Missing values are zero.
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
@@ -26,7 +33,7 @@ pub(super) fn pack_rows(source: MatrixView<f32>, pairs: &mut [f32]) {
             Avx512Vector(_mm512_castsi512_ps(round_vectors(chunk, &chunk[LANE_COUNT..]))).store(chunk_pairs);
         }
         if !remainder.is_empty() {
-            let rounded = round_vectors(remainder, remainder.get(LANE_COUNT..).unwrap_or_default());
+            let rounded = round_vectors(remainder, skip_values(remainder, LANE_COUNT));
             Avx512Vector(_mm512_castsi512_ps(rounded)).store(&mut row_pairs[chunks.len() * LANE_COUNT..]);
         }
     }
@@ -56,7 +63,7 @@ pub(super) fn pack_pair_panels(source: MatrixView<f32>, panels: &mut [f32]) {
     };
     for pair in 0..pair_count {
         let even = source.get_row(2 * pair);
-        let odd = if 2 * pair + 1 < source.row_count { source.get_row(2 * pair + 1) } else { &[] };
+        let odd = if 2 * pair + 1 < source.row_count { source.get_row(2 * pair + 1) } else { &even[..0] };
         let (mut offset, mut column) = (pair * PANEL_WIDTH, 0);
         for (even, odd) in even.as_chunks::<PANEL_WIDTH>().0.iter().zip(odd.as_chunks::<PANEL_WIDTH>().0) {
             let destination = &mut panels[offset..][..PANEL_WIDTH];
@@ -66,10 +73,35 @@ pub(super) fn pack_pair_panels(source: MatrixView<f32>, panels: &mut [f32]) {
         }
         while column < source.column_count {
             for lane in [0, LANE_COUNT] {
-                let [even, odd] = [even, odd].map(|row| row.get(column + lane..).unwrap_or_default());
+                let [even, odd] = [even, odd].map(|row| skip_values(row, column + lane));
                 interleave_rows(even, odd, &mut panels[offset + lane..]);
             }
             (offset, column) = (offset + panel_length, column + PANEL_WIDTH);
         }
     }
+}
+
+/// Rounds `values` to bf16, padded to whole vectors, with stores that bypass the caches.
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
+pub(crate) fn narrow_values(values: &[f32]) -> Buffer {
+    let mut pairs = Buffer::<f32>::allocate(values.len().div_ceil(2 * LANE_COUNT) * LANE_COUNT);
+    for (chunk, destination) in values.chunks(2 * LANE_COUNT).zip(pairs.as_chunks_mut::<LANE_COUNT>().0) {
+        let rounded = round_vectors(chunk, skip_values(chunk, LANE_COUNT));
+        // SAFETY: `destination` is one 64-byte-aligned vector, and the fence below precedes any other access to it.
+        unsafe { _mm512_stream_si512(destination.as_mut_ptr().cast(), rounded) };
+    }
+    _mm_sfence();
+    pairs
+}
+
+/// Returns the first `value_count` values of the result of [`narrow_values`].
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
+pub(crate) fn widen_values(pairs: &[f32], value_count: usize) -> Buffer {
+    let mut values = Buffer::allocate(value_count);
+    for (destination, source) in values.chunks_mut(LANE_COUNT).zip(pairs.as_chunks::<{ LANE_COUNT / 2 }>().0) {
+        // SAFETY: both types are 32 bytes without invalid bit patterns.
+        let words = _mm512_cvtepu16_epi32(unsafe { transmute::<[f32; LANE_COUNT / 2], __m256i>(*source) });
+        Avx512Vector(_mm512_castsi512_ps(_mm512_slli_epi32::<16>(words))).store(destination);
+    }
+    values
 }

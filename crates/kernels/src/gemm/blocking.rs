@@ -1,6 +1,8 @@
 //! Divides a product among threads, cache blocks and register tiles. No division changes the order of any sum.
 
-use super::microkernel::{MAX_TILE_ROW_COUNT, Microkernel, MicrokernelSet, Tile, UNROLL_FACTOR, prefetch_line};
+use super::microkernel::{
+    MAX_PANEL_WIDTH, MAX_TILE_ROW_COUNT, Microkernel, MicrokernelSet, Tile, UNROLL_FACTOR, prefetch_line,
+};
 use super::packing::{PANEL_ROW_BYTE_COUNT, get_panel_width};
 use super::{PackedView, Precision, RightOperand, Scalar, WriteMode};
 use crate::dispatch::MIN_PARALLEL_WORK;
@@ -236,7 +238,8 @@ impl<T: Scalar> Block<T> {
     /// `left` must cover the rows of `output`, and `right` its columns rounded up to whole vectors, for `depth` steps.
     unsafe fn compute_tiles(&self, mut output: MatrixViewMut<T>) {
         let (row_count, row_stride) = (output.row_count, output.row_stride);
-        let MicrokernelSet { lane_count, kernels } = *self.microkernels;
+        let MicrokernelSet { lane_count, kernels, tile_row_counts } = self.microkernels;
+        let lane_count = *lane_count;
         let panel_width = get_panel_width::<T>();
         let prefetch_stride = match self.next_right {
             Some(_) => {
@@ -248,7 +251,7 @@ impl<T: Scalar> Block<T> {
         while first_row < row_count {
             // Tiles never cross a panel of the left operand, and divide its rows evenly.
             let remaining_row_count = (panel_width - first_row % panel_width).min(row_count - first_row);
-            let tile_row_count = remaining_row_count.div_ceil(remaining_row_count.div_ceil(kernels.len()));
+            let tile_row_count = usize::from(tile_row_counts[remaining_row_count]);
             let rows = first_row..first_row + tile_row_count;
             let column_count = count_required_columns(self.diagonal_offset, rows.end, output.column_count);
             let mut first_column = 0;
@@ -304,7 +307,6 @@ impl<T: Scalar> Block<T> {
 /// # Safety
 /// `kernel` must be callable with the inputs of `tile`.
 unsafe fn compute_partial_tile<T: Scalar>(kernel: Microkernel<T>, tile: Tile<T>, mut output: MatrixViewMut<T>) {
-    const MAX_PANEL_WIDTH: usize = get_panel_width::<f32>();
     let mut sums = [[T::default(); MAX_PANEL_WIDTH]; MAX_TILE_ROW_COUNT];
     let (row_count, column_count) = (output.row_count, output.column_count);
     if tile.is_accumulating {

@@ -1,11 +1,14 @@
 //! The register-tiled inner loop of every product, instantiated per instruction set and element type.
 
+use super::get_panel_width;
 use crate::InstructionSet;
 
 /// The number of depth steps between two software prefetches.
 pub(super) const UNROLL_FACTOR: usize = 4;
 /// The largest tile height of any instruction set.
 pub(super) const MAX_TILE_ROW_COUNT: usize = 8;
+/// The largest panel width of any element type.
+pub(super) const MAX_PANEL_WIDTH: usize = get_panel_width::<f32>();
 
 /// The operands of one tile. Strides count elements.
 #[derive(Clone, Copy)]
@@ -34,6 +37,20 @@ pub struct MicrokernelSet<T: 'static> {
     pub lane_count: usize,
     /// The kernel for a tile of `r` rows and `v` vectors is at `[r - 1][v - 1]`.
     pub kernels: &'static [[Microkernel<T>; 2]],
+    /// For each number of rows left in a panel, the next tile's height. It divides them evenly among the fewest tiles.
+    pub tile_row_counts: [u8; MAX_PANEL_WIDTH + 1],
+}
+
+impl<T> MicrokernelSet<T> {
+    const fn new(lane_count: usize, kernels: &'static [[Microkernel<T>; 2]]) -> Self {
+        let mut tile_row_counts = [0; MAX_PANEL_WIDTH + 1];
+        let mut row_count = 1;
+        while row_count <= MAX_PANEL_WIDTH {
+            tile_row_counts[row_count] = row_count.div_ceil(row_count.div_ceil(kernels.len())) as u8;
+            row_count += 1;
+        }
+        Self { lane_count, kernels, tile_row_counts }
+    }
 }
 
 /// Requests the cache line at `address`, which need not be valid, for the L2 cache.
@@ -56,10 +73,8 @@ macro_rules! define_microkernels {
             use super::*;
 
             const LANE_COUNT: usize = size_of::<$vector>() / size_of::<$scalar>();
-            pub(super) static MICROKERNELS: MicrokernelSet<$scalar> = MicrokernelSet {
-                lane_count: LANE_COUNT,
-                kernels: &[$([multiply_tile::<$row_count, 1>, multiply_tile::<$row_count, 2>]),*],
-            };
+            pub(super) static MICROKERNELS: MicrokernelSet<$scalar> =
+                MicrokernelSet::new(LANE_COUNT, &[$([multiply_tile::<$row_count, 1>, multiply_tile::<$row_count, 2>]),*]);
 
             /// # Safety
             /// The CPU must have the enabled features, and `tile` must describe valid operands of `ROWS` rows,

@@ -1,7 +1,7 @@
 //! Matrix products.
 
 #[cfg(target_arch = "x86_64")]
-mod bf16;
+pub(crate) mod bf16;
 mod blocking;
 mod microkernel;
 mod packing;

@@ -2,8 +2,8 @@
 //! the weight gradients on a second tape.
 
 use shapeshift_kernels::{
-    Buffer, MatrixView, WriteMode, add_values, backpropagate_attention, backpropagate_rms_norm, backpropagate_swiglu,
-    compute_cross_entropy, multiply_with_precision,
+    Buffer, MatrixView, Precision, StoredValues, WriteMode, add_values, backpropagate_attention,
+    backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy, multiply_with_precision,
 };
 
 use super::forward::{BlockTape, NormalizedRows};
@@ -71,7 +71,7 @@ impl BackwardPass<'_> {
     /// Backpropagates from the end of the residual stream to the stage's input.
     fn backpropagate_stage(mut self, tape: Tape, mut gradient: Buffer) -> (Vec<f32>, WeightTape) {
         for (block, block_tape) in self.projector.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
-            gradient = self.backpropagate_block(block, block_tape, gradient);
+            gradient = self.backpropagate_block(block, block_tape.convert_values(StoredValues::into_buffer), gradient);
         }
         let (input_gradient, embedding) = match tape.entry_input {
             Some(entry_input) => {
@@ -117,7 +117,8 @@ impl StageWeights {
         let projector = self.create_sequence_projector(input, self.get_training_precision())?;
         ModelError::check_length("targets", targets.len(), projector.row_count)?;
         self.check_tokens(targets)?;
-        let (residual, tape) = projector.apply_blocks(input);
+        // The backward pass follows at once, so the tape stays in f32 and in the cache.
+        let (residual, tape) = projector.apply_blocks(input, Precision::EXACT);
         let head_input = projector.normalize_rows(&residual);
         let mut logits = projector.project_rows(self.get_output_index(), &head_input.values);
         let loss = compute_cross_entropy(&mut logits, targets, self.get_config().vocabulary_size, token_weight);

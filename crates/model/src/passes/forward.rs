@@ -1,7 +1,8 @@
 //! The forward pass, and the tape that it records for the backward pass.
 
 use shapeshift_kernels::{
-    AttentionInputs, Buffer, Precision, RopeTable, add_values, apply_swiglu, compute_attention, compute_rms_norm,
+    AttentionInputs, Buffer, Precision, RopeTable, StoredValues, add_values, apply_swiglu, compute_attention,
+    compute_rms_norm,
 };
 
 use super::projection::{BlockIndices, Projector};
@@ -17,20 +18,45 @@ pub enum StageInput<'a> {
 }
 
 /// The output of an RMSNorm, and the factor that it applied to each row.
-pub(super) struct NormalizedRows {
-    pub values: Buffer,
+pub(super) struct NormalizedRows<Values = Buffer> {
+    pub values: Values,
     pub scales: Buffer,
 }
 
 /// The activations of one block that its backward pass reads.
-pub(super) struct BlockTape {
-    pub attention_input: NormalizedRows,
+pub(super) struct BlockTape<Values = Buffer> {
+    pub attention_input: NormalizedRows<Values>,
     /// The rotated queries and keys, and the values.
-    pub projections: [Buffer; 3],
-    pub attention_output: Buffer,
-    pub ffn_input: NormalizedRows,
-    pub gate: Buffer,
-    pub up: Buffer,
+    pub projections: [Values; 3],
+    pub attention_output: Values,
+    pub ffn_input: NormalizedRows<Values>,
+    pub gate: Values,
+    pub up: Values,
+}
+
+impl<Values> BlockTape<Values> {
+    /// Converts every activation except the scales.
+    pub fn convert_values<Converted>(self, convert: impl Fn(Values) -> Converted) -> BlockTape<Converted> {
+        let convert_rows = |NormalizedRows { values, scales }| NormalizedRows { values: convert(values), scales };
+        BlockTape {
+            attention_input: convert_rows(self.attention_input),
+            projections: self.projections.map(&convert),
+            attention_output: convert(self.attention_output),
+            ffn_input: convert_rows(self.ffn_input),
+            gate: convert(self.gate),
+            up: convert(self.up),
+        }
+    }
+}
+
+impl BlockTape<StoredValues> {
+    fn get_byte_count(&self) -> usize {
+        let values =
+            [&self.attention_input.values, &self.attention_output, &self.ffn_input.values, &self.gate, &self.up];
+        let value_byte_count: usize =
+            values.into_iter().chain(&self.projections).map(StoredValues::get_byte_count).sum();
+        value_byte_count + size_of_val(&*self.attention_input.scales) + size_of_val(&*self.ffn_input.scales)
+    }
 }
 
 /// What one microbatch's forward pass recorded. It is valid only for the weights that produced it.
@@ -40,7 +66,7 @@ pub struct Tape {
     /// Empty unless the stage has the embedding.
     pub(super) tokens: Vec<u32>,
     pub(super) entry_input: Option<Buffer>,
-    pub(super) blocks: Vec<BlockTape>,
+    pub(super) blocks: Vec<BlockTape<StoredValues>>,
     /// Present if the exit is trainable.
     pub(super) exit_input: Option<Buffer>,
 }
@@ -48,13 +74,9 @@ pub struct Tape {
 impl Tape {
     /// Returns the size of the recorded activations.
     pub fn get_byte_count(&self) -> usize {
-        let block_buffers = self.blocks.iter().flat_map(|block| {
-            let norms =
-                [&block.attention_input, &block.ffn_input].into_iter().flat_map(|rows| [&rows.values, &rows.scales]);
-            norms.chain(&block.projections).chain([&block.attention_output, &block.gate, &block.up])
-        });
-        let buffers = block_buffers.chain(&self.entry_input).chain(&self.exit_input);
-        size_of_val(&*self.tokens) + buffers.map(|buffer| size_of_val(&**buffer)).sum::<usize>()
+        let boundary_inputs = self.entry_input.iter().chain(&self.exit_input).map(|buffer| size_of_val(&**buffer));
+        size_of_val(&*self.tokens)
+            + self.blocks.iter().map(BlockTape::get_byte_count).chain(boundary_inputs).sum::<usize>()
     }
 }
 
@@ -126,15 +148,17 @@ impl Projector<'_> {
     }
 
     /// Runs the stage's blocks on whole sequences. Returns the residual stream and the tape.
-    pub(super) fn apply_blocks(&self, input: StageInput) -> (Buffer, Tape) {
+    pub(super) fn apply_blocks(&self, input: StageInput, tape_precision: Precision) -> (Buffer, Tape) {
         let weights = self.weights;
         let mut residual = self.read_inputs(&[input]);
         let attend = |output: &mut [f32], projections: &[Buffer; 3]| {
             compute_attention(output, weights.get_attention_inputs(projections));
         };
-        let blocks =
-            weights.list_blocks().map(|block| self.apply_block(block, &mut residual, weights.get_rope_table(), attend));
-        let blocks = blocks.collect();
+        let record_block = |block| {
+            let tape = self.apply_block(block, &mut residual, weights.get_rope_table(), attend);
+            tape.convert_values(|values| StoredValues::new(values, tape_precision))
+        };
+        let blocks = weights.list_blocks().map(record_block).collect();
         let (tokens, entry_input) = match input {
             StageInput::Tokens(tokens) => (tokens.to_vec(), None),
             StageInput::Activations(values) => (Vec::new(), weights.has_entry().then(|| Buffer::copy_from(values))),
@@ -149,7 +173,7 @@ impl StageWeights {
     pub fn forward(&self, input: StageInput) -> Result<(Vec<f32>, Tape), ModelError> {
         self.check_input(!self.is_last_stage(), || "the last stage takes compute_loss, not forward".into())?;
         let projector = self.create_sequence_projector(input, self.get_training_precision())?;
-        let (residual, mut tape) = projector.apply_blocks(input);
+        let (residual, mut tape) = projector.apply_blocks(input, projector.precision);
         let output = projector.compute_output(&residual).to_vec();
         tape.exit_input = self.get_config().boundary_width.map(|_| residual);
         Ok((output, tape))
@@ -159,7 +183,7 @@ impl StageWeights {
     /// Returns the logits at the last stage, and the outgoing activations at the others.
     pub fn evaluate(&self, input: StageInput) -> Result<Vec<f32>, ModelError> {
         let projector = self.create_sequence_projector(input, Precision::EXACT)?;
-        let (residual, _) = projector.apply_blocks(input);
+        let (residual, _) = projector.apply_blocks(input, Precision::EXACT);
         Ok(projector.compute_output(&residual).to_vec())
     }
 

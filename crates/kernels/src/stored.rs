@@ -1,0 +1,51 @@
+//! Activations that wait for their backward pass.
+
+use crate::{Buffer, Precision};
+
+/// Values that are kept for later, in f32 or in bf16. The latter halves a tape's size, and its writes bypass the
+/// caches, from which it would be evicted before its backward pass anyway.
+pub struct StoredValues(Storage);
+
+enum Storage {
+    F32(Buffer),
+    /// Two values in the bits of each f32, padded to whole vectors. It exists only on a CPU with AVX-512 BF16.
+    #[cfg(target_arch = "x86_64")]
+    Bf16 {
+        pairs: Buffer,
+        value_count: usize,
+    },
+}
+
+impl StoredValues {
+    /// Stores `values`, rounded to `precision`.
+    pub fn new(values: Buffer, precision: Precision) -> Self {
+        Self(match precision.is_bf16() {
+            #[cfg(target_arch = "x86_64")]
+            true => {
+                // SAFETY: a bf16 precision implies the CPU features.
+                let pairs = unsafe { crate::gemm::bf16::narrow_values(&values) };
+                Storage::Bf16 { pairs, value_count: values.len() }
+            }
+            _ => Storage::F32(values),
+        })
+    }
+
+    /// Returns the stored values in f32.
+    pub fn into_buffer(self) -> Buffer {
+        match self.0 {
+            Storage::F32(values) => values,
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: this variant implies the CPU features.
+            Storage::Bf16 { pairs, value_count } => unsafe { crate::gemm::bf16::widen_values(&pairs, value_count) },
+        }
+    }
+
+    /// Returns the size of the stored values.
+    pub fn get_byte_count(&self) -> usize {
+        match &self.0 {
+            Storage::F32(values) => size_of_val(&**values),
+            #[cfg(target_arch = "x86_64")]
+            Storage::Bf16 { pairs, .. } => size_of_val(&**pairs),
+        }
+    }
+}
