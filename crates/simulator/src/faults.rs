@@ -13,6 +13,7 @@ use crate::scenario::draw_milliseconds;
 use crate::world::{Timer, World};
 
 const MAX_MACHINE_COUNT: usize = 22;
+const FORMATION_JOIN_INTERVAL: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -193,6 +194,12 @@ impl World {
         let has_damaged_disk = self.machines.iter().any(|machine| machine.has_damaged_disk);
         if self.faults.dead_machines.is_none() && self.consensus.ledger.saved.is_some() && !has_damaged_disk {
             self.kill_minorities();
+        }
+        // An identity that was evicted during formation is replaced, which can leave another stage short.
+        if self.consensus.ledger.saved.is_none() && self.now >= self.faults.next_fault_time {
+            self.faults.next_fault_time = self.now + FORMATION_JOIN_INTERVAL;
+            let secret_key = SecretKey::from_bytes(self.rng.random());
+            self.add_machine(secret_key);
         }
         self.revive_excess_machines();
         (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));
