@@ -43,11 +43,30 @@ pub struct TrainingConfig {
     pub microbatch_sequences: usize,
     /// How many steps may run ahead of the saved step.
     pub max_unsaved_steps: u64,
+    pub routing: Routing,
+}
+
+/// How microbatches are assigned to replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Routing {
+    /// By measured compute speed, uplink rate and round-trip time.
+    #[default]
+    Measured,
+    /// An equal split over random routes. It gains nothing, so it is off; it is the baseline of the `uneven`
+    /// benchmark (`journal/planning.md`).
+    Random,
 }
 
 impl Default for TrainingConfig {
     fn default() -> Self {
-        Self { steps: 300, batch_tokens: 8192, microbatch_sequences: 1, max_unsaved_steps: 2 }
+        Self {
+            steps: 300,
+            batch_tokens: 8192,
+            microbatch_sequences: 1,
+            max_unsaved_steps: 2,
+            routing: Routing::default(),
+        }
     }
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct Environment {
     /// Commands on their way to the coordinator.
     pub proposals: Vec<Command>,
     pub gate: Gate,
+    /// The unfinished jobs, oldest first.
+    pub job_submission_times: BTreeMap<u64, Instant>,
     next_request_id: u64,
     pub finished_request_id: u64,
 }
@@ -60,6 +62,7 @@ impl Environment {
             loopback: VecDeque::new(),
             proposals: Vec::new(),
             gate: Gate::default(),
+            job_submission_times: BTreeMap::new(),
             next_request_id: 0,
             finished_request_id: 0,
         }
@@ -153,7 +156,10 @@ impl Context<'_> {
         priority: JobPriority,
         task: impl FnOnce() -> JobOutput + Send + 'static,
     ) {
-        self.environment.outputs.push_back(Output::RunJob(Job { lane, priority, task: Box::new(task) }));
+        let environment = &mut *self.environment;
+        let id = environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1);
+        environment.job_submission_times.insert(id, self.now);
+        environment.outputs.push_back(Output::RunJob(Job { lane, priority, id, task: Box::new(task) }));
     }
 
     pub fn emit_event(&mut self, event: Event) {

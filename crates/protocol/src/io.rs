@@ -227,17 +227,19 @@ pub enum JobPriority {
 pub struct Job {
     pub lane: JobLane,
     pub priority: JobPriority,
+    pub(crate) id: u64,
     pub(crate) task: Box<dyn FnOnce() -> JobOutput + Send>,
 }
 
 impl Job {
     /// Runs the job. The driver then sets `JobResult::duration`.
     pub fn run(self) -> JobResult {
-        JobResult { output: (self.task)(), duration: Duration::ZERO }
+        JobResult { id: self.id, output: (self.task)(), duration: Duration::ZERO }
     }
 }
 
 pub struct JobResult {
+    pub(crate) id: u64,
     pub(crate) output: JobOutput,
     /// How long the job ran, without its time in the queue. The planner derives the node's speed from it.
     pub duration: Duration,

@@ -17,6 +17,7 @@ pub mod message;
 pub mod metering;
 mod node;
 mod participant;
+mod planning;
 pub mod replica;
 pub mod serving;
 pub mod status;

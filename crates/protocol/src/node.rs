@@ -79,8 +79,10 @@ impl Node {
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.environment.now = now;
-        if let Input::StorageFinished { request_id, .. } = input {
-            self.environment.finished_request_id = request_id;
+        match &input {
+            Input::StorageFinished { request_id, .. } => self.environment.finished_request_id = *request_id,
+            Input::JobFinished(result) => drop(self.environment.job_submission_times.remove(&result.id)),
+            _ => {}
         }
         match input {
             Input::Links { peers, uplink_bytes_per_second } => {

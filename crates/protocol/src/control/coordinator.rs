@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use super::StageReport;
 use super::certificates::CertificatePool;
 use super::membership::{Membership, ReceivedReport};
-use super::planner::Planner;
 use super::schedule::Schedule;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
@@ -17,6 +16,7 @@ use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, Output};
 use crate::ledger::{Command, Ledger, MemberId, Registration};
+use crate::planning::Planner;
 
 /// An entry that has not committed by then is considered lost.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -123,11 +123,17 @@ impl Coordinator {
         }
         // Membership commands name the saved position, so they precede the save.
         let mut entry = Vec::new();
-        self.membership.decide(ledger, now, &mut entry);
+        self.membership.decide(ledger, now, self.schedule.get_step_duration(), &mut entry);
         self.decide_seeds(ledger, now, &mut entry);
         if entry.is_empty() && ledger.is_training() {
             let next_step = self.schedule.is_early_in_step(now).then_some(running_step + 1);
-            let plan = self.planner.decide_plan(ledger, now, next_step, &self.membership.get_performances());
+            let plan = self.planner.decide_plan(
+                ledger,
+                now,
+                next_step,
+                &self.membership.get_performances(),
+                &mut context.environment.rng,
+            );
             entry.extend(plan.map(Command::SetPlan));
         }
         entry.append(&mut commands);

@@ -11,7 +11,9 @@ use crate::ledger::{Command, Ledger, MemberId};
 const REPORT_PRECEDENCE: Duration = Duration::from_secs(1);
 /// A stage without a report for this long is unreachable as a whole.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a member with a broken link gets no work.
+/// A shorter delay is never worth a repair.
+const MIN_STRAGGLER_DELAY: Duration = Duration::from_secs(2);
+/// How long a straggler, or a member with a broken link, gets no work.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(30);
 
 pub(super) struct ReceivedReport {
@@ -72,14 +74,21 @@ impl Membership {
         reports.filter(move |(_, received)| now - received.time < REPORT_PRECEDENCE)
     }
 
-    pub fn get_performances(&self) -> BTreeMap<MemberId, Performance> {
+    pub fn get_performances(&self) -> BTreeMap<MemberId, &Performance> {
         let members = self.reports.values().flat_map(|received| &received.report.members);
-        members.map(|member| (member.member_id, member.performance)).collect()
+        members.map(|member| (member.member_id, &member.performance)).collect()
     }
 
-    pub fn decide(&mut self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
+    pub fn decide(
+        &mut self,
+        ledger: &Ledger,
+        now: Instant,
+        step_duration: Option<Duration>,
+        commands: &mut Vec<Command>,
+    ) {
         self.contact_times.retain(|_, time| now - *time <= ledger.get_config().membership.eviction_timeout);
         self.quarantine_broken_links(ledger, now);
+        step_duration.into_iter().for_each(|duration| self.quarantine_stragglers(ledger, now, duration));
         self.expire_learners(ledger, now, commands);
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
@@ -184,6 +193,20 @@ impl Membership {
             .find(has_majority)
             .filter(|replicas| replicas != current)?;
         Some((replicas, holders))
+    }
+
+    /// Has a replica's microbatches redone when it is a whole step behind on its jobs while its peers are not.
+    fn quarantine_stragglers(&mut self, ledger: &Ledger, now: Instant, step_duration: Duration) {
+        let limit = step_duration.max(MIN_STRAGGLER_DELAY).as_millis();
+        let stragglers = self.get_reports(now).filter_map(|(_, received)| {
+            let members = received.report.members.iter().filter(|member| ledger.is_available(member.member_id));
+            let delays =
+                members.map(|member| (u128::from(member.performance.job_delay_milliseconds), member.member_id));
+            let (delay, member_id) = delays.clone().max().filter(|(delay, _)| *delay > limit)?;
+            let prompt_count = delays.clone().filter(|(other, _)| 4 * other < delay).count();
+            (2 * prompt_count >= delays.count()).then_some((member_id, now + QUARANTINE_DURATION))
+        });
+        self.quarantine_deadlines.extend(stragglers.collect::<Vec<_>>());
     }
 
     /// Takes one end of a broken link out of the plan, since both ends look healthy to their leads.

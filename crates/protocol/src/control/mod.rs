@@ -5,7 +5,6 @@ mod coordinator;
 mod failure_detector;
 mod lead;
 mod membership;
-mod planner;
 mod schedule;
 mod stage_group;
 
@@ -80,11 +79,15 @@ pub struct Health {
 }
 
 /// Measurements for the planner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Performance {
     /// Compute time of the forward and backward pass.
     pub seconds_per_token: Option<f32>,
     pub uplink_bytes_per_second: Option<f32>,
+    /// Milliseconds to some replicas of the next stage.
+    pub round_trips: Vec<(MemberId, u16)>,
+    /// For how long the oldest unfinished job has been waiting or running.
+    pub job_delay_milliseconds: u32,
 }
 
 /// Names a seed without revealing it.
@@ -114,7 +117,7 @@ pub struct StageReport {
     pub broken_links: Vec<(MemberId, MemberId)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MemberSummary {
     pub member_id: MemberId,
     pub health: Health,

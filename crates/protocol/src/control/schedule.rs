@@ -66,6 +66,11 @@ impl Schedule {
         }
     }
 
+    /// The recent time between two saved steps.
+    pub fn get_step_duration(&self) -> Option<Duration> {
+        self.step_duration
+    }
+
     /// Whether a command about the step after the running one will reach every node before that step starts.
     pub fn is_early_in_step(&self, now: Instant) -> bool {
         let Some((save_time, duration)) = self.step_save_time.zip(self.step_duration) else { return true };

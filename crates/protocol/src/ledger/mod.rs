@@ -18,7 +18,7 @@ pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
 pub(crate) use self::feed::LedgerFeed;
 pub use self::feed::{Entry, FeedMessage, read_stored_ledger};
-pub use self::plan::{Plan, Share, StagePlan};
+pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 use crate::admission::AdmissionState;
 use crate::config::RunConfig;
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};

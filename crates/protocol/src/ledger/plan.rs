@@ -20,6 +20,15 @@ pub struct StagePlan {
     /// The ledger index of the last change. A reduction combines only messages of one revision.
     pub revision: u64,
     pub shares: Vec<Share>,
+    pub load: StageLoad,
+}
+
+/// The predicted work of a stage's busiest replica in one step. The largest one is the run's bottleneck.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StageLoad {
+    pub milliseconds: u32,
+    /// Otherwise the uplink binds.
+    pub is_compute_bound: bool,
 }
 
 /// A run of consecutive microbatches for one replica. A replica may have several shares, or an empty one.

@@ -41,6 +41,7 @@ use crate::context::Context;
 use crate::control::{Health, MemberReport, Performance};
 use crate::io::{InitialWeights, StoredContents};
 use crate::ledger::{Ledger, MemberId};
+use crate::planning::LinkSurvey;
 use crate::status::Status;
 use crate::version::{Position, Version};
 
@@ -58,6 +59,7 @@ pub(crate) struct Replica {
     seeds: SeedExchange,
     source: TransferSource,
     catch_up: CatchUp,
+    link_survey: LinkSurvey,
     is_current: bool,
     /// The report has changed in a way that a commit may be waiting for.
     has_news: bool,
@@ -72,6 +74,7 @@ impl Replica {
             seeds: SeedExchange::default(),
             source: TransferSource::default(),
             catch_up: CatchUp::new(&contents),
+            link_survey: LinkSurvey::default(),
             is_current: false,
             has_news: false,
         }
@@ -197,7 +200,8 @@ impl Replica {
         self.is_current = has_data && follows_ledger;
     }
 
-    pub fn get_report(&self, context: &Context) -> MemberReport {
+    pub fn get_report(&mut self, context: &mut Context) -> MemberReport {
+        let oldest_job_time = context.environment.job_submission_times.values().next().copied();
         MemberReport {
             incarnation: context.incarnation,
             durable_version: self.chain.get_base_version().filter(|base| self.persistence.is_durable(*base)),
@@ -212,6 +216,8 @@ impl Replica {
             performance: Performance {
                 seconds_per_token: self.trainer.get_seconds_per_token(),
                 uplink_bytes_per_second: context.environment.uplink_bytes_per_second.map(|rate| rate as f32),
+                round_trips: self.link_survey.get_round_trips(context),
+                job_delay_milliseconds: oldest_job_time.map_or(0, |time| (context.now - time).as_millis() as u32),
             },
             ..MemberReport::default()
         }

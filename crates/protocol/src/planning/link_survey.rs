@@ -1,0 +1,69 @@
+//! Measures a replica's round trips to the next stage, for the planner.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::context::Context;
+use crate::io::Output;
+use crate::ledger::MemberId;
+
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough to find a nearby replica in a few regions.
+const MAX_PEER_COUNT: usize = 8;
+/// An estimate is the least recent sample, because queues only add delay. It rises by at most this factor a survey.
+const MAX_GROWTH: f64 = 1.02;
+/// Links count as uniform if their round trips differ by less than this.
+const UNIFORM_SPREAD: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(crate) struct LinkSurvey {
+    /// For the members of this stage and its neighbors.
+    round_trips: BTreeMap<MemberId, Duration>,
+    /// The shortest round trips to the next stage, in milliseconds.
+    report: Vec<(MemberId, u16)>,
+    survey_time: Option<Instant>,
+}
+
+impl LinkSurvey {
+    pub fn get_round_trips(&mut self, context: &mut Context) -> Vec<(MemberId, u16)> {
+        if self.survey_time.is_none_or(|time| context.now - time >= SURVEY_INTERVAL) {
+            self.survey_time = Some(context.now);
+            self.survey_links(context);
+        }
+        self.report.clone()
+    }
+
+    fn survey_links(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        let Some(next_replicas) = ledger.replicas.get(context.stage_index + 1) else { return };
+        self.round_trips.retain(|member_id, _| ledger.is_replica(*member_id));
+        for member_id in
+            ledger.replicas[context.stage_index.saturating_sub(1)..=context.stage_index + 1].iter().flatten()
+        {
+            let link = context.get_link(*member_id).filter(|link| link.unreachable_duration.is_zero());
+            if let Some(sample) = link.map(|link| link.round_trip_time).filter(|sample| !sample.is_zero()) {
+                let estimate = self.round_trips.entry(*member_id).or_insert(sample);
+                *estimate = sample.min(estimate.mul_f64(MAX_GROWTH));
+            }
+        }
+        let measured =
+            next_replicas.iter().filter_map(|member_id| Some((*member_id, self.round_trips.get(member_id)?)));
+        self.report =
+            measured.map(|(member_id, time)| (member_id, time.as_millis().min(u16::MAX.into()) as u16)).collect();
+        self.report.sort_by_key(|(_, milliseconds)| *milliseconds);
+        self.report.truncate(MAX_PEER_COUNT);
+
+        // On uniform links every route is as good as any other, so further connections would be wasted.
+        let extremes = self.round_trips.values().min().zip(self.round_trips.values().max());
+        if extremes.is_some_and(|(shortest, longest)| *longest - *shortest > UNIFORM_SPREAD) {
+            let offset = context.member_id.0 as usize % next_replicas.len().max(1);
+            let sample = next_replicas.iter().cycle().skip(offset).take(MAX_PEER_COUNT.min(next_replicas.len()));
+            let unknown = sample
+                .filter(|member_id| ledger.is_available(**member_id) && !self.round_trips.contains_key(member_id));
+            context
+                .environment
+                .outputs
+                .extend(unknown.map(|member_id| Output::Connect(ledger.members[member_id].public_key)));
+        }
+    }
+}
