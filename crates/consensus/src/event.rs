@@ -35,7 +35,8 @@ pub enum Event {
         /// The serialized state machine.
         snapshot: Bytes,
     },
-    /// The leader changed. A member names itself only after it has reported every command of earlier terms.
+    /// The leader changed. A member names a leader only after it has applied a committed entry of that term, and
+    /// so has reported every command of earlier terms.
     Leader {
         /// The leader, or `None` if this member has no contact with one or leads without a quorum.
         peer: Option<PeerId>,

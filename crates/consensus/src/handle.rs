@@ -110,7 +110,7 @@ impl Consensus {
         self.settings.send_modify(|settings| settings.witnessed.index = settings.witnessed.index.max(index));
     }
 
-    /// Records that an entry of `term` is committed, which is true of every term whose leader has named itself.
+    /// Records that an entry of `term` is committed, which is true of every term in which a leader was named.
     ///
     /// This member then follows no leader of a lower term and votes for no log that ends in one. The index alone does
     /// not exclude a deposed leader, whose log may be long but divergent.

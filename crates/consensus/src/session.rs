@@ -250,13 +250,13 @@ impl<F: FileSystem> Session<'_, F> {
     fn report_leader(&mut self, metrics: &Metrics) {
         let term = metrics.current_term;
         let leader = if metrics.state == ServerState::Leader {
-            let has_applied_own_entry = metrics.last_applied.as_ref().map(get_term) == Some(term);
-            (self.check_quorum_contact(metrics) && has_applied_own_entry).then_some(self.own_id.peer)
+            self.check_quorum_contact(metrics).then_some(self.own_id.peer)
         } else {
             let leader = metrics.current_leader.map(|id| id.peer);
             leader.filter(|peer| *peer != self.own_id.peer && self.timer.has_leader_contact())
         };
-        self.member.report_leader(leader, term);
+        let has_applied_entry_of_term = metrics.last_applied.as_ref().map(get_term) == Some(term);
+        self.member.report_leader(leader.filter(|_| has_applied_entry_of_term), term);
     }
 
     /// Returns whether a quorum has acknowledged this leader within two election timeouts of running time.

@@ -55,6 +55,7 @@ pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {
         ConsensusRequest::Propose(command) => consensus.propose(command),
         ConsensusRequest::SetVoters(voters) => consensus.set_voters(voters.iter().map(|voter| voter.0).collect()),
         ConsensusRequest::SetWitnessedIndex(index) => consensus.set_witnessed_index(index),
+        ConsensusRequest::SetWitnessedTerm(term) => consensus.set_witnessed_term(term),
     }
 }
 

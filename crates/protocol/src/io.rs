@@ -124,6 +124,8 @@ pub enum ConsensusRequest {
     SetVoters(BTreeSet<PublicKey>),
     /// Some node has applied the entry with this index.
     SetWitnessedIndex(u64),
+    /// Some node has heard of a coordinator of this term, so an entry of this term is committed.
+    SetWitnessedTerm(u64),
 }
 
 /// Something that the driver must do.

@@ -63,6 +63,7 @@ pub(crate) struct Participant {
     /// The `registration_count` of each member when its addresses were last given to the transport.
     announced_members: BTreeMap<MemberId, u64>,
     witnessed_index: u64,
+    witnessed_term: u64,
     /// The number of committed rotations, and when this process saw it change.
     last_rotation: (Option<u64>, Instant),
     leave_deadline: Option<Instant>,
@@ -93,6 +94,7 @@ impl Participant {
             registration: None,
             announced_members: BTreeMap::new(),
             witnessed_index: 0,
+            witnessed_term: 0,
             last_rotation: (None, environment.now),
             leave_deadline: None,
             has_exited: false,
@@ -197,6 +199,11 @@ impl Participant {
                 let (ledger_index, coordinator) = (context.ledger.index, self.group.coordinator);
                 let reply = ControlMessage::ReportReply { ledger_index, coordinator, is_accepted };
                 context.send(sender, Message::Control(reply));
+                if report.coordinator_term > self.witnessed_term {
+                    self.witnessed_term = report.coordinator_term;
+                    let request = ConsensusRequest::SetWitnessedTerm(report.coordinator_term);
+                    context.environment.outputs.push_back(Output::Consensus(request));
+                }
                 let peer_index = report.ledger_index;
                 if let Some(coordinator) = &mut self.coordinator {
                     coordinator.handle_report(context, sender, *report);

@@ -70,7 +70,7 @@ impl World {
             ConsensusRequest::SetVoters(keys) => {
                 self.consensus.requested_voters = Some(keys.iter().map(|key| self.machine_indices[key]).collect());
             }
-            ConsensusRequest::SetWitnessedIndex(_) => {}
+            ConsensusRequest::SetWitnessedIndex(_) | ConsensusRequest::SetWitnessedTerm(_) => {}
         }
     }
 

@@ -90,6 +90,7 @@ impl Lead {
         }
         self.certificate_times.retain(|_, time| now - *time < CERTIFICATE_RESEND_INTERVAL);
         let mut report = summarize_stage(context, view);
+        report.coordinator_term = coordinator.map_or(0, |hint| hint.term);
         let get_key = |certificate: &Certificate| (certificate.record.attempt, certificate.record.version);
         report.certificates.retain(|certificate| !self.certificate_times.contains_key(&get_key(certificate)));
         let elapsed = self.report_time.map_or(Duration::MAX, |time| now - time);

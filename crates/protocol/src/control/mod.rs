@@ -102,6 +102,8 @@ pub struct SeedName {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StageReport {
     pub ledger_index: u64,
+    /// The term of the newest coordinator that the lead has heard of.
+    pub coordinator_term: u64,
     pub saved_position: Option<Position>,
     /// The registered members that the lead hears.
     pub members: Vec<MemberSummary>,
