@@ -65,6 +65,21 @@ pub(super) fn prefetch_line(address: *const u8) {
     let _ = address;
 }
 
+/// Returns an integer or pointer unchanged. Unlike `black_box`, it leaves the value in a register.
+macro_rules! hide_from_optimizer {
+    ($value:expr) => {{
+        #[cfg_attr(not(target_arch = "x86_64"), allow(unused_mut))]
+        let mut value = $value;
+        #[cfg(target_arch = "x86_64")]
+        #[allow(unused_unsafe)]
+        // SAFETY: the assembly is empty.
+        unsafe {
+            std::arch::asm!("/* {0} */", inout(reg) value, options(pure, readonly, nostack, preserves_flags));
+        }
+        value
+    }};
+}
+
 /// Defines a module with one `MICROKERNELS` set from a vector type's `splat` and `multiply_add`.
 macro_rules! define_microkernels {
     ($name:ident, $(#[$features:meta])? $scalar:ty, $vector:ty, rows: [$($row_count:literal),*],
@@ -81,7 +96,12 @@ macro_rules! define_microkernels {
             /// `VECTORS * LANE_COUNT` columns and `tile.depth` steps.
             $(#[$features])?
             unsafe fn multiply_tile<const ROWS: usize, const VECTORS: usize>(tile: &Tile<$scalar>) {
-                let Tile { mut left, mut right, mut prefetch_address, .. } = *tile;
+                let Tile { mut right, mut prefetch_address, .. } = *tile;
+                // Four rows share a pointer and three offsets. If LLVM sees how they relate, it instead chains one
+                // addition per row, which takes as long as the row's multiply-adds (journal/matrix-products.md).
+                let get_row_offset = |row: usize| hide_from_optimizer!(row * tile.left_row_stride);
+                let row_offsets = [0, get_row_offset(1), get_row_offset(2), get_row_offset(3)];
+                let mut left_pointers = [tile.left, tile.left.wrapping_add(get_row_offset(4))];
                 let get_output = |row: usize, vector: usize| {
                     tile.output.wrapping_add(row * tile.output_row_stride + vector * LANE_COUNT).cast::<$vector>()
                 };
@@ -99,14 +119,16 @@ macro_rules! define_microkernels {
                         () => {
                             let right_vectors = right.cast::<[$vector; VECTORS]>().read_unaligned();
                             for (row, row_sums) in sums.iter_mut().enumerate() {
-                                let $value = *left.add(row * tile.left_row_stride);
+                                let $value = *left_pointers[row / 4].add(row_offsets[row % 4]);
                                 let $left = $splat;
                                 for (sum, $right) in row_sums.iter_mut().zip(right_vectors) {
                                     let $sum = *sum;
                                     *sum = $multiply_add;
                                 }
                             }
-                            left = left.wrapping_add(tile.left_depth_stride);
+                            for left in left_pointers.iter_mut().take(ROWS.div_ceil(4)) {
+                                *left = hide_from_optimizer!(left.wrapping_add(tile.left_depth_stride));
+                            }
                             right = right.wrapping_add(tile.right_depth_stride);
                         };
                     }
