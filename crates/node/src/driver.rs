@@ -25,6 +25,7 @@ use crate::error::NodeError;
 use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
 use crate::history::HistoryWriter;
 use crate::resources::get_peak_memory_bytes;
+use crate::serving::Inference;
 use crate::settings::NodeSettings;
 use crate::stage_zero::StageZero;
 use crate::transport::Transport;
@@ -42,6 +43,7 @@ pub(crate) struct Driver {
     pub messages: mpsc::Receiver<Incoming>,
     pub transport: Transport,
     pub compute: ComputePool,
+    pub inference: Arc<Inference>,
     pub storage: StorageThread,
     pub disk_emulator: DiskEmulator,
     pub history: HistoryWriter,
@@ -152,6 +154,7 @@ impl Driver {
             }
             Output::Serving { .. } => {}
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,
+            Output::Serving { request_id, response } => self.inference.deliver_response(request_id, response),
             Output::Event(event) => {
                 let hit = self.breakpoints.match_event(self.identity, &event);
                 self.history.append_event(event);

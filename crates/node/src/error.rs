@@ -12,6 +12,8 @@ pub enum NodeError {
     Io { operation: &'static str, path: PathBuf, error: io::Error },
     #[error("{} is invalid: {reason}", path.display())]
     InvalidFile { path: PathBuf, reason: String },
+    #[error("cannot listen on --http {address}: {error}")]
+    Http { address: std::net::SocketAddr, error: io::Error },
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error(
@@ -42,6 +44,8 @@ pub enum NodeError {
     Exited(#[from] ExitReason),
     #[error(transparent)]
     Start(#[from] shapeshift_protocol::StartError),
+    #[error(transparent)]
+    Serving(#[from] shapeshift_protocol::serving::ServingError),
     #[error(transparent)]
     Data(#[from] shapeshift_data::DataError),
     #[error(transparent)]

@@ -45,6 +45,7 @@ impl StageZero {
             send_message: Box::new(move |peer, message| transport.send_dataset_message(peer, &message)),
             progress,
         };
+        let (inference, config) = (driver.inference.clone(), genesis.config.clone());
         tokio::spawn(async move {
             let dataset = match given_directory {
                 Some(directory) => run_blocking(move || open_dataset(&directory, digest)).await,
@@ -53,7 +54,7 @@ impl StageZero {
             match dataset {
                 Ok(dataset) => {
                     handle.send_input(Input::Dataset(dataset.clone()));
-                    exchange.serve_dataset(&dataset).await;
+                    tokio::join!(inference.serve_run(config, dataset.clone()), exchange.serve_dataset(&dataset));
                 }
                 Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
             }

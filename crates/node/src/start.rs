@@ -24,6 +24,7 @@ use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 use crate::history::{HistoryWriter, get_unix_seconds};
+use crate::serving::Inference;
 use crate::settings::NodeSettings;
 use crate::transport::Transport;
 
@@ -86,11 +87,14 @@ impl StartedNode {
         };
         let node = Node::new(node_options, contents, Instant::now())?;
         tokio::spawn(transport.clone().route_messages(incoming, message_sender));
-        tokio::spawn(serve_control(listener, handle.clone()));
+        let inference = Inference::new(handle.clone());
+        settings.http.map(|address| inference.start_http(address)).transpose()?;
+        tokio::spawn(serve_control(listener, handle.clone(), inference.clone()));
         tracing::info!(%identity, ?addresses, "started");
         Ok(Self(Driver {
             node,
             identity,
+            inference,
             compute: ComputePool::new(
                 thread_count.unwrap_or(NonZeroUsize::MIN),
                 supervision.compute_slowdown,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shapeshift_network::LinkConditions;
 
 pub use self::client::ControlClient;
-pub(crate) use self::server::serve_control;
+pub(crate) use self::server::{serve_control, write_reply};
 pub use self::socket::{Connection, Listener};
 
 /// One connection carries one request. The node answers with frames of `Result<T, String>`.
@@ -24,6 +24,15 @@ pub enum ControlRequest {
     GetLedger,
     /// Passes a founders' proposal, in its text form, toward the ledger. Answered by `()`.
     SubmitProposal(String),
+    /// Scores the fixed probe inputs. Answered by `Scores`.
+    Probe,
+    /// Scores validation sequences and records their loss in the ledger. Answered by `Scores`.
+    Validate {
+        /// The limit on the number of sequences.
+        max_sequence_count: usize,
+    },
+    /// Answered by [`crate::AnswerPart`]s until one is final.
+    Generate(crate::PromptRequest),
     /// Changes the emulated link, including its side of a partition. Answered by `()`.
     SetLinkConditions(LinkConditions),
 }

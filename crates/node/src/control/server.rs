@@ -1,6 +1,7 @@
 //! The node's end of the control channel.
 
 use std::io;
+use std::sync::Arc;
 
 use serde::Serialize;
 use shapeshift_protocol::admission::Proposal;
@@ -10,20 +11,21 @@ use super::{Connection, ControlRequest, Listener};
 use crate::dataset::run_blocking;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
+use crate::serving::Inference;
 
 /// Serves requests until the task is dropped.
-pub(crate) async fn serve_control(listener: Listener, handle: NodeHandle) {
+pub(crate) async fn serve_control(listener: Listener, handle: NodeHandle, inference: Arc<Inference>) {
     loop {
-        let (mut connection, handle) = (listener.accept().await, handle.clone());
+        let (mut connection, handle, inference) = (listener.accept().await, handle.clone(), inference.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve_request(&mut connection, &handle).await {
+            if let Err(error) = serve_request(&mut connection, &handle, &inference).await {
                 tracing::debug!(%error, "control connection failed");
             }
         });
     }
 }
 
-async fn serve_request(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
+async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inference: &Arc<Inference>) -> io::Result<()> {
     match connection.read_frame().await? {
         ControlRequest::GetStatus => write_reply(connection, handle.get_status().await).await,
         ControlRequest::GetBriefStatus => {
@@ -31,6 +33,11 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle) -> io::
             reply.iter_mut().for_each(|reply| reply.status.stages.clear());
             write_reply(connection, reply).await
         }
+        ControlRequest::Probe => write_reply(connection, inference.probe_model().await).await,
+        ControlRequest::Validate { max_sequence_count } => {
+            write_reply(connection, inference.validate_model(max_sequence_count).await).await
+        }
+        ControlRequest::Generate(request) => inference.stream_answer(connection, request).await,
         ControlRequest::ExportStage => export_stage(connection, handle).await,
         ControlRequest::GetLedger => send_ledger(connection, handle).await,
         ControlRequest::SubmitProposal(text) => {
@@ -45,7 +52,10 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle) -> io::
     }
 }
 
-async fn write_reply<T: Serialize>(connection: &mut Connection, reply: Result<T, NodeError>) -> io::Result<()> {
+pub(crate) async fn write_reply<T: Serialize>(
+    connection: &mut Connection,
+    reply: Result<T, NodeError>,
+) -> io::Result<()> {
     connection.write_frame(&reply.map_err(|error| error.to_string())).await
 }
 

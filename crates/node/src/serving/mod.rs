@@ -1,0 +1,173 @@
+//! Connects the protocol's inference requests to their callers: the HTTP API, the control socket and the periodic
+//! validation.
+
+mod backend;
+mod terminal;
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use shapeshift_data::Dataset;
+use shapeshift_protocol::config::RunConfig;
+use shapeshift_protocol::io::Input;
+use shapeshift_protocol::serving::{NgramModel, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
+use tokio::sync::{OnceCell, mpsc};
+
+pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
+use crate::dataset::run_blocking;
+use crate::error::NodeError;
+use crate::handle::NodeHandle;
+
+/// The length of the corpus excerpts from which the n-gram model is built.
+const EXCERPT_LENGTH: usize = 128;
+
+/// A node's inference requests in progress.
+pub(crate) struct Inference {
+    handle: NodeHandle,
+    next_request_id: AtomicU64,
+    /// A channel holds at most one response per requested token.
+    subscribers: Mutex<HashMap<u64, mpsc::UnboundedSender<ServingResponse>>>,
+    run: OnceLock<Run>,
+}
+
+/// What a node of stage 0 knows once it has the dataset.
+struct Run {
+    config: RunConfig,
+    dataset: Arc<Dataset>,
+    ngrams: OnceCell<Arc<NgramModel>>,
+}
+
+/// A submitted request. Dropping it cancels the request free of charge.
+struct PendingRequest {
+    inference: Arc<Inference>,
+    request_id: u64,
+    responses: mpsc::UnboundedReceiver<ServingResponse>,
+    error: Option<ServingError>,
+    is_finished: bool,
+}
+
+impl Inference {
+    pub fn new(handle: NodeHandle) -> Arc<Self> {
+        Arc::new(Self {
+            handle,
+            next_request_id: AtomicU64::new(0),
+            subscribers: Mutex::default(),
+            run: OnceLock::new(),
+        })
+    }
+
+    /// Enables requests, and measures the validation loss at the configured interval until the node stops.
+    pub async fn serve_run(self: Arc<Self>, config: RunConfig, dataset: Arc<Dataset>) {
+        let interval = config.serving.validation_interval;
+        let sequence_count = config.serving.validation_tokens.div_ceil(config.model.sequence_length);
+        self.run.get_or_init(|| Run { config, dataset, ngrams: OnceCell::new() });
+        let mut validated_step = 0;
+        while !interval.is_zero() {
+            tokio::time::sleep(interval).await;
+            let Ok(status) = self.handle.get_status().await.map(|reply| reply.status) else { return };
+            validated_step = status.serving.validation.map_or(validated_step, |validation| validation.position.step);
+            if status.is_coordinator
+                && status.saved_step > validated_step
+                && let Err(error) = self.validate_model(sequence_count).await
+            {
+                tracing::debug!(%error, "periodic validation failed");
+            }
+        }
+    }
+
+    /// Passes one of the state machine's responses to its caller.
+    pub fn deliver_response(&self, request_id: u64, response: ServingResponse) {
+        if let Some(subscriber) = self.subscribers.lock().get(&request_id) {
+            let _ = subscriber.send(response);
+        }
+    }
+
+    /// Scores the fixed probe inputs.
+    pub async fn probe_model(self: &Arc<Self>) -> Result<Scores, NodeError> {
+        let config =
+            self.handle.call_driver(|driver| driver.node.get_ledger().map(|ledger| ledger.get_config().clone()));
+        let config = config.await?.ok_or(ServingError::NotGateway)?;
+        self.score_sequences(ScoringRequest::create_probe(&config.model)).await
+    }
+
+    /// Scores at most `max_sequence_count` validation sequences, and has the ledger record their loss.
+    pub async fn validate_model(self: &Arc<Self>, max_sequence_count: usize) -> Result<Scores, NodeError> {
+        let run = self.get_run()?;
+        let (dataset, sequence_length) = (run.dataset.clone(), run.config.model.sequence_length);
+        let sequences =
+            run_blocking(move || dataset.read_validation_sequences(max_sequence_count, sequence_length)).await?;
+        let (inputs, targets) = (sequences.inputs, sequences.targets);
+        self.score_sequences(ScoringRequest { inputs, targets, sequence_length, is_validation: true }).await
+    }
+
+    async fn score_sequences(self: &Arc<Self>, request: ScoringRequest) -> Result<Scores, NodeError> {
+        let mut request = self.submit_request(ServingRequest::Score(request));
+        loop {
+            if let ServingResponse::Scores(scores) = request.receive_response().await? {
+                return Ok(scores);
+            }
+        }
+    }
+
+    fn submit_request(self: &Arc<Self>, request: ServingRequest) -> PendingRequest {
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, responses) = mpsc::unbounded_channel();
+        self.subscribers.lock().insert(request_id, sender);
+        self.handle.send_input(Input::Serving { request_id, request });
+        PendingRequest { inference: self.clone(), request_id, responses, error: None, is_finished: false }
+    }
+
+    fn get_run(&self) -> Result<&Run, ServingError> {
+        self.run.get().ok_or(ServingError::NotGateway)
+    }
+}
+
+impl Run {
+    /// Builds the n-gram model on first use. Without a readable corpus the drafter uses only each request's tokens.
+    async fn get_ngrams(&self) -> Arc<NgramModel> {
+        let dataset = self.dataset.clone();
+        let build_model = move || {
+            let corpus_length = dataset.get_manifest().map_or(0, |manifest| manifest.get_training_token_count());
+            let excerpt_count = corpus_length.min(NgramModel::MAX_TOKEN_COUNT as u64) / EXCERPT_LENGTH as u64;
+            let excerpts = dataset.read_training_sequences(&[0; 32], 0..excerpt_count, EXCERPT_LENGTH);
+            Arc::new(excerpts.map(|excerpts| NgramModel::build(&excerpts.inputs)).unwrap_or_default())
+        };
+        self.ngrams.get_or_init(|| run_blocking(build_model)).await.clone()
+    }
+}
+
+impl PendingRequest {
+    /// Waits for the next response. After a failure it keeps returning that failure.
+    async fn receive_response(&mut self) -> Result<ServingResponse, ServingError> {
+        if let Some(error) = &self.error {
+            return Err(error.clone());
+        }
+        match self.responses.recv().await.unwrap_or(ServingResponse::Failed(ServingError::NotGateway)) {
+            ServingResponse::Failed(error) => Err(self.error.insert(error).clone()),
+            response => Ok(response),
+        }
+    }
+
+    /// Ends the request and waits until the ledger has charged for `delivered_tokens`.
+    async fn settle_charge(mut self, delivered_tokens: usize) -> Result<(), ServingError> {
+        self.send_finish(delivered_tokens);
+        while self.receive_response().await? != ServingResponse::Settled {}
+        Ok(())
+    }
+
+    fn send_finish(&mut self, delivered_tokens: usize) {
+        if !std::mem::replace(&mut self.is_finished, true) {
+            let request = ServingRequest::Finish { delivered_tokens };
+            self.inference.handle.send_input(Input::Serving { request_id: self.request_id, request });
+        }
+    }
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        self.inference.subscribers.lock().remove(&self.request_id);
+        self.send_finish(0);
+    }
+}

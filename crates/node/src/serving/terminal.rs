@@ -1,0 +1,116 @@
+//! Generation for the node's own operator, through the control socket. It needs no API key and is not metered.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_data::{ChatMessage, StreamDecoder};
+use shapeshift_protocol::serving::{GenerationRequest, SampledToken, Sampling, ServingRequest, ServingResponse};
+
+use super::{Inference, PendingRequest};
+use crate::control::{Connection, write_reply};
+use crate::error::NodeError;
+
+/// The text to continue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Prompt {
+    /// Continued as it is.
+    Text(String),
+    /// A user's message, formatted with the tokenizer's chat template.
+    Chat(String),
+}
+
+/// A request of `shapeshift generate`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PromptRequest {
+    /// The text to continue.
+    pub prompt: Prompt,
+    /// The limit on generated tokens. It is lowered to what fits into the context.
+    pub max_token_count: usize,
+    /// The sampling parameters.
+    pub sampling: Sampling,
+    /// Lowers the run's limit on the draft tree.
+    pub max_draft_tokens: Option<u8>,
+}
+
+/// The tokens of one traversal of the pipeline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnswerPart {
+    /// The saved step of the answer's version.
+    pub step: u64,
+    /// The epoch of that version.
+    pub epoch: u64,
+    /// The characters that these tokens complete.
+    pub text: String,
+    /// The tokens with their log-probabilities.
+    pub tokens: Vec<SampledToken>,
+    /// Whether the answer ends here.
+    pub is_final: bool,
+}
+
+struct Answer {
+    pending: PendingRequest,
+    decoder: StreamDecoder,
+    stop_tokens: Vec<u32>,
+}
+
+impl Inference {
+    /// Writes the parts of one answer to `connection`.
+    pub async fn stream_answer(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        request: PromptRequest,
+    ) -> io::Result<()> {
+        let mut answer = match self.start_answer(request).await {
+            Ok(answer) => answer,
+            Err(error) => return write_reply::<()>(connection, Err(error)).await,
+        };
+        loop {
+            let part = answer.receive_part().await;
+            let has_more = part.as_ref().is_ok_and(|part| !part.is_final);
+            write_reply(connection, part).await?;
+            if !has_more {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn start_answer(self: &Arc<Self>, request: PromptRequest) -> Result<Answer, NodeError> {
+        let run = self.get_run()?;
+        let tokenizer = run.dataset.get_tokenizer();
+        let prompt = match request.prompt {
+            Prompt::Text(text) => tokenizer.encode(&text)?,
+            Prompt::Chat(content) => tokenizer.encode_chat(&[ChatMessage { role: "user".to_owned(), content }])?,
+        };
+        let free_token_count = run.config.model.sequence_length.saturating_sub(prompt.len()).max(1);
+        let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, &prompt));
+        let pending = self.submit_request(ServingRequest::Generate(GenerationRequest {
+            prompt,
+            max_token_count: request.max_token_count.min(free_token_count),
+            stop_tokens: stop_tokens.clone(),
+            sampling: request.sampling,
+            max_draft_tokens: request.max_draft_tokens,
+            ngrams: run.get_ngrams().await,
+            payer: None,
+        }));
+        Ok(Answer { pending, decoder, stop_tokens })
+    }
+}
+
+impl Answer {
+    async fn receive_part(&mut self) -> Result<AnswerPart, NodeError> {
+        loop {
+            let ServingResponse::Tokens { position, tokens, is_final } = self.pending.receive_response().await? else {
+                continue;
+            };
+            let mut text = String::new();
+            for sample in tokens.iter().filter(|sample| !self.stop_tokens.contains(&sample.token)) {
+                text += &self.decoder.push_token(sample.token)?;
+            }
+            if is_final {
+                text += &self.decoder.flush_text()?;
+            }
+            return Ok(AnswerPart { step: position.step, epoch: position.epoch, text, tokens, is_final });
+        }
+    }
+}
