@@ -105,6 +105,9 @@ impl Driver {
 
     pub fn handle_input(&mut self, input: Input) {
         self.node.handle(Instant::now(), input);
+        if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {
+            *self.inference.keys.lock() = ledger.metering.get_keys();
+        }
     }
 
     fn handle_message(&mut self, incoming: Incoming) {
@@ -152,7 +155,6 @@ impl Driver {
             Output::GenesisReceived(genesis) => {
                 check_capacity(&genesis.config.model, &self.settings.limits, &self.directory.0)?;
             }
-            Output::Serving { .. } => {}
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,
             Output::Serving { request_id, response } => self.inference.deliver_response(request_id, response),
             Output::Event(event) => {

@@ -1,18 +1,30 @@
 //! `shapeshift local`: starts a cluster of node processes, trains and stops.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use shapeshift_node::control::ControlClient;
+use shapeshift_node::control::{ControlClient, ControlRequest};
+use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
 use shapeshift_protocol::admission::FounderAction;
+use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand};
+use shapeshift_protocol::serving::Sampling;
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, ClusterOptions, Supervisor};
+use crate::corpus::get_validation_sequence_count;
 use crate::founder::submit_proposal;
+use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
 use crate::target::find_node;
 
 const PROPOSAL_VALIDITY: Duration = Duration::from_secs(3600);
+/// The balance of the account behind `DIR/api-key`.
+const LOCAL_DEPOSIT: u64 = 1_000_000_000;
+const SAMPLE_PROMPT: &str = "The ";
+const SAMPLE_TOKEN_COUNT: usize = 100;
+const SAMPLE_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -58,6 +70,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
     supervisor.supervise_until(|status| status.is_initialized).await?;
     apply_changed_options(supervisor, &arguments.cluster).await?;
+    if arguments.cluster.http.is_some() {
+        create_api_key(supervisor).await?;
+    }
     supervisor.supervise_until(|status| status.saved_step >= status.total_steps).await?;
     finish_training(supervisor, arguments).await
 }
@@ -86,24 +101,74 @@ async fn apply_changed_options(supervisor: &mut Supervisor, options: &ClusterOpt
     }
     for action in actions {
         let is_step_change = matches!(action, FounderAction::Extend { .. });
-        let cluster = &supervisor.cluster;
-        let proposal = cluster.founders.create_proposal(&cluster.genesis, action, PROPOSAL_VALIDITY)?;
-        let directory = directory.clone();
-        supervisor
-            .supervise_during(tokio::task::spawn_blocking(move || submit_proposal(&directory, &proposal)))
-            .await???;
+        execute_action(supervisor, action).await?;
         supervisor.supervise_until(|status| !is_step_change || status.total_steps == total_steps).await?;
     }
     Ok(())
 }
 
+/// Has the founders sign `action`, and waits until the ledger has executed it.
+async fn execute_action(supervisor: &mut Supervisor, action: FounderAction) -> anyhow::Result<()> {
+    let cluster = &supervisor.cluster;
+    let proposal = cluster.founders.create_proposal(&cluster.genesis, action, PROPOSAL_VALIDITY)?;
+    let directory = cluster.directory.0.clone();
+    supervisor.supervise_during(tokio::task::spawn_blocking(move || submit_proposal(&directory, &proposal))).await??
+}
+
+/// Creates `DIR/api-key` and its account. The file appears only once the ledger accepts the key.
+async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
+    let path = supervisor.cluster.directory.0.join("api-key");
+    if path.exists() {
+        return Ok(());
+    }
+    let pending_path = path.with_extension("pending");
+    let _ = std::fs::remove_file(&pending_path);
+    let new_key = Some(ensure_api_key(&pending_path)?);
+    let update = AccountUpdate { member: "local".into(), new_key, deposit: LOCAL_DEPOSIT, ..AccountUpdate::default() };
+    execute_action(supervisor, FounderAction::Metering(MeteringCommand::UpdateAccount(update))).await?;
+    std::fs::rename(&pending_path, &path).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Generates a short text with the trained model.
+async fn generate_sample(directory: &Path) -> anyhow::Result<String> {
+    let request = PromptRequest {
+        prompt: Prompt::Text(SAMPLE_PROMPT.into()),
+        max_token_count: SAMPLE_TOKEN_COUNT,
+        sampling: Sampling { temperature: 0.6, top_p: 0.95, seed: 0 },
+        max_draft_tokens: None,
+    };
+    let (mut text, deadline) = (SAMPLE_PROMPT.to_owned(), Instant::now() + SAMPLE_DURATION);
+    let append_part = |part: AnswerPart| {
+        text += &part.text;
+        Ok(())
+    };
+    // On slow links the sample is cut short, so that it does not prolong the run.
+    tokio::time::timeout_at(deadline, request_answer(directory, request, append_part)).await.unwrap_or(Ok(()))?;
+    Ok(escape_control_characters(&text))
+}
+
 async fn finish_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
-    let report = supervisor.build_report().await;
+    let mut report = supervisor.build_report().await;
     supervisor.display.finish_bar();
+    let directory = supervisor.cluster.directory.0.clone();
+    if report.saved_step > 0 {
+        let max_sequence_count = get_validation_sequence_count(&supervisor.cluster.genesis.config);
+        let request = ControlRequest::Validate { max_sequence_count };
+        // Training has succeeded, so the report is written even if faults keep a stage away.
+        match supervisor.supervise_during(request_scores(&directory, &request)).await? {
+            Ok(scores) => report.validation_loss = Some(scores.compute_loss()),
+            Err(error) => supervisor.display.show_message(&format!("warning: no validation loss: {error:#}")),
+        }
+    }
     supervisor.display.show_message(&report.format_summary());
     let unfired_faults = supervisor.list_unfired_faults();
     if !unfired_faults.is_empty() {
         supervisor.display.show_message(&format!("warning: the faults {unfired_faults:?} have not fired"));
     }
-    arguments.report.write_report(&report)
+    arguments.report.write_report(&report)?;
+    let sample = supervisor.supervise_during(generate_sample(&directory)).await?;
+    let message =
+        sample.map_or_else(|error| format!("warning: no sample: {error:#}"), |text| format!("Sample: {text}"));
+    supervisor.display.show_message(&message);
+    Ok(())
 }

@@ -3,18 +3,23 @@
 mod completions;
 mod export_stage;
 mod exposure;
+mod generate;
 mod init;
 mod invite;
 mod keygen;
 mod local;
 mod node;
 mod prepare;
+mod probe;
 mod propose;
 mod reference;
 mod relay;
 mod sign;
 mod status;
 mod submit;
+mod usage;
+
+use crate::runtime::block_on;
 
 /// The subcommands, in the order that `--help` lists them.
 #[derive(clap::Subcommand)]
@@ -27,6 +32,12 @@ pub enum Command {
     Node(node::Arguments),
     /// Show the saved step, the epoch, the stages and the reasons for any wait.
     Status(status::Arguments),
+    /// Pass fixed inputs through the live cluster, and print the log-probabilities of the newest saved version.
+    Probe(probe::Arguments),
+    /// Continue a prompt with the live cluster.
+    Generate(generate::Arguments),
+    /// Show each member's usage and each volunteer's share of the revenue.
+    Usage(usage::Arguments),
     /// Write a node's own saved stage as safetensors.
     ExportStage(export_stage::Arguments),
     /// Turn a corpus into hashed token shards.
@@ -58,6 +69,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Reference(arguments) => reference::run_command(arguments),
         Command::Node(arguments) => node::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
+        Command::Probe(arguments) => block_on(probe::run_command(arguments)),
+        Command::Generate(arguments) => block_on(generate::run_command(arguments)),
+        Command::Usage(arguments) => usage::run_command(arguments),
         Command::ExportStage(arguments) => export_stage::run_command(arguments),
         Command::Prepare(arguments) => prepare::run_command(arguments),
         Command::Keygen(arguments) => keygen::run_command(arguments),

@@ -1,11 +1,14 @@
 //! `shapeshift propose`.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use shapeshift_protocol::admission::{FounderAction, InvitationToken};
 use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices};
 
 use crate::founder::{DEFAULT_VALIDITY, FounderOptions, submit_proposal};
+use crate::inference::ensure_api_key;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,6 +51,17 @@ enum Action {
         #[arg(value_name = "PUBLIC_KEY")]
         identity: PublicKey,
     },
+    /// Create or change a member's account for metered inference.
+    Account(AccountOptions),
+    /// Set the prices per token, in the collective's smallest currency unit.
+    Prices {
+        /// The price of a prompt token.
+        #[arg(long, value_name = "AMOUNT")]
+        prompt: u64,
+        /// The price of a generated token.
+        #[arg(long, value_name = "AMOUNT")]
+        completion: u64,
+    },
     /// Start a new generation after stage 0 has lost its majority for good.
     Recover {
         /// A surviving replica of stage 0. Name every one that is running.
@@ -57,6 +71,38 @@ enum Action {
         #[arg(long, value_name = "N", default_value_t = 1)]
         generation: u64,
     },
+}
+
+#[derive(clap::Args)]
+struct AccountOptions {
+    /// The account's name.
+    member: String,
+    /// Add the API key in FILE. If FILE does not exist, a new key is written to it. The proposal holds only its hash.
+    #[arg(long, value_name = "FILE")]
+    api_key_file: Option<PathBuf>,
+    /// Revoke the member's existing API keys.
+    #[arg(long)]
+    revoke_keys: bool,
+    /// Add this amount to the balance.
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
+    deposit: u64,
+    /// Limit the member's total of prompt and generated tokens, past use included.
+    #[arg(long, value_name = "TOKENS")]
+    quota: Option<u64>,
+    /// Remove that limit.
+    #[arg(long, conflicts_with = "quota")]
+    no_quota: bool,
+}
+
+impl AccountOptions {
+    fn create_command(self) -> anyhow::Result<MeteringCommand> {
+        let Self { member, api_key_file, revoke_keys, deposit, quota, no_quota } = self;
+        let token_quota = (no_quota || quota.is_some()).then_some(quota);
+        let update = AccountUpdate { member, revoke_keys, new_key: None, deposit, token_quota };
+        MeteringCommand::UpdateAccount(update.clone()).validate()?;
+        let new_key = api_key_file.as_deref().map(ensure_api_key).transpose()?;
+        Ok(MeteringCommand::UpdateAccount(AccountUpdate { new_key, ..update }))
+    }
 }
 
 fn parse_invitation_id(text: &str) -> anyhow::Result<PublicKey> {
@@ -73,6 +119,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::RotationInterval { interval } => FounderAction::SetRotationInterval(interval),
         Action::Revoke { invitation } => FounderAction::RevokeInvitation(invitation),
         Action::Remove { identity } => FounderAction::RemoveIdentity(identity),
+        Action::Account(options) => FounderAction::Metering(options.create_command()?),
+        Action::Prices { prompt, completion } => {
+            FounderAction::Metering(MeteringCommand::SetPrices(Prices { prompt, completion }))
+        }
         Action::Recover { voters, generation } => FounderAction::Recover { generation, voters },
     };
     let proposal = founders.create_proposal(&genesis, action, arguments.expires_in)?;

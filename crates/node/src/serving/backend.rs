@@ -1,6 +1,6 @@
 //! The HTTP gateway's view of the cluster.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,6 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Inference;
-use crate::driver::Driver;
 use crate::error::NodeError;
 
 /// The name under which the run's model is listed.
@@ -38,8 +37,8 @@ struct ClusterBackend {
 #[derive(Default)]
 struct Snapshot {
     status: serde_json::Value,
-    /// `None` until the local ledger is known to be current.
-    keys: Option<Arc<BTreeMap<KeyHash, String>>>,
+    /// Until the ledger names this process, it may be too old to hold a valid key.
+    is_registered: bool,
 }
 
 impl Inference {
@@ -68,12 +67,10 @@ impl Inference {
         let (sender, snapshot) = watch::channel(Snapshot::default());
         let backend = Arc::new(ClusterBackend { inference: self.clone(), snapshot, endings: Mutex::default() });
         let refresh_snapshot = async {
-            let read_state = |driver: &mut Driver| {
-                (driver.node.get_status(), driver.node.get_ledger().map(|ledger| ledger.metering.get_keys()))
-            };
-            while let Ok((status, keys)) = self.handle.call_driver(read_state).await {
-                let keys = keys.filter(|_| status.is_registered);
-                sender.send_replace(Snapshot { status: serde_json::to_value(status).unwrap_or_default(), keys });
+            while let Ok(status) = self.handle.call_driver(|driver| driver.node.get_status()).await {
+                let is_registered = status.is_registered;
+                sender
+                    .send_replace(Snapshot { status: serde_json::to_value(status).unwrap_or_default(), is_registered });
                 tokio::time::sleep(SNAPSHOT_INTERVAL).await;
             }
         };
@@ -143,8 +140,11 @@ impl Backend for ClusterBackend {
     }
 
     fn authenticate(&self, api_key: &str) -> Result<(), Refusal> {
-        let keys = self.snapshot.borrow().keys.clone().ok_or_else(|| convert_error(ServingError::NotGateway))?;
-        if keys.contains_key(&KeyHash::from_api_key(api_key)) { Ok(()) } else { Err(Refusal::InvalidApiKey) }
+        match self.inference.keys.lock().contains_key(&KeyHash::from_api_key(api_key)) {
+            true => Ok(()),
+            false if self.snapshot.borrow().is_registered => Err(Refusal::InvalidApiKey),
+            false => Err(convert_error(ServingError::NotGateway)),
+        }
     }
 
     fn start_generation(&self, request: GenerationRequest) -> mpsc::UnboundedReceiver<Result<GeneratedToken, Refusal>> {

@@ -4,7 +4,7 @@
 mod backend;
 mod terminal;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use shapeshift_data::Dataset;
 use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::io::Input;
+use shapeshift_protocol::metering::KeyHash;
 use shapeshift_protocol::serving::{NgramModel, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use tokio::sync::{OnceCell, mpsc};
 
@@ -30,6 +31,8 @@ pub(crate) struct Inference {
     /// A channel holds at most one response per requested token.
     subscribers: Mutex<HashMap<u64, mpsc::UnboundedSender<ServingResponse>>>,
     run: OnceLock<Run>,
+    /// The ledger's API keys. The event loop updates them, so that a new key is valid as soon as it is committed.
+    pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
 }
 
 /// What a node of stage 0 knows once it has the dataset.
@@ -55,6 +58,7 @@ impl Inference {
             next_request_id: AtomicU64::new(0),
             subscribers: Mutex::default(),
             run: OnceLock::new(),
+            keys: Mutex::default(),
         })
     }
 

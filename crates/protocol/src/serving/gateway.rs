@@ -91,6 +91,9 @@ impl Gateway {
         let (ledger, config) = (context.ledger, context.ledger.get_config());
         let mut client_id = request_id;
         if let Some(reservation) = &reservation {
+            if !context.is_registered() {
+                return Err(ServingError::NotGateway);
+            }
             ledger.metering.check_reservation(reservation)?;
             let member_hash = blake3::hash(ledger.metering.get_member(&reservation.key_hash)?.as_bytes());
             client_id = member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte));
