@@ -21,6 +21,7 @@ pub use config::{ModelConfig, TrainingPrecision};
 pub use error::ModelError;
 pub use evaluation::{compute_log_probabilities, compute_mean_loss};
 pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};
+pub use numeric::compute_squared_norm;
 pub use optimizer::OptimizerConfig;
 pub use passes::{InferenceRequest, KeyValueCache, StageInput, Tape, WeightTape};
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};

@@ -87,7 +87,7 @@ pub(crate) fn are_all_finite<T: Element>(values: &[T]) -> bool {
 }
 
 /// Returns the sum of squares, accumulated in f64 so that it neither overflows nor underflows.
-pub(crate) fn compute_squared_norm(values: &[f32]) -> f64 {
+pub fn compute_squared_norm(values: &[f32]) -> f64 {
     run_vectorized(
         #[inline(always)]
         || {

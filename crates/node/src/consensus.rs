@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, Role, StateMachine};
+use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, Role, StateMachine, StoredState};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input};
@@ -32,9 +32,13 @@ impl StateMachine for LedgerMachine {
 
 /// Starts this node's member. It sends its messages directly, without passing through the event loop.
 pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<Consensus, NodeError> {
-    let generation = Generation::from_genesis(genesis.voters.iter().map(|voter| voter.public_key.0));
+    let generation = match driver.node.get_ledger() {
+        Some(ledger) if ledger.get_generation_number() > 0 => get_recovered_generation(ledger),
+        _ => Generation::from_genesis(genesis.voters.iter().map(|voter| voter.public_key.0)),
+    };
+    let directory = driver.directory.get_consensus_path(generation.number);
     let config = ConsensusConfig::new(driver.identity.0, generation);
-    let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(driver.directory.get_consensus_path())?);
+    let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(directory)?);
     let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
     let handle_event = move |event| {
         let event = match event {
@@ -48,6 +52,17 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
         handle.send_input(Input::Consensus(event));
     };
     Ok(Consensus::start(config, file_system, LedgerMachine(Ledger::new(genesis)), handle_event)?)
+}
+
+/// Consensus uses the snapshot only before the generation's first election, and until then `ledger` is its first ledger.
+fn get_recovered_generation(ledger: &Ledger) -> Generation {
+    let generation = ledger.get_generation();
+    let (index, term) = (generation.first_index, generation.first_index);
+    Generation {
+        number: generation.number,
+        voters: generation.voters.iter().map(|voter| voter.0).collect(),
+        initial_state: Some(StoredState { index, term, snapshot: ledger.to_bytes().into() }),
+    }
 }
 
 pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {

@@ -35,9 +35,13 @@ impl NodeDirectory {
         self.0.join("state")
     }
 
-    /// A voter's consensus log.
-    pub fn get_consensus_path(&self) -> PathBuf {
-        self.0.join("consensus")
+    /// A voter's consensus log. Each founders' recovery starts a generation with a log of its own.
+    pub fn get_consensus_path(&self, generation_number: u64) -> PathBuf {
+        self.0.join(if generation_number == 0 {
+            "consensus".to_owned()
+        } else {
+            format!("consensus-{generation_number}")
+        })
     }
 
     /// The token shards that a replica of stage 0 has fetched.

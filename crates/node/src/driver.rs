@@ -132,8 +132,12 @@ impl Driver {
                 self.addresses.clone_from(&addresses);
                 self.handle_input(Input::AddressesChanged(addresses));
             }
-            if let Some((stage_zero, ledger)) = self.state.stage_zero.as_ref().zip(self.node.get_ledger()) {
+            if let Some(ledger) = self.node.get_ledger()
+                && let Some(mut stage_zero) = self.state.stage_zero.take()
+            {
                 stage_zero.update_peers(ledger, self.identity);
+                self.state.failure = stage_zero.follow_generation(self, ledger).err().or(self.state.failure.take());
+                self.state.stage_zero = Some(stage_zero);
             }
         }
         self.state.tick_count += 1;

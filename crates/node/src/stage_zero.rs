@@ -1,7 +1,7 @@
 //! What a member of stage 0 runs beside the event loop: consensus and the dataset exchange.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use shapeshift_consensus::Consensus;
 use shapeshift_protocol::genesis::Genesis;
@@ -21,6 +21,8 @@ const DATASET_QUEUE_CAPACITY: usize = 256;
 
 pub(crate) struct StageZero {
     pub consensus: Arc<Consensus>,
+    consensus_route: watch::Sender<Weak<Consensus>>,
+    generation_number: u64,
     peers: watch::Sender<BTreeSet<PublicKey>>,
     dataset_progress: watch::Receiver<Option<DownloadProgress>>,
 }
@@ -31,8 +33,9 @@ impl StageZero {
         let (dataset_messages, incoming) = mpsc::channel(DATASET_QUEUE_CAPACITY);
         let (peers, peer_receiver) = watch::channel(BTreeSet::new());
         let (progress, dataset_progress) = watch::channel(None);
+        let consensus_route = watch::Sender::new(Arc::downgrade(&consensus));
         let routes =
-            StageZeroRoutes { peers: peer_receiver.clone(), consensus: Arc::downgrade(&consensus), dataset_messages };
+            StageZeroRoutes { peers: peer_receiver.clone(), consensus: consensus_route.subscribe(), dataset_messages };
         let _ = driver.transport.stage_zero_routes.set(routes);
 
         let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
@@ -59,15 +62,29 @@ impl StageZero {
                 Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
             }
         });
-        let stage_zero = Self { consensus, peers, dataset_progress };
+        let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);
+        let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_progress };
         driver.node.get_ledger().inspect(|ledger| stage_zero.update_peers(ledger, driver.identity));
         Ok(stage_zero)
     }
 
+    /// Replaces the consensus member once a founders' recovery has reached this node's ledger.
+    pub fn follow_generation(&mut self, driver: &Driver, ledger: &Ledger) -> Result<(), NodeError> {
+        if ledger.get_generation_number() > self.generation_number {
+            self.generation_number = ledger.get_generation_number();
+            tracing::info!(self.generation_number, "starting the consensus generation of a recovery");
+            self.consensus = Arc::new(start_consensus(driver, ledger.genesis.clone())?);
+            self.consensus.set_witnessed_index(ledger.index);
+            self.consensus_route.send_replace(Arc::downgrade(&self.consensus));
+        }
+        Ok(())
+    }
+
     /// Records the other members of stage 0, which alone may send consensus messages or receive the dataset.
     pub fn update_peers(&self, ledger: &Ledger, identity: PublicKey) {
-        let members = ledger.members.values().filter(|member| member.stage_index == 0);
-        self.peers.send_replace(members.map(|member| member.public_key).filter(|key| *key != identity).collect());
+        let members =
+            ledger.members.iter().filter(|(id, member)| member.stage_index == 0 && !ledger.admission.is_removed(**id));
+        self.peers.send_replace(members.map(|(_, member)| member.public_key).filter(|key| *key != identity).collect());
     }
 
     pub fn get_dataset_progress(&self) -> Option<DownloadProgress> {

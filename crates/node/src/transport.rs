@@ -21,7 +21,7 @@ const DATASET_TAG: u8 = 0xc1;
 pub(crate) struct StageZeroRoutes {
     pub peers: watch::Receiver<BTreeSet<PublicKey>>,
     /// Weak, because consensus holds a `Transport`.
-    pub consensus: Weak<Consensus>,
+    pub consensus: watch::Receiver<Weak<Consensus>>,
     pub dataset_messages: mpsc::Sender<(PublicKey, DatasetMessage)>,
 }
 
@@ -59,7 +59,7 @@ impl Transport {
             match (message.bytes.first(), self.stage_zero_routes.get()) {
                 (Some(&CONSENSUS_TAG), Some(routes)) => {
                     if let Some(consensus) =
-                        routes.consensus.upgrade().filter(|_| routes.peers.borrow().contains(&peer))
+                        routes.consensus.borrow().upgrade().filter(|_| routes.peers.borrow().contains(&peer))
                     {
                         consensus.handle_message(peer.0, message.bytes.slice(1..));
                     }

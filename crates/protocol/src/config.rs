@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig};
 
-use crate::admission::{PlacementConfig, PlacementConfigError};
+use crate::admission::{ContainmentConfig, PlacementConfig, PlacementConfigError};
 use crate::serving::ServingConfig;
 use crate::version::Digest;
 
@@ -29,6 +29,7 @@ pub struct RunConfig {
     pub serving: ServingConfig,
     /// The digest of each stage of an imported model. Without them the initial weights are random.
     pub imported_digests: Vec<Digest>,
+    pub containment: ContainmentConfig,
 }
 
 /// The batch and the length of the run.
@@ -123,6 +124,9 @@ impl RunConfig {
         self.model.validate()?;
         self.optimizer.validate()?;
         self.codec.validate()?;
+        for (name, limit) in self.containment.list_limits() {
+            require(limit > 0.0 && limit.is_finite(), name, limit, "positive and finite")?;
+        }
         let TrainingConfig { batch_tokens, microbatch_sequences, max_unsaved_steps, .. } = self.training;
         let sequence_length = self.model.sequence_length;
         require(self.model.stage_count >= 2, "model.stage_count", self.model.stage_count, "at least 2")?;

@@ -253,6 +253,8 @@ impl Participant {
         match event {
             ConsensusEvent::Committed(entry) => self.append_entry(environment, entry),
             ConsensusEvent::Restored(bytes) => self.install_snapshot(environment, environment.public_key, &bytes),
+            // A late event from the generation that a founders' recovery has ended.
+            ConsensusEvent::Leader { term, .. } if term < self.get_ledger().get_generation().first_index => {}
             ConsensusEvent::Leader { peer, term } => {
                 let ledger = self.process.feed.get_ledger();
                 let member_id = peer.and_then(|peer| ledger.find_member_id(&peer));
@@ -268,8 +270,13 @@ impl Participant {
     }
 
     fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, bytes: &[u8]) {
+        let generation_number = self.get_ledger().get_generation_number();
         match self.process.feed.install_snapshot(environment, bytes) {
-            Ok(true) => self.handle_ledger_change(environment),
+            Ok(true) => {
+                self.coordinator
+                    .take_if(|_| self.process.feed.get_ledger().get_generation_number() != generation_number);
+                self.handle_ledger_change(environment);
+            }
             Ok(false) => {}
             Err(error) => environment.reject_message(peer, error),
         }

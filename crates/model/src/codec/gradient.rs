@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use shapeshift_kernels::add_values;
 
 use super::quantize::{dequantize_rows, get_row_byte_count, quantize_rows};
-use crate::numeric::get_min_task_length;
+use crate::numeric::{compute_squared_norm, get_min_task_length};
 use crate::{CodecConfig, GradientSum, Layout, ModelConfig, ModelError};
 
 /// The number of values that share a scale.
@@ -84,12 +84,19 @@ impl GradientCodec {
 
     /// Checks that `bytes` encodes `blocks` and that every value is finite.
     pub fn validate(&self, bytes: &[u8], blocks: Range<usize>) -> Result<(), ModelError> {
+        self.compute_norm(bytes, blocks).map(drop)
+    }
+
+    /// Returns the norm of the values in `bytes`. It fails where [`Self::validate`] does.
+    pub fn compute_norm(&self, bytes: &[u8], blocks: Range<usize>) -> Result<f64, ModelError> {
         self.check_blocks(&blocks)?;
         self.check_length(bytes, &blocks)?;
         let mut values = [0.0; BATCH_LENGTH];
-        bytes.chunks(self.get_batch_byte_count()).try_for_each(|batch| {
-            dequantize_rows(batch, BLOCK_LENGTH, self.bits, &mut values[..self.get_batch_length(batch)])
-        })
+        let squared_norms = bytes.chunks(self.get_batch_byte_count()).map(|batch| {
+            let values = &mut values[..self.get_batch_length(batch)];
+            dequantize_rows(batch, BLOCK_LENGTH, self.bits, values).map(|()| compute_squared_norm(values))
+        });
+        squared_norms.sum::<Result<f64, _>>().map(f64::sqrt)
     }
 
     /// Decodes a whole gradient.

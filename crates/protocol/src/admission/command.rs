@@ -29,6 +29,8 @@ pub enum AdmissionCommand {
     RequestAccess(MemberId),
     /// Deactivates a learner that has been silent for the eviction timeout.
     ExpireLearner(MemberId),
+    /// `reporter` has refused a tensor from `sender` when its ledger was at `ledger_index`.
+    ReportInvalidTensor { reporter: MemberId, sender: MemberId, ledger_index: u64 },
     /// Executes a founder proposal that was submitted at `unix_time`.
     Execute { proposal: Box<Proposal>, unix_time: u64 },
 }
@@ -85,7 +87,9 @@ impl AdmissionCommand {
     /// Whether the coordinator, whose clock shows `unix_time`, proposes this command on behalf of `proposer`.
     pub(crate) fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
         match self {
-            Self::RequestAccess(member_id) => *member_id == proposer,
+            Self::RequestAccess(member_id) | Self::ReportInvalidTensor { reporter: member_id, .. } => {
+                *member_id == proposer
+            }
             Self::ExpireLearner(_) => false,
             Self::Execute { proposal, .. } => {
                 unix_time <= proposal.terms.expires_at && proposal.verify_signatures(&ledger.genesis).is_ok()
@@ -119,6 +123,9 @@ impl Ledger {
             AdmissionCommand::RequestAccess(member_id) => self.enqueue_member(member_id),
             AdmissionCommand::ExpireLearner(member_id) if self.is_replica(member_id) => {}
             AdmissionCommand::ExpireLearner(member_id) => self.deactivate_member(member_id, Standing::Inactive),
+            AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index } => {
+                self.record_invalid_tensor(reporter, sender, ledger_index)
+            }
             // A recovery replaces consensus, so it is never an entry.
             AdmissionCommand::Execute { ref proposal, .. } if proposal.get_recovery_voters().is_some() => {}
             AdmissionCommand::Execute { ref proposal, unix_time } => self.execute_proposal(proposal, unix_time)?,

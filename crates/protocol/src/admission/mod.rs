@@ -8,6 +8,7 @@ mod applicant;
 mod certificate;
 mod command;
 mod config;
+mod containment;
 mod draw;
 mod draw_voter;
 mod execute;
@@ -24,6 +25,8 @@ mod role;
 mod signatures;
 mod signer;
 mod state;
+#[cfg(test)]
+mod tests;
 mod text;
 mod voter_chain;
 
@@ -31,6 +34,7 @@ pub use self::applicant::read_stored_invitation;
 pub(crate) use self::applicant::{Applicant, store_invitation};
 pub use self::command::{AdmissionCommand, AdmissionRefusal};
 pub use self::config::{MINIMUM_VOTER_COUNT, PlacementConfig, PlacementConfigError};
+pub use self::containment::ContainmentConfig;
 pub use self::gate::Audience;
 pub(crate) use self::gate::Gate;
 pub use self::invitation::{InvitationError, InvitationTerms, InvitationToken, NotFounderError, Redemption};

@@ -219,7 +219,8 @@ impl AdmissionRole {
         {
             self.request_attestation(context);
         }
-        let is_inactive = ledger.admission.get_standing(context.member_id) == Some(Standing::Inactive);
+        let is_inactive = ledger.admission.get_standing(context.member_id) == Some(Standing::Inactive)
+            && ledger.get_suspension_end(context.member_id).is_none();
         if is_inactive
             && !is_leaving
             && context.is_registered()
@@ -274,6 +275,8 @@ impl AdmissionRole {
                 queue.len(),
                 status.epoch
             )
+        } else if let Some(epoch) = ledger.get_suspension_end(member_id) {
+            format!("suspended until epoch {epoch}: peers repeatedly refused this node's tensors; check its hardware")
         } else if !ledger.admission.is_active(member_id) {
             "evicted: asking to return to the same stage".to_owned()
         } else if !self.lacks_certificate(ledger, member_id) {

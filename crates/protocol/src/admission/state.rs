@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::certificate::Assignment;
+use super::containment::Containment;
 use super::draw::{Candidate, Draw};
 use super::invitation::{InvitationError, InvitationTerms};
 use super::proposal::Proposal;
@@ -71,6 +72,7 @@ pub struct AdmissionState {
     /// Identities that have spent an invitation and have no stage yet, oldest first.
     pub(super) candidates: Vec<Candidate>,
     pub(super) draw: Draw,
+    pub(super) containment: Containment,
     /// The members whose standing is `Waiting`, oldest first.
     pub(super) queue: Vec<MemberId>,
     /// The stages that newcomers have received in `newcomer_epoch`.
@@ -96,6 +98,7 @@ impl AdmissionState {
             records: (0..).map(MemberId).zip(vec![record; genesis.voters.len()]).collect(),
             candidates: Vec::new(),
             draw: Draw::default(),
+            containment: Containment::default(),
             queue: Vec::new(),
             newcomer_stages: BTreeSet::new(),
             newcomer_epoch: 0,
@@ -202,8 +205,11 @@ impl Ledger {
         sizes
     }
 
-    /// Queues an inactive member.
+    /// Queues an inactive member unless it is suspended.
     pub(super) fn enqueue_member(&mut self, member_id: MemberId) {
+        if self.get_suspension_end(member_id).is_some() {
+            return;
+        }
         let record = self.admission.records.get_mut(&member_id);
         if let Some(record) = record.filter(|record| record.standing == Standing::Inactive) {
             record.standing = Standing::Waiting;

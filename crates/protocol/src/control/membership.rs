@@ -168,8 +168,24 @@ impl Membership {
         let current = &ledger.replicas[stage_index];
         let is_same_position = report.saved_position == ledger.get_saved_position();
         let reported_holders = members.iter().filter(|member| is_same_position && member.holds_saved_version);
-        let promoted = reported_holders.clone().filter(|member| member.health.is_current && !member.health.is_leaving);
-        let extended: BTreeSet<_> = current.iter().copied().chain(promoted.map(|member| member.member_id)).collect();
+        let mut holders: BTreeSet<_> = reported_holders.map(|member| member.member_id).collect();
+        holders.extend(ledger.saved.iter().flat_map(|saved| &saved.stages[stage_index].holders));
+        let has_majority = |replicas: &BTreeSet<_>| replicas.intersection(&holders).count() > replicas.len() / 2;
+
+        // A learner fetches each update after its save, so with short steps it is never reported as a holder in time.
+        // It is promoted once it keeps up, as long as the holders remain a majority.
+        let followers = members.iter().filter(|member| member.health.is_current && !member.health.is_leaving);
+        let (promoted, trailing): (Vec<_>, Vec<_>) =
+            followers.map(|member| member.member_id).partition(|member_id| holders.contains(member_id));
+        let extended: BTreeSet<_> = current.iter().copied().chain(promoted).collect();
+        let add_trailing = |mut replicas: BTreeSet<_>| {
+            for member_id in trailing.iter().filter(|_| ledger.saved.is_some()) {
+                if replicas.insert(*member_id) && !has_majority(&replicas) {
+                    replicas.remove(member_id);
+                }
+            }
+            replicas
+        };
 
         let can_expire = now - self.start_time > ledger.get_config().membership.eviction_timeout;
         let is_leaving =
@@ -179,12 +195,10 @@ impl Membership {
         };
         let reduced: BTreeSet<_> = extended.iter().copied().filter(stays).collect();
 
-        let mut holders: BTreeSet<_> = reported_holders.map(|member| member.member_id).collect();
-        holders.extend(ledger.saved.iter().flat_map(|saved| &saved.stages[stage_index].holders));
         // A smaller set could not save either, and would only forget who holds the stage.
         let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
-        let candidates = [Some(reduced).filter(|reduced| reduced.len() >= min_size), Some(extended)];
-        let has_majority = |replicas: &BTreeSet<_>| replicas.intersection(&holders).count() > replicas.len() / 2;
+        let candidates =
+            [Some(add_trailing(reduced)).filter(|reduced| reduced.len() >= min_size), Some(add_trailing(extended))];
         let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(stage_index, replicas).is_ok();
         let replicas = candidates
             .into_iter()

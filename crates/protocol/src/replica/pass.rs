@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shapeshift_data::{DataError, Dataset};
-use shapeshift_model::{ModelError, StageInput, StageState, Tape, WeightTape, decode_rows, encode_rows};
+use shapeshift_model::{
+    ModelError, StageInput, StageState, Tape, WeightTape, compute_squared_norm, decode_rows, encode_rows,
+};
 
 use super::step_message::TensorKind;
 use crate::genesis::Genesis;
@@ -68,8 +70,15 @@ impl Pass {
     }
 
     fn decode(&self, kind: TensorKind, bytes: &[u8]) -> Result<Vec<f32>, PassError> {
-        decode_rows(bytes, self.get_token_count(), self.genesis.config.model.get_boundary_width(), self.get_bits(kind))
-            .map_err(|error| PassError::InvalidTensor(kind, error.to_string()))
+        let config = &self.genesis.config;
+        let values = decode_rows(bytes, self.get_token_count(), config.model.get_boundary_width(), self.get_bits(kind))
+            .map_err(|error| PassError::InvalidTensor(kind, error.to_string()))?;
+        let rms = (compute_squared_norm(&values) / values.len() as f64).sqrt();
+        let verdict = match kind {
+            TensorKind::Activation => config.containment.check_activation(rms),
+            _ => config.containment.check_gradient(rms, config.training.batch_tokens),
+        };
+        verdict.map(|()| values).map_err(|error| PassError::InvalidTensor(kind, error.to_string()))
     }
 
     fn decode_targets(&self, bytes: &[u8]) -> Result<Vec<u32>, PassError> {

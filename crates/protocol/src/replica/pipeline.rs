@@ -136,8 +136,10 @@ impl Pipeline {
         let max_byte_count = row_count * (5 * config.model.get_boundary_width() + 16);
         if index >= config.get_microbatch_count() || bytes.len() > max_byte_count {
             let byte_count = bytes.len();
-            return context
-                .reject_message(sender, format_args!("microbatch {index} of {byte_count} bytes is out of range"));
+            return context.report_invalid_tensor(
+                sender,
+                format_args!("microbatch {index} of {byte_count} bytes is out of range"),
+            );
         }
         let slot = &mut self.microbatches.entry(index).or_default().received[kind as usize];
         if slot.is_some() {
@@ -281,7 +283,10 @@ impl Pipeline {
             _ => None,
         };
         batch.progress = if invalid_tensor.is_some() { Progress::Waiting } else { Progress::Failed };
-        context.reject_message(invalid_tensor.map_or(context.member_id, |(sender, _)| sender), error);
+        match invalid_tensor {
+            Some((sender, _)) => context.report_invalid_tensor(sender, error),
+            None => context.reject_message(context.member_id, error),
+        }
     }
 
     /// Asks the present owners in the neighboring stages for the tensors that this node is waiting for.

@@ -10,11 +10,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use shapeshift_model::{GradientCodec, ModelError};
+use shapeshift_model::GradientCodec;
 
 use super::pipeline::SharedSum;
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{GradientPart, StepBody};
+use crate::admission::ContainmentConfig;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
@@ -33,8 +34,19 @@ pub(crate) enum ReductionJobOutput {
     Reduced {
         shard_index: usize,
         loss: f64,
-        result: Result<Bytes, (Option<MemberId>, ModelError)>,
+        result: Result<Bytes, (Option<MemberId>, String)>,
     },
+}
+
+/// Checks that `bytes` encodes finite values for `blocks`, within the run's norm limit.
+fn check_norm(
+    codec: &GradientCodec,
+    limits: &ContainmentConfig,
+    bytes: &[u8],
+    blocks: Range<usize>,
+) -> Result<(), String> {
+    let norm = codec.compute_norm(bytes, blocks).map_err(|error| error.to_string())?;
+    limits.check_weight_gradient(norm).map_err(|error| error.to_string())
 }
 
 struct Shard {
@@ -142,7 +154,7 @@ impl Reduction {
                 let shard = &mut self.shards[shard_index];
                 shard.is_reducing = false;
                 shard.contributions.retain(|contributor, _| culprit.is_some_and(|culprit| culprit != *contributor));
-                context.reject_message(culprit.unwrap_or(context.member_id), error);
+                context.report_invalid_tensor(culprit.unwrap_or(context.member_id), error);
             }
         }
     }
@@ -155,7 +167,7 @@ impl Reduction {
         let (expected, received, loss) = (self.codec.get_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss);
         let is_valid = expected == received && loss.is_finite();
         if !is_valid {
-            context.reject_message(
+            context.report_invalid_tensor(
                 sender,
                 format_args!("a gradient part has loss {loss} and {received} of {expected} bytes"),
             );
@@ -196,11 +208,16 @@ impl Reduction {
         shard.is_reducing = true;
         let (codec, revision) = (self.codec.clone(), self.revision);
         let (blocks, parts) = (shard.blocks.clone(), shard.contributions.clone());
+        let limits = context.ledger.get_config().containment.clone();
         scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, move || {
             let contributions: Vec<_> = parts.values().map(|part| &part.bytes[..]).collect();
-            let result = codec.reduce(&contributions, blocks.clone()).map(Bytes::from).map_err(|error| {
-                let invalid = parts.iter().find(|(_, part)| codec.validate(&part.bytes, blocks.clone()).is_err());
-                (invalid.map(|(contributor, _)| *contributor), error)
+            let result = codec.reduce(&contributions, blocks.clone()).map_err(|error| error.to_string());
+            let result = result.and_then(|sum| check_norm(&codec, &limits, &sum, blocks.clone()).map(|()| sum.into()));
+            let result = result.map_err(|error| {
+                let get_norm =
+                    |part: &GradientPart| codec.compute_norm(&part.bytes, blocks.clone()).unwrap_or(f64::INFINITY);
+                let norms = parts.iter().map(|(contributor, part)| (*contributor, get_norm(part)));
+                (norms.max_by(|left, right| left.1.total_cmp(&right.1)).map(|(contributor, _)| contributor), error)
             });
             let loss = parts.values().map(|part| part.loss).sum();
             StepJobOutput::Reduction(revision, ReductionJobOutput::Reduced { shard_index, loss, result })
@@ -212,9 +229,9 @@ impl Reduction {
             return;
         }
         let shard = &mut self.shards[part.shard_index];
-        match self.codec.validate(&part.bytes, shard.blocks.clone()) {
+        match check_norm(&self.codec, &context.ledger.get_config().containment, &part.bytes, shard.blocks.clone()) {
             Ok(()) => (shard.sum, self.has_started) = (Some((part, context.now)), true),
-            Err(error) => context.reject_message(sender, error),
+            Err(error) => context.report_invalid_tensor(sender, error),
         }
     }
 

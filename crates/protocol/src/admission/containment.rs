@@ -1,0 +1,153 @@
+//! Containment of bad contributions: the limits that receivers check, and the ledger's response to their reports.
+//!
+//! A report moves the sender's microbatches to the other replicas of its stage. A sender that is reported in several
+//! steps is evicted and suspended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::command::AdmissionCommand;
+use super::state::Standing;
+use crate::context::Context;
+use crate::ledger::{Ledger, MemberId};
+
+/// A member is evicted once it has been reported this often.
+const REPORT_LIMIT: u32 = 3;
+/// Reports are forgotten after this many steps without another.
+const REPORT_RETENTION_STEPS: u64 = 100;
+/// The length of a first suspension. Each further one doubles it.
+const SUSPENSION_EPOCHS: u64 = 16;
+
+/// The `[containment]` section of a run's configuration: norms above which a tensor is refused.
+///
+/// Norms do not depend on the basis, so a rotation does not change the verdict.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ContainmentConfig {
+    /// The root mean square of a microbatch's activations.
+    pub max_activation_rms: f64,
+    /// The root mean square of a microbatch's activation gradients, times `training.batch_tokens`.
+    pub max_gradient_rms: f64,
+    /// The norm of one shard of a stage's weight gradient.
+    pub max_weight_gradient_norm: f64,
+}
+
+impl Default for ContainmentConfig {
+    fn default() -> Self {
+        Self { max_activation_rms: 1e4, max_gradient_rms: 1e3, max_weight_gradient_norm: 1e4 }
+    }
+}
+
+/// A tensor whose norm exceeds its limit.
+#[derive(Debug, thiserror::Error)]
+#[error("the tensor measures {value:e}, which exceeds containment.{parameter} = {limit:e}")]
+pub(crate) struct OutsizedTensor {
+    parameter: &'static str,
+    value: f64,
+    limit: f64,
+}
+
+fn check_limit(parameter: &'static str, value: f64, limit: f64) -> Result<(), OutsizedTensor> {
+    if value <= limit { Ok(()) } else { Err(OutsizedTensor { parameter, value, limit }) }
+}
+
+impl ContainmentConfig {
+    /// Returns each parameter's name and value.
+    pub(crate) fn list_limits(&self) -> [(&'static str, f64); 3] {
+        [
+            ("containment.max_activation_rms", self.max_activation_rms),
+            ("containment.max_gradient_rms", self.max_gradient_rms),
+            ("containment.max_weight_gradient_norm", self.max_weight_gradient_norm),
+        ]
+    }
+
+    pub(crate) fn check_activation(&self, rms: f64) -> Result<(), OutsizedTensor> {
+        check_limit("max_activation_rms", rms, self.max_activation_rms)
+    }
+
+    pub(crate) fn check_gradient(&self, rms: f64, batch_tokens: usize) -> Result<(), OutsizedTensor> {
+        check_limit("max_gradient_rms", rms * batch_tokens as f64, self.max_gradient_rms)
+    }
+
+    pub(crate) fn check_weight_gradient(&self, norm: f64) -> Result<(), OutsizedTensor> {
+        check_limit("max_weight_gradient_norm", norm, self.max_weight_gradient_norm)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Reports {
+    count: u32,
+    reporters: BTreeSet<MemberId>,
+    /// The saved step at the last counted report, and that report's ledger index.
+    step: u64,
+    ledger_index: u64,
+    suspension_count: u32,
+    suspended_until_epoch: u64,
+}
+
+/// The reports in the ledger.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Containment {
+    reports: BTreeMap<MemberId, Reports>,
+    /// Members whose word alone has evicted another. Each can do that once, which bounds what a liar achieves.
+    sole_reporters: BTreeSet<MemberId>,
+}
+
+impl Context<'_> {
+    /// Refuses a non-finite, outsized or malformed tensor, and asks the ledger to have its work redone elsewhere.
+    pub(crate) fn report_invalid_tensor(&mut self, sender: MemberId, reason: impl std::fmt::Display) {
+        self.reject_message(sender, reason);
+        let (reporter, ledger_index) = (self.member_id, self.ledger.index);
+        self.propose(AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index }.into());
+    }
+}
+
+impl Ledger {
+    /// Returns the first epoch in which `member_id` may return, if that is in the future.
+    pub(super) fn get_suspension_end(&self, member_id: MemberId) -> Option<u64> {
+        let epoch = self.get_saved_position()?.epoch;
+        Some(self.admission.containment.reports.get(&member_id)?.suspended_until_epoch).filter(|end| *end > epoch)
+    }
+
+    /// `ledger_index` is the reporter's, so that the reports of one incident count once.
+    pub(super) fn record_invalid_tensor(&mut self, reporter: MemberId, sender: MemberId, ledger_index: u64) {
+        let (Some(stage_index), Some(saved)) = (self.get_member_stage(sender), self.get_saved_position()) else {
+            return;
+        };
+        let last_index = self.get_stage_count() - 1;
+        let is_neighbor = |reporter_stage: usize| {
+            reporter_stage.abs_diff(stage_index) <= 1 || (stage_index, reporter_stage) == (0, last_index)
+        };
+        let substitute_count =
+            self.get_available_replicas(stage_index).filter(|member_id| *member_id != sender).count();
+        if !self.is_replica(reporter)
+            || !self.get_member_stage(reporter).is_some_and(is_neighbor)
+            || substitute_count == 0
+        {
+            return;
+        }
+        let (keeps_quorum, is_available) =
+            (substitute_count >= self.get_quorum_size(stage_index), self.is_available(sender));
+        let containment = &mut self.admission.containment;
+        let reports = containment.reports.entry(sender).or_default();
+        if saved.step > reports.step + REPORT_RETENTION_STEPS {
+            (reports.count, reports.reporters) = Default::default();
+        }
+        reports.reporters.insert(reporter);
+        if ledger_index < reports.ledger_index || !is_available {
+            return;
+        }
+        (reports.count, reports.step, reports.ledger_index) = (reports.count + 1, saved.step, self.index);
+        if reports.count >= REPORT_LIMIT
+            && keeps_quorum
+            && (reports.reporters.len() > 1 || containment.sole_reporters.insert(reporter))
+        {
+            reports.suspended_until_epoch = saved.epoch + (SUSPENSION_EPOCHS << reports.suspension_count.min(16));
+            (reports.count, reports.reporters) = Default::default();
+            reports.suspension_count += 1;
+            self.deactivate_member(sender, Standing::Inactive);
+        }
+        self.set_availability(sender, false);
+    }
+}

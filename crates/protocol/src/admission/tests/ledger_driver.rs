@@ -1,0 +1,128 @@
+//! Drives a ledger with real commands but without nodes, so that runs of 640 members take milliseconds an epoch.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+
+use super::run::{DEFAULT_EXPIRY, TestRun};
+use crate::admission::command::DrawVote;
+use crate::admission::draw::{Candidate, compute_commitment};
+use crate::admission::{AdmissionCommand, InvitationTerms, Standing};
+use crate::encoding::encode_versioned;
+use crate::genesis::Contact;
+use crate::ledger::{Command, MemberId, Save, StageSave};
+use crate::version::{Digest, Position};
+use crate::{Ledger, PublicKey, RunConfig};
+
+pub struct LedgerDriver {
+    pub run: TestRun,
+    pub ledger: Ledger,
+}
+
+impl LedgerDriver {
+    /// Forms a run and saves its initial weights.
+    pub fn form(config: RunConfig, seed: u64) -> Self {
+        let run = TestRun::new(config, seed);
+        let mut driver = Self { ledger: Ledger::new(run.genesis.clone()), run };
+        driver.admit_identities(&driver.run.list_formation_vetting());
+        driver.update_replicas(&BTreeSet::new());
+        driver.commit_rotation();
+        driver
+    }
+
+    pub fn commit_commands(&mut self, commands: Vec<Command>) {
+        for (command, result) in self.ledger.apply_entry(self.ledger.index + 1, &encode_versioned(&commands)) {
+            assert_eq!(result, Ok(()), "{command:?}");
+        }
+    }
+
+    /// Enqueues one new identity for each entry of `vetted_flags`, and draws their stages.
+    pub fn admit_identities(&mut self, vetted_flags: &[bool]) -> Vec<MemberId> {
+        let identities: Vec<_> = vetted_flags.iter().map(|_| PublicKey(self.run.rng.random())).collect();
+        let candidates = identities.iter().zip(vetted_flags).map(|(&key, &is_vetted)| Candidate {
+            contact: Contact { public_key: key, addresses: Vec::new() },
+            terms: InvitationTerms { key, is_vetted, expires_at: DEFAULT_EXPIRY },
+        });
+        if !identities.is_empty() {
+            self.draw_candidates(candidates.collect(), [0, 0]);
+        }
+        identities.iter().map(|identity| self.ledger.find_member_id(identity).unwrap()).collect()
+    }
+
+    /// Runs a draw in which two voters contribute, with clocks that show `unix_times`.
+    pub fn draw_candidates(&mut self, candidates: Vec<Candidate>, unix_times: [u64; 2]) {
+        let (round, secrets) = (self.ledger.admission.draw.round, self.run.rng.random::<[[u8; 32]; 2]>());
+        let mut commands = vec![AdmissionCommand::Enqueue(candidates)];
+        for ((voter, secret), unix_time) in self.run.voters.iter().zip(&secrets).zip(unix_times) {
+            let vote = DrawVote::Commit { commitment: compute_commitment(secret), unix_time };
+            commands.push(AdmissionCommand::sign_vote(&self.ledger, vote, voter));
+        }
+        commands.extend(secrets.map(|secret| AdmissionCommand::Reveal { round, secret }));
+        self.commit_commands(commands.into_iter().map(Command::from).collect());
+    }
+
+    /// Promotes every active learner, and evicts or expires `leavers`.
+    pub fn update_replicas(&mut self, leavers: &BTreeSet<MemberId>) {
+        let ledger = &self.ledger;
+        let mut stages = vec![BTreeSet::new(); ledger.get_stage_count()];
+        for (member_id, member) in
+            ledger.members.iter().filter(|(id, _)| ledger.admission.is_active(**id) && !leavers.contains(id))
+        {
+            stages[member.stage_index].insert(*member_id);
+        }
+        let mut commands = Vec::new();
+        for (stage_index, replicas) in stages.into_iter().enumerate() {
+            let promoted: Vec<_> =
+                replicas.iter().copied().filter(|member_id| !ledger.is_available(*member_id)).collect();
+            let (position, holders, ledger_index) = (ledger.get_saved_position(), replicas.clone(), ledger.index);
+            if replicas != ledger.replicas[stage_index] {
+                commands.push(Command::SetReplicas { stage_index, replicas, position, holders, ledger_index });
+            }
+            commands.extend(promoted.into_iter().map(|member_id| Command::SetAvailability {
+                member_id,
+                incarnation: 0,
+                is_available: true,
+            }));
+        }
+        commands.extend(leavers.iter().map(|member_id| AdmissionCommand::ExpireLearner(*member_id).into()));
+        self.commit_commands(commands);
+    }
+
+    pub fn commit_rotation(&mut self) {
+        let (ledger, digest) = (&self.ledger, Digest([0; 32]));
+        let epoch = ledger.next_epoch;
+        let mut commands = vec![Command::BeginRotation { epoch, after_step: 0 }];
+        commands.extend((0..ledger.get_stage_count()).map(|boundary_index| Command::CommitSeed {
+            epoch,
+            boundary_index,
+            commitment: digest,
+        }));
+        let parent_digest = ledger.saved.is_some().then_some(digest);
+        let stages = ledger
+            .replicas
+            .iter()
+            .map(|holders| StageSave { parent_digest, digest, holders: holders.clone() })
+            .collect();
+        let position = Position { step: 0, epoch };
+        commands.push(Command::Save(Save {
+            position,
+            attempt: ledger.attempt,
+            ledger_index: ledger.index,
+            stages,
+            training_loss: None,
+        }));
+        self.commit_commands(commands);
+    }
+
+    pub fn filter_members(&self, members: &[MemberId], standing: Standing) -> BTreeSet<MemberId> {
+        members
+            .iter()
+            .copied()
+            .filter(|member_id| self.ledger.admission.get_standing(*member_id) == Some(standing))
+            .collect()
+    }
+
+    pub fn get_stages(&self, members: impl IntoIterator<Item = MemberId>) -> BTreeSet<usize> {
+        members.into_iter().map(|member_id| self.ledger.members[&member_id].stage_index).collect()
+    }
+}

@@ -1,0 +1,295 @@
+//! A single founder, coordinator or member cannot obtain a second stage, even when it lies.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::cluster::TestCluster;
+use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
+use crate::admission::certificate::{
+    Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
+};
+use crate::admission::message::VoterMessage;
+use crate::admission::signatures::SignatureSet;
+use crate::admission::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSet, VoterSetChange};
+use crate::admission::{AdmissionMessage, FounderAction, InvitationError, InvitationToken, Redemption, Standing};
+use crate::io::ExitReason;
+use crate::ledger::MemberId;
+use crate::replica::{SeedMessage, TransferMessage};
+use crate::{Ledger, Message, PublicKey, SecretKey, StoredContents};
+
+fn sign_by_all<T: serde::Serialize>(
+    voter_set: &VoterSet,
+    signers: &[SecretKey],
+    domain: &str,
+    value: &T,
+) -> SignatureSet {
+    let mut signatures = SignatureSet::default();
+    for signer in signers {
+        assert!(signatures.insert(&voter_set.voters, signer.get_public_key(), signer.sign(domain, value)));
+    }
+    signatures
+}
+
+fn create_certificate(
+    voter_set: &VoterSet,
+    signers: &[SecretKey],
+    identity: PublicKey,
+    stage_index: usize,
+    redemption: Redemption,
+) -> Certificate {
+    let root = Assignment { identity, stage_index, terms: redemption.terms }.get_digest();
+    let header = BatchHeader { run_id: voter_set.run_id, voter_set_index: voter_set.index, root };
+    let signatures = sign_by_all(voter_set, signers, BATCH_DOMAIN, &header);
+    Certificate {
+        stage_index,
+        redemption,
+        attestation: Attestation { voter_set_index: voter_set.index, proof: Vec::new(), signatures },
+    }
+}
+
+fn move_member(ledger: &mut Ledger, member_id: MemberId, stage_index: usize) {
+    let member = ledger.members.get_mut(&member_id).unwrap();
+    ledger.replicas[std::mem::replace(&mut member.stage_index, stage_index)].remove(&member_id);
+    ledger.replicas[stage_index].insert(member_id);
+}
+
+fn request_state(cluster: &mut TestCluster, requester: usize, stage_index: usize) {
+    let version = cluster.ledger.get_saved_version(stage_index).unwrap();
+    for source in cluster.list_replicas(stage_index).into_iter().filter(|source| *source != requester) {
+        cluster.inject_message(requester, source, Message::Transfer(TransferMessage::SnapshotRequest { version }));
+    }
+    cluster.run_for(Duration::from_secs(1));
+}
+
+fn has_rejection(cluster: &TestCluster, text: &str) -> bool {
+    cluster.nodes.iter().flat_map(|node| &node.rejections).any(|reason| reason.contains(text))
+}
+
+#[test]
+fn certificate_needs_a_voter_majority_an_invitation_and_vetting_for_a_guarded_stage() {
+    let mut run = TestRun::new(create_config(8, 3), 0);
+    let mut ledger = Ledger::new(run.genesis.clone());
+    let (voter_set, identity) = (VoterSet::from_genesis(&run.genesis), run.create_key().get_public_key());
+    let open = run.invite_identity(identity, false).redeem(identity).unwrap();
+    let singly_vetted = run.create_invitation(Some(identity), DEFAULT_EXPIRY, 1).redeem(identity).unwrap();
+    let verify = |ledger: &Ledger, holder, certificate| {
+        CertificateVerifier::new(&run.genesis).verify(ledger, holder, &certificate)
+    };
+    let certify = |signer_count, stage_index, redemption: &Redemption| {
+        create_certificate(&voter_set, &run.voters[..signer_count], identity, stage_index, redemption.clone())
+    };
+
+    assert_eq!(verify(&ledger, identity, certify(2, 4, &open)), Ok(()));
+    assert!(matches!(verify(&ledger, identity, certify(1, 4, &open)), Err(CertificateError::Unsigned(_))));
+    assert!(matches!(
+        verify(&ledger, identity, Certificate { stage_index: 5, ..certify(2, 4, &open) }),
+        Err(CertificateError::Unsigned(_))
+    ));
+    assert!(matches!(verify(&ledger, voter_set.voters[0], certify(2, 4, &open)), Err(CertificateError::Invitation(_))));
+    assert_eq!(verify(&ledger, identity, certify(3, 0, &open)), Err(CertificateError::Unvetted(0)));
+    assert!(matches!(verify(&ledger, identity, certify(3, 0, &singly_vetted)), Err(CertificateError::Invitation(_))));
+
+    // One voter writes a voter set of only itself into the ledger.
+    let liar = &run.voters[..1];
+    let toggled: Vec<_> = run.voters[1..].iter().map(SecretKey::get_public_key).collect();
+    let forged_set = voter_set.derive_next(&toggled);
+    let authority = ChangeAuthority::Voters(sign_by_all(&voter_set, liar, VOTER_SET_DOMAIN, &forged_set));
+    ledger.admission.voter_set_changes.push(VoterSetChange { toggled, authority });
+    let certificate = create_certificate(&forged_set, liar, identity, 4, open);
+    assert_eq!(verify(&ledger, identity, certificate), Err(CertificateError::UnknownVoterSet(1)));
+}
+
+#[test]
+fn replayed_expired_revoked_and_undersigned_invitations_are_refused() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let member_count = cluster.ledger.members.len();
+    let key = cluster.run.create_key();
+    let spent = cluster.nodes[cluster.list_replicas(1)[0]].invitation.clone().unwrap();
+    let expired = cluster.run.create_invitation(None, 1, 1);
+    let revoked = cluster.run.create_invitation(None, DEFAULT_EXPIRY, 1);
+    cluster.execute_action(4, FounderAction::RevokeInvitation(revoked.get_terms().key));
+    let undersigned = cluster.run.create_invitation(Some(key.get_public_key()), DEFAULT_EXPIRY, 1);
+
+    let outsider = cluster.add_node(key, Some(spent.clone()));
+    let mut get_refusal = |invitation: &InvitationToken| {
+        cluster.nodes[outsider].invitation = Some(invitation.clone());
+        cluster.restart_node(outsider);
+        let ExitReason::Refused(error) = cluster.wait_for_exit(outsider) else { panic!("expected a refusal") };
+        error
+    };
+    assert_eq!(get_refusal(&spent), InvitationError::Spent(spent.get_terms().key));
+    assert!(matches!(get_refusal(&expired), InvitationError::Expired { expires_at: 1, .. }));
+    assert_eq!(get_refusal(&revoked), InvitationError::Revoked(revoked.get_terms().key));
+    assert!(matches!(get_refusal(&undersigned), InvitationError::MissingSignatures(_)));
+    assert_eq!(cluster.ledger.members.len(), member_count);
+}
+
+#[test]
+fn one_invitation_admits_one_of_two_simultaneous_bearers() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let invitation = cluster.run.create_invitation(None, DEFAULT_EXPIRY, 1);
+    let bearers = [(); 2].map(|()| {
+        let key = cluster.run.create_key();
+        cluster.add_node(key, Some(invitation.clone()))
+    });
+    cluster.wait_until(|cluster| bearers.iter().any(|bearer| cluster.nodes[*bearer].exit_reason.is_some()));
+    assert_eq!(bearers.iter().filter(|bearer| cluster.get_member_id(**bearer).is_some()).count(), 1);
+}
+
+#[test]
+fn request_for_another_stage_is_refused() {
+    let mut cluster = TestCluster::form(create_config(6, 3));
+    let requester = cluster.list_replicas(2)[0];
+    request_state(&mut cluster, requester, 4);
+    assert!(has_rejection(&cluster, "not a member of stage 4"));
+    assert_eq!(cluster.nodes[requester].restricted_counts.get(&4), None);
+}
+
+#[test]
+fn forged_ledger_does_not_give_a_member_or_the_coordinator_another_stage() {
+    for liar_stage in [0, 2] {
+        let mut cluster = TestCluster::form(create_config(7, 4));
+        let liar = *cluster.list_replicas(liar_stage).last().unwrap();
+        let member_id = cluster.get_member_id(liar).unwrap();
+        cluster.forge_ledger(|ledger| {
+            move_member(ledger, member_id, 5);
+            ledger.rotation_interval = Duration::from_secs(1);
+        });
+        request_state(&mut cluster, liar, 5);
+
+        // Without its certificate the liar asks the voters to sign the forged assignment.
+        cluster.nodes[liar].disk.logs.remove("certificate.log");
+        cluster.restart_node(liar);
+        cluster.run_for(Duration::from_secs(4));
+        request_state(&mut cluster, liar, 5);
+        assert!(has_rejection(&cluster, &format!("certified for stage {liar_stage}")));
+        assert!(!cluster.nodes[liar].disk.logs.contains_key("certificate.log"));
+        assert!((4..7).all(|stage_index| !cluster.nodes[liar].restricted_counts.contains_key(&stage_index)));
+    }
+}
+
+#[test]
+fn forged_certificate_is_refused_by_every_sender() {
+    let mut cluster = TestCluster::form(create_config(4, 3));
+    let key = cluster.run.create_key();
+    let identity = key.get_public_key();
+    let invitation = cluster.run.invite_identity(identity, false);
+    let redemption = invitation.redeem(identity).unwrap();
+    let accomplice = cluster.add_node(key, Some(invitation));
+    cluster.stop_node(accomplice);
+    cluster.forge_ledger(|ledger| {
+        let member_id = ledger.add_member(identity, 2, Vec::new());
+        let record = ledger.admission.records[&MemberId(0)].clone();
+        ledger.admission.records.insert(member_id, record);
+    });
+    request_state(&mut cluster, accomplice, 2);
+    let certificate =
+        create_certificate(&cluster.ledger.admission.voter_set, &cluster.run.voters[..1], identity, 2, redemption);
+    for source in cluster.list_replicas(2) {
+        cluster.inject_message(accomplice, source, AdmissionMessage::Certificate(Box::new(certificate.clone())));
+    }
+    cluster.run_for(Duration::from_secs(1));
+    for source in cluster.list_replicas(2) {
+        assert!(cluster.nodes[source].rejections.iter().any(|reason| reason.contains("lacks a majority of voters")));
+    }
+    assert!(cluster.nodes[accomplice].restricted_counts.is_empty());
+}
+
+/// With three voters, the coordinator's signature and either honest voter's make a majority.
+#[test]
+fn equivocating_coordinator_gets_signatures_for_one_stage_only() {
+    let mut cluster = TestCluster::form(create_config(8, 3));
+    let (coordinator, identity) = (0, cluster.run.create_key().get_public_key());
+    let terms = cluster.run.invite_identity(identity, false).get_terms();
+    cluster.stop_node(coordinator);
+    cluster.partition.extend([1, 2]);
+    let roots = Rc::new(RefCell::new(Vec::new()));
+    let seen_roots = roots.clone();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Admission(AdmissionMessage::Voter(VoterMessage::BatchSignature { root, .. })) = message {
+            seen_roots.borrow_mut().push(*root);
+        }
+        !matches!(message, Message::Feed(_))
+    });
+    cluster.partition.insert(coordinator);
+
+    for (voter, stage_index) in [(1, 3), (2, 4)] {
+        let mut ledger = cluster.ledger.clone();
+        ledger.index += 100;
+        let member_id = ledger.add_member(identity, stage_index, Vec::new());
+        let mut record = ledger.admission.records[&MemberId(0)].clone();
+        record.invitation = Some(terms);
+        ledger.admission.records.insert(member_id, record);
+        // The second voter restarts in between, so only its disk remembers the first pledge.
+        cluster.restart_node(voter);
+        cluster.install_ledger(voter, &ledger);
+        cluster.inject_message(
+            coordinator,
+            voter,
+            VoterMessage::SignatureRequest { voter_set_index: 0, member_ids: vec![member_id] },
+        );
+        cluster.run_for(Duration::from_secs(2));
+    }
+    assert_eq!(*roots.borrow(), [Assignment { identity, stage_index: 3, terms }.get_digest()]);
+    assert!(has_rejection(&cluster, "contradicts a voter's records"));
+}
+
+#[test]
+fn removed_identity_receives_nothing_further() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let removed = cluster.list_replicas(1)[0];
+    cluster.partition.insert(removed);
+    cluster.execute_action(1, FounderAction::RemoveIdentity(cluster.nodes[removed].identity));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.nodes[removed].restricted_counts.clear();
+    cluster.partition.clear();
+    assert_eq!(cluster.wait_for_exit(removed), ExitReason::Removed);
+
+    request_state(&mut cluster, removed, 1);
+    cluster.nodes[removed].disk = StoredContents::default();
+    cluster.nodes[removed].invitation = Some(cluster.run.invite_identity(cluster.nodes[removed].identity, true));
+    cluster.restart_node(removed);
+    assert_eq!(cluster.wait_for_exit(removed), ExitReason::Removed);
+    cluster.wait_for_steps(2);
+    assert!(cluster.nodes[removed].restricted_counts.is_empty());
+    assert!(!cluster.list_replicas(1).contains(&removed));
+    let exposure = cluster
+        .ledger
+        .get_exposure_record()
+        .into_iter()
+        .find(|row| row.identity == cluster.nodes[removed].identity)
+        .unwrap();
+    assert_eq!((exposure.standing, exposure.intervals[0].last_epoch), (Standing::Removed, Some(0)));
+}
+
+#[test]
+fn seeds_reach_no_disk_event_or_public_message() {
+    let mut config = create_config(4, 3);
+    config.rotation.interval = Duration::from_secs(1);
+    let mut cluster = TestCluster::start(config);
+    cluster.written_bytes = Some(Vec::new());
+    let observed = Rc::new(RefCell::new((std::collections::BTreeSet::new(), Vec::new())));
+    let (shared, ledger) = (observed.clone(), cluster.ledger.clone());
+    cluster.interceptor = Box::new(move |_, _, message| {
+        let (seeds, public_messages) = &mut *shared.borrow_mut();
+        if let Message::Seed(SeedMessage::Seed { seed, .. }) = message {
+            seeds.insert(*seed.as_bytes());
+        } else if message.get_audience(&ledger).is_none() {
+            public_messages.push(message.encode());
+        }
+        true
+    });
+    cluster.complete_formation();
+    let learner = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(learner) && cluster.ledger.rotation_count >= 4);
+
+    let (seeds, public_messages) = &*observed.borrow();
+    assert!(seeds.len() >= 5 * 4);
+    let hexadecimal_seeds: Vec<_> = seeds.iter().map(|seed| hex::encode(&seed[..16])).collect();
+    for bytes in cluster.written_bytes.iter().flatten().chain(public_messages) {
+        let is_seed =
+            |window: &[u8]| seeds.contains(window) || hexadecimal_seeds.iter().any(|seed| seed.as_bytes() == window);
+        assert!(!bytes.windows(32).any(is_seed));
+    }
+}

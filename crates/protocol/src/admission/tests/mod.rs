@@ -1,0 +1,10 @@
+//! Admission tests that need the ledger or whole nodes. Those that lie do so through the crate's private fields.
+
+mod cluster;
+mod coalition;
+mod containment;
+mod founders;
+mod joining;
+mod ledger_driver;
+mod lying;
+mod run;

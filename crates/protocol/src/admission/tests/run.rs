@@ -1,0 +1,99 @@
+//! The keys and the genesis of a test run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use shapeshift_model::{CodecConfig, ModelConfig};
+
+use crate::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
+use crate::genesis::Contact;
+use crate::{Genesis, PublicKey, RunConfig, SecretKey};
+
+pub const VOCABULARY_SIZE: u32 = 16;
+/// Test clocks start at Unix time 0.
+pub const DEFAULT_EXPIRY: u64 = 86_400;
+
+/// A tiny model whose rotations happen only when a test or a waiting joiner triggers them.
+pub fn create_config(stage_count: usize, replica_count: usize) -> RunConfig {
+    let (width, vocabulary_size) = (8, VOCABULARY_SIZE as usize);
+    let model = ModelConfig {
+        stage_count,
+        width,
+        ffn_width: width,
+        head_count: 2,
+        sequence_length: 4,
+        vocabulary_size,
+        ..ModelConfig::default()
+    };
+    let mut config = RunConfig { model, codec: CodecConfig::UNCOMPRESSED, ..RunConfig::default() };
+    (config.training.batch_tokens, config.training.steps) = (24, 10_000);
+    config.rotation.interval = Duration::from_secs(3600);
+    config.membership.eviction_timeout = Duration::from_secs(4);
+    config.placement.formation_size = replica_count;
+    config
+}
+
+pub struct TestRun {
+    pub rng: ChaCha20Rng,
+    pub genesis: Arc<Genesis>,
+    pub founders: Vec<SecretKey>,
+    pub voters: Vec<SecretKey>,
+}
+
+impl TestRun {
+    pub fn new(config: RunConfig, seed: u64) -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(seed);
+        let [founders, voters] =
+            [(); 2].map(|()| (0..3).map(|_| SecretKey::from_bytes(rng.random())).collect::<Vec<_>>());
+        let genesis = Genesis {
+            config,
+            founders: founders.iter().map(SecretKey::get_public_key).collect(),
+            voters: voters
+                .iter()
+                .map(|key| Contact { public_key: key.get_public_key(), addresses: Vec::new() })
+                .collect(),
+            dataset_digest: [0; 32],
+            nonce: rng.random(),
+        };
+        Self { rng, genesis: Arc::new(genesis), founders, voters }
+    }
+
+    pub fn create_key(&mut self) -> SecretKey {
+        SecretKey::from_bytes(self.rng.random())
+    }
+
+    /// For each identity that the run needs besides the first voters, whether it must be vetted.
+    pub fn list_formation_vetting(&self) -> Vec<bool> {
+        let (placement, stage_count) = (&self.genesis.config.placement, self.genesis.config.model.stage_count);
+        let list_stage = |index| vec![placement.is_guarded(index, stage_count); placement.get_formation_size(index)];
+        (0..stage_count).flat_map(list_stage).skip(self.voters.len()).collect()
+    }
+
+    /// Issues a vetted invitation for `invitee`, or else an open one, signed by the first `signer_count` founders.
+    pub fn create_invitation(
+        &mut self,
+        invitee: Option<PublicKey>,
+        expires_at: u64,
+        signer_count: usize,
+    ) -> InvitationToken {
+        let mut token = match invitee {
+            Some(identity) => InvitationToken::new_vetted(&self.genesis, identity, expires_at),
+            None => InvitationToken::new_open(&self.genesis, self.rng.random(), expires_at),
+        };
+        self.founders[..signer_count].iter().for_each(|founder| token.sign(&self.genesis, founder).unwrap());
+        token
+    }
+
+    pub fn invite_identity(&mut self, identity: PublicKey, is_vetted: bool) -> InvitationToken {
+        self.create_invitation(is_vetted.then_some(identity), DEFAULT_EXPIRY, 1 + usize::from(is_vetted))
+    }
+
+    pub fn create_proposal(&mut self, action: FounderAction, signer_count: usize) -> Proposal {
+        let mut proposal =
+            Proposal::new(&self.genesis, ProposalTerms { id: self.rng.random(), expires_at: DEFAULT_EXPIRY, action });
+        self.founders[..signer_count].iter().for_each(|founder| proposal.sign(&self.genesis, founder).unwrap());
+        proposal
+    }
+}
