@@ -22,6 +22,10 @@ pub struct OptimizerConfig {
     pub muon_momentum: f32,
     /// The number of Newton-Schulz iterations in each Muon update.
     pub newton_schulz_iteration_count: usize,
+    /// Orthogonalizes groups of at most this many attention or feed-forward units separately. That makes an update
+    /// several times faster at widths above 1,000. It is off because it raises the loss; turn it on when updates
+    /// dominate the step (`journal/optimizer.md`).
+    pub muon_group_size: Option<usize>,
     /// Decoupled weight decay of block matrices.
     pub weight_decay: f32,
     /// The decay rate of Adam's first moment.
@@ -45,6 +49,7 @@ impl Default for OptimizerConfig {
             head_learning_rate: 1.0,
             muon_momentum: 0.8,
             newton_schulz_iteration_count: 5,
+            muon_group_size: None,
             weight_decay: 0.05,
             adam_beta1: 0.9,
             adam_beta2: 0.95,
@@ -75,6 +80,7 @@ impl OptimizerConfig {
             let requirement = format!("must be between {} and {}", range.start(), range.end());
             ModelError::check_config(range.contains(&value), parameter, value, requirement)?;
         }
+        ModelError::check_config(self.muon_group_size != Some(0), "optimizer.muon_group_size", 0, "must be positive")?;
         ModelError::check_config(
             (1..=MAX_ITERATION_COUNT).contains(&self.newton_schulz_iteration_count),
             "optimizer.newton_schulz_iteration_count",

@@ -4,11 +4,12 @@ mod config;
 mod newton_schulz;
 
 use rayon::prelude::*;
-use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_add_matrices, run_vectorized};
+use shapeshift_kernels::{MatrixView, MatrixViewMut, run_vectorized};
 
 use crate::numeric::{Bf16, compute_squared_norm, get_min_task_length, scale_values, split_buffer};
-use crate::{Layout, MatrixLayout, MatrixRole};
+use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
+use newton_schulz::add_orthogonalized;
 
 const ADAM_EPSILON: f32 = 1e-10;
 /// The Frobenius norm below which a Muon direction counts as zero; its reciprocal must fit in f32.
@@ -88,29 +89,36 @@ impl Step<'_> {
             },
         );
         let (row_count, column_count) = (matrix.row_count, matrix.column_count);
-        let step_size = if matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {
-            self.config.boundary_learning_rate * self.learning_rate_scale
+        // The root mean square of the update's entries.
+        let entry_step_size = if matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {
+            self.config.boundary_learning_rate * self.learning_rate_scale / (row_count.max(column_count) as f32).sqrt()
         } else {
             let learning_rate = self.config.muon_learning_rate * self.learning_rate_scale;
             scale_values(weights, 1.0 - learning_rate * self.config.weight_decay);
-            learning_rate * (column_count as f32 / row_count as f32).max(1.0).sqrt()
+            learning_rate / (row_count as f32).sqrt()
         };
         let norm = compute_squared_norm(gradient).sqrt();
         if norm < MIN_DIRECTION_NORM {
             return;
         }
         scale_values(gradient, (1.0 / norm) as f32);
-        let direction = MatrixView::new(gradient, row_count, column_count);
-        let is_wide = row_count <= column_count;
-        let mut preconditioner = newton_schulz::compute_preconditioner(
-            if is_wide { direction } else { direction.transpose() },
-            self.config.newton_schulz_iteration_count,
-        );
-        scale_values(&mut preconditioner, -step_size);
-        let size = row_count.min(column_count);
-        let preconditioner = MatrixView::new(&preconditioner, size, size);
-        let (left, right) = if is_wide { (preconditioner, direction) } else { (direction, preconditioner) };
-        multiply_add_matrices(MatrixViewMut::new(weights, row_count, column_count), left, right);
+        // Only a dimension that is never transformed can be divided without breaking the commutation with folds.
+        let split_dimension = |size: usize, basis| {
+            let group_size = self.config.muon_group_size.filter(|_| basis == Basis::Fixed).unwrap_or(size);
+            let group_count = size.div_ceil(group_size);
+            (0..group_count).map(move |index| index * size / group_count..(index + 1) * size / group_count)
+        };
+        for rows in split_dimension(row_count, matrix.row_basis) {
+            for columns in split_dimension(column_count, matrix.column_basis) {
+                let offset = rows.start * column_count + columns.start;
+                add_orthogonalized(
+                    MatrixViewMut::with_stride(&mut weights[offset..], rows.len(), columns.len(), column_count),
+                    MatrixView::with_stride(&gradient[offset..], rows.len(), columns.len(), column_count),
+                    -entry_step_size * (rows.len().max(columns.len()) as f32).sqrt(),
+                    self.config.newton_schulz_iteration_count,
+                );
+            }
+        }
     }
 
     fn apply_adam(
