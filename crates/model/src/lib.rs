@@ -24,7 +24,7 @@ pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use numeric::compute_squared_norm;
 pub use optimizer::OptimizerConfig;
 pub use passes::{InferenceRequest, KeyValueCache, StageInput, Tape, WeightTape};
-pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
+pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_stages_repeatedly};
 pub use seed::Seed;
 pub use state::StageState;
 pub use weights::{GradientSum, StageWeights};

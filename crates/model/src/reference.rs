@@ -209,9 +209,22 @@ fn run_microbatch(
 /// Rotates every boundary of a whole pipeline with seeds derived from `seed`, for tests and experiments. A cluster
 /// draws each boundary's seed independently.
 pub fn rotate_stages(stages: &[Arc<StageState>], seed: &Seed, keep_master_copy: bool) -> Vec<Arc<StageState>> {
-    let seeds = Vec::from_iter((0..stages.len() as u64).map(|index| seed.derive_child("boundary", index)));
+    rotate_stages_repeatedly(stages, std::slice::from_ref(seed), keep_master_copy)
+}
+
+/// Applies one [`rotate_stages`] for each of `epoch_seeds`, without storing the states in between. With a master copy,
+/// every weight goes through the same f64 operations as in separate rotations, except that a boundary matrix gets all
+/// its row transforms before its column transforms.
+pub fn rotate_stages_repeatedly(
+    stages: &[Arc<StageState>],
+    epoch_seeds: &[Seed],
+    keep_master_copy: bool,
+) -> Vec<Arc<StageState>> {
+    let derive_seeds =
+        |index: usize| Vec::from_iter(epoch_seeds.iter().map(|seed| seed.derive_child("boundary", index as u64)));
     let rotate_stage = |(index, stage): (usize, &Arc<StageState>)| {
-        Arc::new(stage.fold(&seeds[index], seeds.get(index + 1), keep_master_copy))
+        let outgoing = if stage.get_weights().is_last_stage() { Vec::new() } else { derive_seeds(index + 1) };
+        Arc::new(stage.fold_sequence(&derive_seeds(index), &outgoing, keep_master_copy))
     };
     stages.par_iter().enumerate().map(rotate_stage).collect()
 }

@@ -108,6 +108,11 @@ impl StageState {
     ///
     /// Set `keep_master_copy` when training is stopped: the result then also holds its weights in f64.
     pub fn fold(&self, incoming: &Seed, outgoing: Option<&Seed>, keep_master_copy: bool) -> Self {
+        self.fold_sequence(std::slice::from_ref(incoming), outgoing.map_or(&[], std::slice::from_ref), keep_master_copy)
+    }
+
+    /// Folds the seeds of consecutive epochs in one pass over the weights.
+    pub(crate) fn fold_sequence(&self, incoming: &[Seed], outgoing: &[Seed], keep_master_copy: bool) -> Self {
         self.weights.release_packed_matrices();
         let transforms = StageTransforms::new(self.weights.get_config(), incoming, outgoing);
         let layout = self.weights.get_layout();
@@ -148,25 +153,27 @@ pub(crate) fn convert_values<S: Element, D: Element>(values: &[S]) -> Vec<D> {
 
 /// The transform of each [`Basis`] in one fold.
 struct StageTransforms {
-    residual: Transform,
+    residual: Option<Transform>,
     incoming: Option<Transform>,
     outgoing: Option<Transform>,
 }
 
 impl StageTransforms {
-    fn new(config: &ModelConfig, incoming: &Seed, outgoing: Option<&Seed>) -> Self {
-        let create_transform = |seed, width| Transform::new(seed, width, config.max_haar_width);
+    fn new(config: &ModelConfig, incoming: &[Seed], outgoing: &[Seed]) -> Self {
+        let create_transform = |seeds: &[Seed], width| {
+            seeds.iter().map(|seed| Transform::new(seed, width, config.max_haar_width)).reduce(Transform::compose)
+        };
         Self {
             residual: create_transform(incoming, config.width),
-            incoming: config.boundary_width.map(|width| create_transform(incoming, width)),
-            outgoing: outgoing.map(|seed| create_transform(seed, config.get_boundary_width())),
+            incoming: config.boundary_width.and_then(|width| create_transform(incoming, width)),
+            outgoing: create_transform(outgoing, config.get_boundary_width()),
         }
     }
 
     fn get_transform(&self, basis: Basis) -> Option<&Transform> {
         match basis {
             Basis::Fixed => None,
-            Basis::Residual => Some(&self.residual),
+            Basis::Residual => self.residual.as_ref(),
             Basis::Incoming => self.incoming.as_ref(),
             Basis::Outgoing => self.outgoing.as_ref(),
         }

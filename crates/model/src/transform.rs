@@ -87,6 +87,12 @@ impl Transform {
         Self { width, factors }
     }
 
+    /// Returns the transform that applies `self`, then `next`, with the rounding of two separate applications in f64.
+    pub(crate) fn compose(mut self, next: Self) -> Self {
+        self.factors.extend(next.factors);
+        self
+    }
+
     /// Replaces the row-major `matrix`, which has `width` columns, by `matrix T`.
     pub(crate) fn multiply_right<T: Element>(&self, matrix: &mut [T]) {
         let task_length = TASK_VECTOR_COUNT * self.width;

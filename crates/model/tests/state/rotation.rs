@@ -1,6 +1,6 @@
 //! Folding preserves the function, and only for stages of one epoch.
 
-use shapeshift_model::{ModelConfig, Seed, rotate_stages};
+use shapeshift_model::{ModelConfig, Seed, rotate_stages, rotate_stages_repeatedly};
 
 use crate::fixtures::{compute_max_difference, compute_probe, create_config, list_configs, train_stages};
 
@@ -20,6 +20,18 @@ fn preserve_function_and_change_every_matrix() {
                     assert!(compute_max_difference(old, new) > 0.05, "{} is unchanged", matrix.name);
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn match_separate_rotations_in_one_pass() {
+    let seeds = [1, 2, 3].map(|byte| Seed::from_bytes([byte; 32]));
+    for config in list_configs() {
+        let stages = train_stages(&config, 1);
+        let separate = seeds.iter().fold(stages.clone(), |stages, seed| rotate_stages(&stages, seed, true));
+        for (actual, expected) in rotate_stages_repeatedly(&stages, &seeds, true).iter().zip(separate) {
+            assert_eq!(actual.get_weights().as_slice(), expected.get_weights().as_slice());
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use shapeshift_model::{ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer};
 
-use crate::fixtures::{compute_max_difference, compute_probe, create_config, list_configs, train_model, train_stages};
+use crate::fixtures::{
+    compute_max_difference, compute_probe, create_batch, create_config, list_configs, train_model, train_stages,
+};
 
 #[test]
 fn follow_same_curve_with_rotation() {
@@ -53,6 +55,24 @@ fn train_every_stage() {
             assert!(get_loss(&reverted) > get_loss(&trained), "stage {stage_index} does not lower the loss");
         }
     }
+}
+
+#[test]
+fn commute_update_and_fold_with_grouped_orthogonalization() {
+    let train_with = |muon_group_size, rotation_step_count| {
+        let optimizer = OptimizerConfig { muon_group_size, ..OptimizerConfig::default() };
+        let emulation = ClusterEmulation { rotation_step_count, ..ClusterEmulation::default() };
+        let mut trainer =
+            ReferenceTrainer::new(&create_config(), &optimizer, 0, 2).unwrap().with_emulation(emulation).unwrap();
+        for (inputs, targets) in [0, 1].map(|step| create_batch(step, 72)) {
+            trainer.train_step(&inputs, &targets).unwrap();
+        }
+        compute_probe(trainer.get_stages())
+    };
+    let expected = train_with(Some(7), 0);
+    let [rotated, ungrouped] =
+        [train_with(Some(7), 1), train_with(None, 0)].map(|probe| compute_max_difference(&probe, &expected));
+    assert!(rotated < 0.01 && ungrouped > 0.1, "rotation moves probes by {rotated}, grouping by {ungrouped}");
 }
 
 #[test]
