@@ -41,7 +41,7 @@ pub struct NetworkConfig {
     pub protocol_version: u32,
     /// Sends all datagrams through the link emulator. An emulated node reaches only other emulated nodes.
     pub emulated_link: Option<LinkConditions>,
-    /// The volunteer's upload limit, including packet headers.
+    /// The volunteer's upload limit. It covers messages and their packet headers, but not acknowledgements.
     pub upload_limit_bits_per_second: Option<u64>,
     /// The congestion control algorithm.
     pub congestion_control: CongestionControl,

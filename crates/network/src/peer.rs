@@ -25,8 +25,8 @@ const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Without a responsive connection, queued messages and requests to connect expire after this long.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// iroh dials only the path of an existing connection. An unresponsive connection to a peer that has other addresses
-/// is therefore closed after this long.
-const ALTERNATIVE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// or a relay is therefore closed after this long.
+const ALTERNATIVE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Peer {
@@ -79,9 +79,8 @@ impl Peer {
             return;
         };
         self.unreachable_since.get_or_insert(unresponsive_since);
-        if self.has_new_addresses
-            || (self.addresses.len() > 1 && now - unresponsive_since > ALTERNATIVE_ADDRESS_TIMEOUT)
-        {
+        let has_alternatives = self.addresses.len() > 1 || current.has_relay_path();
+        if self.has_new_addresses || (has_alternatives && now - unresponsive_since >= ALTERNATIVE_ADDRESS_TIMEOUT) {
             self.sessions.iter().for_each(|session| session.close("unresponsive"));
         }
     }

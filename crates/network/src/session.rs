@@ -115,6 +115,10 @@ impl Session {
         Some((path.rtt(), path.is_relay()))
     }
 
+    pub fn has_relay_path(&self) -> bool {
+        self.connection.paths().iter().any(|path| path.is_relay())
+    }
+
     /// Returns since when the peer has not replied, as of the last `update_responsiveness`.
     pub fn get_unresponsive_since(&self) -> Option<Instant> {
         let activity = self.activity.lock();

@@ -41,6 +41,9 @@ pub struct LinkOptions {
     /// Milliseconds.
     #[arg(long, global = true, default_value_t = 0)]
     jitter: u64,
+    /// Milliseconds.
+    #[arg(long, global = true, default_value_t = 0)]
+    coalescing: u64,
     /// Percent.
     #[arg(long, global = true, default_value_t = 0.0)]
     loss: f64,
@@ -63,6 +66,7 @@ impl LinkOptions {
             round_trip_times: (0..3).map(|row| (0..3).map(|column| get_rtt(row == column)).collect()).collect(),
             jitter: Duration::from_millis(self.jitter),
             loss_probability: self.loss / 100.0,
+            coalescing_delay: Duration::from_millis(self.coalescing),
             partition: 0,
         }
     }

@@ -55,6 +55,12 @@ impl RateHistory {
         sustained_rate
     }
 
+    /// Raises the samples of the latest route to `rate`, which the link has proved to carry.
+    pub fn raise_samples(&mut self, rate: f64) {
+        let samples = self.routes.back_mut().into_iter().flat_map(|samples| &mut samples.rates);
+        samples.for_each(|sample| *sample = sample.max(rate));
+    }
+
     /// Returns the highest `quantile` of any route, because the uplink is at least as fast as every route.
     pub fn get_rate(&self, quantile: f64) -> Option<f64> {
         self.routes.iter().map(|samples| samples.get_quantile(quantile)).max_by(f64::total_cmp)

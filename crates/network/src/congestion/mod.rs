@@ -7,6 +7,8 @@
 mod history;
 mod path;
 mod sampler;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::sync::Arc;

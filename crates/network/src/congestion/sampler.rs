@@ -14,7 +14,7 @@ const MAX_BIN_BYTES: f64 = 32_000.0;
 const MAX_BIN_COUNT: usize = 4096;
 /// A bin with missing acknowledgements is evaluated this long after its last acknowledgement.
 const PARTIAL_BIN_TIMEOUT: Duration = Duration::from_millis(150);
-/// A bin without any acknowledgement is discarded at this age.
+/// A bin without any acknowledgement is discarded this long after it was sent and its predecessor was acknowledged.
 const EMPTY_BIN_TIMEOUT: Duration = Duration::from_millis(600);
 /// Smaller bins hold only control traffic, whose delay varies with delayed acknowledgements.
 const MIN_BIN_BYTES: f64 = 2000.0;
@@ -54,6 +54,8 @@ pub(super) struct RateSample {
     pub rate: f64,
     /// The rate at which the train was sent, in bytes per second.
     pub send_rate: f64,
+    /// The queueing delay at the end of the train, in seconds.
+    pub delay_seconds: f64,
     /// The queueing delay grew in every interval. A descheduled process lengthens only one interval.
     pub has_growing_delay: bool,
     /// The fraction of the sent bytes without an acknowledgement.
@@ -74,10 +76,22 @@ struct Bin {
 }
 
 impl Bin {
-    fn is_resolved(&self, now: Instant) -> bool {
+    /// Tolerates one packet that is randomly lost or still in flight.
+    fn is_delivered(&self) -> bool {
+        self.acked_bytes >= 0.95 * self.sent_bytes
+    }
+
+    fn get_delivered_bytes(&self) -> f64 {
+        if self.is_delivered() { self.sent_bytes } else { self.acked_bytes }
+    }
+
+    fn is_resolved(&self, now: Instant, previous_ack_time: Option<Instant>) -> bool {
         match self.last_ack_time {
-            Some(time) => self.acked_bytes >= 0.95 * self.sent_bytes || now - time > PARTIAL_BIN_TIMEOUT,
-            None => self.sent_bytes < MIN_BIN_BYTES || now - self.start_time > EMPTY_BIN_TIMEOUT,
+            Some(time) => self.is_delivered() || now - time > PARTIAL_BIN_TIMEOUT,
+            None => {
+                self.sent_bytes < MIN_BIN_BYTES
+                    || now - self.start_time.max(previous_ack_time.unwrap_or(self.start_time)) > EMPTY_BIN_TIMEOUT
+            }
         }
     }
 }
@@ -141,7 +155,8 @@ impl RateSampler {
     /// Consumes resolved bins until they complete a sample. The newest bin may still grow, so it stays.
     pub fn take_sample(&mut self, now: Instant) -> Option<RateSample> {
         while self.bins.len() > 1 {
-            let bin = self.bins.pop_front_if(|bin| bin.is_resolved(now))?;
+            let previous_ack_time = self.previous_bin.and_then(|bin| bin.last_ack_time);
+            let bin = self.bins.pop_front_if(|bin| bin.is_resolved(now, previous_ack_time))?;
             if bin.acked_bytes >= MIN_BIN_BYTES
                 && let Some(previous) = self.previous_bin.replace(bin)
                 && let Some(sample) = self.add_interval(&previous, &bin)
@@ -166,7 +181,7 @@ impl RateSampler {
         train.interval_count += 1;
         train.growing_interval_count += u32::from(delay_growth > 0.2 * send_seconds);
         train.sent_bytes += (previous.sent_bytes + bin.sent_bytes) / 2.0;
-        train.acked_bytes += (previous.acked_bytes + bin.acked_bytes) / 2.0;
+        train.acked_bytes += (previous.get_delivered_bytes() + bin.get_delivered_bytes()) / 2.0;
         train.send_seconds += send_seconds;
         train.delay_growth_seconds += delay_growth;
 
@@ -181,6 +196,7 @@ impl RateSampler {
             route: train.route,
             rate: train.acked_bytes / seconds,
             send_rate: train.sent_bytes / train.send_seconds,
+            delay_seconds: bin.delay_sum / bin.acked_bytes,
             has_growing_delay: train.growing_interval_count == train.interval_count,
             unacknowledged_fraction: 1.0 - train.acked_bytes / train.sent_bytes,
         })

@@ -18,9 +18,10 @@ const UNMEASURED_RATE: f64 = 1.25e6;
 const MIN_RATE: f64 = 32e3;
 /// Pacing slightly above the estimate keeps the link busy and reveals spare capacity.
 const STEADY_GAIN: f64 = 1.1;
-/// The gain while samples exceed the estimate by `GROWTH_THRESHOLD`.
+/// The gain while the link delivers the estimated rate without building a queue.
 const GROWTH_GAIN: f64 = 1.5;
-const GROWTH_THRESHOLD: f64 = 1.06;
+/// The number of consecutive samples with spare capacity that select `GROWTH_GAIN`.
+const GROWTH_SAMPLE_COUNT: u32 = 2;
 const MIN_GAIN: f64 = 0.2;
 /// The queueing delay above which the gain falls, by `DELAY_SLOPE` per second of delay.
 const DELAY_THRESHOLD: Duration = Duration::from_millis(10);
@@ -43,7 +44,8 @@ pub(crate) struct UplinkEstimator {
     /// Routes with a bottleneck beyond the uplink. Their delay and loss say nothing about the uplink.
     slow_routes: Vec<Route>,
     capacity: f64,
-    gain: f64,
+    /// The number of consecutive samples that showed spare capacity.
+    spare_sample_count: u32,
     /// The remainder of `UNMEASURED_BURST_BYTES`, or `None` once the uplink has been measured.
     unmeasured_allowance: Option<f64>,
     last_burst_time: Instant,
@@ -63,7 +65,7 @@ impl UplinkEstimator {
             history: RateHistory::default(),
             slow_routes: Vec::new(),
             capacity: INITIAL_RATE,
-            gain: STEADY_GAIN,
+            spare_sample_count: 0,
             unmeasured_allowance: Some(UNMEASURED_BURST_BYTES),
             last_burst_time: now,
             min_delays: [None; 2],
@@ -131,7 +133,8 @@ impl UplinkEstimator {
         let delay = self.min_delays.into_iter().flatten().min().unwrap_or_default();
         let delay_penalty = DELAY_SLOPE * delay.saturating_sub(DELAY_THRESHOLD).as_secs_f64();
         let loss_penalty = (LOSS_SLOPE * (self.get_loss_fraction() - LOSS_THRESHOLD)).clamp(0.0, MAX_LOSS_PENALTY);
-        (self.capacity * (self.gain - delay_penalty - loss_penalty).max(MIN_GAIN)).max(MIN_RATE)
+        let gain = if self.spare_sample_count >= GROWTH_SAMPLE_COUNT { GROWTH_GAIN } else { STEADY_GAIN };
+        (self.capacity * (gain - delay_penalty - loss_penalty).max(MIN_GAIN)).max(MIN_RATE)
     }
 
     /// Records that the scheduler released `byte_count` bytes at the pacing rate.
@@ -170,6 +173,10 @@ impl UplinkEstimator {
     }
 
     fn apply_sample(&mut self, now: Instant, sample: RateSample) {
+        // A fast enough sample ends the startup limit even if the application, not the link, set its rate.
+        if sample.rate > 2.5 * UNMEASURED_RATE {
+            self.unmeasured_allowance = None;
+        }
         let has_overflow = sample.unacknowledged_fraction > 0.1 && self.get_loss_fraction() > 0.1;
         // Any other sample only shows that the application had little to send.
         if !(sample.has_growing_delay || has_overflow || sample.send_rate > 0.85 * self.capacity) {
@@ -178,9 +185,13 @@ impl UplinkEstimator {
         self.unmeasured_allowance = None;
         let sustained_rate = self.history.add_sample(now, sample.route, sample.rate);
         let upper_quartile = self.history.get_rate(0.75).unwrap_or(INITIAL_RATE);
-        let is_growing = sustained_rate > GROWTH_THRESHOLD * upper_quartile;
+        let has_spare_capacity = sample.rate > 0.96 * sample.send_rate.max(upper_quartile)
+            && sample.delay_seconds < DELAY_THRESHOLD.as_secs_f64();
+        self.spare_sample_count = if has_spare_capacity { self.spare_sample_count.saturating_add(1) } else { 0 };
+        if self.spare_sample_count >= GROWTH_SAMPLE_COUNT {
+            self.history.raise_samples(sustained_rate);
+        }
         self.capacity = upper_quartile.max(sustained_rate);
         self.slow_routes = self.history.list_slower_routes(self.capacity / 2.0);
-        self.gain = if is_growing { GROWTH_GAIN } else { STEADY_GAIN };
     }
 }

@@ -28,6 +28,11 @@ pub struct LinkConditions {
     pub jitter: Duration,
     /// The probability that a sent datagram is lost.
     pub loss_probability: f64,
+    /// Lets a received datagram wait for those that follow it within this time. The last datagram of a burst is still
+    /// on time. It saves wakeups, and is zero because it delays the messages within a burst; set 5 ms when hundreds of
+    /// nodes saturate one machine's cores (journal/link-emulator.md).
+    #[serde(with = "humantime_serde")]
+    pub coalescing_delay: Duration,
     /// Datagrams pass only between nodes with the same value.
     pub partition: u32,
 }
@@ -42,6 +47,7 @@ impl Default for LinkConditions {
             round_trip_times: Vec::new(),
             jitter: Duration::ZERO,
             loss_probability: 0.0,
+            coalescing_delay: Duration::ZERO,
             partition: 0,
         }
     }
@@ -71,8 +77,11 @@ impl LinkConditions {
             return fail(format!("region is {}, but round_trip_times has {region_count} rows", self.region));
         }
         let round_trip_times = self.round_trip_times.iter().flatten().map(|&time| ("round_trip_times", time));
-        let mut durations =
-            round_trip_times.chain([("buffer_duration", self.buffer_duration), ("jitter", self.jitter)]);
+        let mut durations = round_trip_times.chain([
+            ("buffer_duration", self.buffer_duration),
+            ("jitter", self.jitter),
+            ("coalescing_delay", self.coalescing_delay),
+        ]);
         match durations.find(|(_, duration)| *duration > MAX_DURATION) {
             Some((name, duration)) => fail(format!("{name} has the value {duration:?}, above {MAX_DURATION:?}")),
             None => Ok(()),

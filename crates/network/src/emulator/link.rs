@@ -173,17 +173,17 @@ impl Downlink {
         if let Some((time, ..)) = self.buffered.front() {
             return Some(*time);
         }
-        let mut first_time = None;
         let mut deadline = None;
+        let mut latest_time = None;
         for ((arrival_time, _), batch) in &self.propagating {
             let time = *arrival_time + get_transmission_time(batch.segment_size, conditions.downlink_bits_per_second);
-            if time > *first_time.get_or_insert(time) + MAX_ACK_AGGREGATION {
+            if latest_time.is_some_and(|latest_time| time > latest_time) {
                 break;
             }
             deadline = Some(time);
-            if batch.payload.len() > MAX_ACK_BYTES {
-                break;
-            }
+            let ack_delay = if batch.payload.len() <= MAX_ACK_BYTES { MAX_ACK_AGGREGATION } else { Duration::ZERO };
+            let limit = time + conditions.coalescing_delay.max(ack_delay);
+            latest_time = Some(limit.min(latest_time.unwrap_or(limit)));
         }
         deadline
     }
@@ -249,6 +249,15 @@ mod tests {
         let delays = measure_delays(&build_conditions(), 1, 500);
         assert_eq!(delays.len(), 500);
         assert_eq!(delays[499], Duration::from_micros(40_000 + 50_000 + 100));
+    }
+
+    #[test]
+    fn coalescing_keeps_the_end_of_a_burst_on_time() {
+        let conditions = LinkConditions { coalescing_delay: Duration::from_millis(5), ..build_conditions() };
+        let mut delays = measure_delays(&conditions, 1, 500);
+        assert_eq!(delays[499], Duration::from_micros(40_000 + 50_000 + 100));
+        delays.dedup();
+        assert_eq!(delays.len(), 10);
     }
 
     #[test]
