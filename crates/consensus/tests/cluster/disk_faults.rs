@@ -131,17 +131,22 @@ async fn forget_new_term() -> (Cluster, usize, usize) {
     (cluster, restored_node, other_node)
 }
 
+/// Moves `restored_node` to the deposed leader's partition, then heals the network.
+async fn assert_deposed_leader_cannot_commit(cluster: &mut Cluster, restored_node: usize) {
+    cluster.run_load(Duration::from_secs(1)).await;
+    cluster.lock_world().partitions[restored_node] = 1;
+    assert_no_leader(cluster).await;
+    cluster.lock_world().partitions.fill(0);
+    cluster.wait_for_commit(0..3).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn refuse_deposed_leader_after_report_of_higher_term() {
     let (mut cluster, restored_node, other_node) = forget_new_term().await;
     // Keeps the vote floor from expiring while `other_node` is cut off.
     cluster.configs[restored_node].inquiry_timeout = Duration::from_secs(3600);
     cluster.start_nodes([restored_node, other_node]);
-    cluster.run_load(Duration::from_secs(1)).await;
-    cluster.lock_world().partitions[restored_node] = 1;
-    assert_no_leader(&mut cluster).await;
-    cluster.lock_world().partitions.fill(0);
-    cluster.wait_for_commit(0..3).await;
+    assert_deposed_leader_cannot_commit(&mut cluster, restored_node).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -150,11 +155,7 @@ async fn refuse_deposed_leader_below_witnessed_term() {
     let term = *cluster.lock_world().checker.leaders.keys().last().unwrap();
     cluster.start_nodes([restored_node, other_node]);
     cluster.get_handle(restored_node).unwrap().set_witnessed_term(term);
-    cluster.run_load(Duration::from_secs(1)).await;
-    cluster.lock_world().partitions[restored_node] = 1;
-    assert_no_leader(&mut cluster).await;
-    cluster.lock_world().partitions.fill(0);
-    cluster.wait_for_commit(0..3).await;
+    assert_deposed_leader_cannot_commit(&mut cluster, restored_node).await;
 }
 
 #[tokio::test(start_paused = true)]

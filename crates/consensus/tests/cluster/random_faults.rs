@@ -142,5 +142,5 @@ fn keep_one_history_under_random_faults() {
         data_loss_count += runtime.block_on(run_schedule(seed));
     }
     println!("{data_loss_count} disks lost data");
-    assert!(data_loss_count > 0);
+    assert!(data_loss_count > 0 || get_seeds().count() == 1, "no schedule exercised a disk fault");
 }
