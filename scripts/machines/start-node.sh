@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Runs one node of a run that found-run.sh created. It also restarts a node, with or without its data.
+set -euo pipefail
+if (($# < 4)); then
+  echo "usage: $0 RUN_DIRECTORY NODE_NUMBER DATA_DIRECTORY IP:PORT [NODE_OPTION...]" >&2
+  exit 2
+fi
+run_directory=$1 node_number=$2 data_directory=$3 address=$4
+shift 4
+
+options=(--data-dir "$data_directory" --listen "$address" --advertise "$address" --dataset "$run_directory/dataset")
+key_file=$run_directory/keys/$node_number
+if [[ -f $key_file ]]; then
+  chmod 600 "$key_file"
+  options+=(--key "$key_file")
+fi
+if ((node_number < 3)); then
+  options+=(--genesis "$run_directory/genesis.json")
+else
+  options+=(--invite "$(sed -n "$((node_number + 1))p" "$run_directory/invitations")")
+fi
+exec "${SHAPESHIFT_BINARY:-shapeshift}" node "${options[@]}" "$@"
