@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use shapeshift_data::{Dataset, DatasetManifest, Format, PrepareOptions, prepare_dataset_with_progress};
+use shapeshift_data::{DataError, Dataset, DatasetManifest, Format, PrepareOptions, prepare_dataset_with_progress};
 use shapeshift_protocol::config::RunConfig;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
@@ -39,6 +39,13 @@ impl CorpusOptions {
         PrepareOptions { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines }
     }
 
+    fn describe_paths(&self) -> String {
+        let options = [("--corpus", &self.corpus), ("--validation-corpus", &self.validation_corpus)];
+        let given_options = options.iter().filter(|(_, paths)| !paths.is_empty());
+        let descriptions: Vec<_> = given_options.map(|(name, paths)| format!("{name} {paths:?}")).collect();
+        if descriptions.is_empty() { "the built-in sample".into() } else { descriptions.join(" with ") }
+    }
+
     /// Returns whether any option was given.
     pub fn is_specified(&self) -> bool {
         self.to_prepare_options() != PrepareOptions::default()
@@ -54,7 +61,10 @@ impl CorpusOptions {
         };
         let result = prepare_dataset_with_progress(&self.to_prepare_options(), output_directory, &report_progress);
         progress_bar.finish_and_clear();
-        Ok(result?)
+        match result {
+            Err(error @ DataError::TooFewTokens { .. }) => Err(error).context(self.describe_paths()),
+            result => Ok(result?),
+        }
     }
 
     /// Prepares and opens the dataset, and widens the model's vocabulary to the tokenizer's.
@@ -67,9 +77,7 @@ impl CorpusOptions {
         dataset
             .read_training_sequences(&[0; 32], 0..1, sequence_length)
             .and_then(|_| dataset.read_validation_sequences(1, sequence_length))
-            .with_context(|| {
-                format!("--corpus {:?} is too small for sequence_length {sequence_length}", self.corpus)
-            })?;
+            .with_context(|| format!("{} is too small for sequence_length {sequence_length}", self.describe_paths()))?;
         Ok(dataset)
     }
 }

@@ -1,0 +1,262 @@
+//! Starts `shapeshift` processes in a temporary directory, and observes them.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal};
+use serde::Deserialize;
+use serde_json::Value;
+use shapeshift_node::{HistoryReader, HistoryRecord};
+use tempfile::TempDir;
+
+/// Only a hang reaches this limit, even on two busy cores.
+const TIMEOUT: Duration = Duration::from_secs(240);
+
+/// Three stages of a model that is small enough for any machine.
+const CONFIG: &str = "
+[model]
+stage_count = 3
+width = 16
+ffn_width = 32
+head_count = 2
+sequence_length = 16
+
+[training]
+batch_tokens = 256
+microbatch_sequences = 2
+";
+
+/// A temporary working directory that holds `config.toml`.
+pub struct Workspace(TempDir);
+
+/// A process with its output in a file. Dropping it kills the process.
+pub struct Process {
+    child: Child,
+    output_path: PathBuf,
+}
+
+/// An entry of `nodes.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeEntry {
+    pub identity: String,
+    pub stage_index: Option<usize>,
+    pub pid: u32,
+    pub data_dir: String,
+    pub command: Vec<String>,
+}
+
+/// Polls `get_value` until it returns something.
+#[track_caller]
+pub fn wait_for<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = get_value() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out waiting for {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    wait_for(description, || condition().then_some(()));
+}
+
+pub fn send_signal(process_id: u32, signal: Signal) {
+    let _ = rustix::process::kill_process(Pid::from_raw(process_id as i32).unwrap(), signal);
+}
+
+/// A zombie has no command line, and counts as ended.
+pub fn is_running(process_id: u32) -> bool {
+    std::fs::read(format!("/proc/{process_id}/cmdline")).is_ok_and(|command_line| !command_line.is_empty())
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        let workspace = Self(tempfile::tempdir().unwrap());
+        workspace.write_file("config.toml", CONFIG);
+        workspace
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write_file(&self, name: &str, contents: &str) {
+        let path = self.get_path(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, contents).unwrap();
+    }
+
+    pub fn read_json(&self, name: &str) -> Value {
+        serde_json::from_slice(&std::fs::read(self.get_path(name)).unwrap()).unwrap()
+    }
+
+    /// `arguments` are separated by spaces.
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_shapeshift"));
+        command.args(arguments.split_whitespace()).current_dir(self.0.path()).stdin(Stdio::null());
+        command
+    }
+
+    fn spawn_command(&self, mut command: Command) -> Process {
+        let (file, output_path): (File, _) = tempfile::NamedTempFile::new_in(self.0.path()).unwrap().keep().unwrap();
+        let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
+        Process { child, output_path }
+    }
+
+    pub fn spawn_process(&self, arguments: &str) -> Process {
+        self.spawn_command(self.build_command(arguments))
+    }
+
+    /// Starts `local` on the directory `cluster`, with the report in `report.json`.
+    pub fn spawn_local(&self, options: &str) -> Process {
+        self.spawn_process(&format!("local --data-dir cluster --config config.toml --report report.json {options}"))
+    }
+
+    /// Runs the command that `nodes.json` lists for a node.
+    pub fn restart_node(&self, node: &NodeEntry) -> Process {
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]);
+        self.spawn_command(command)
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Output {
+        self.build_command(arguments).output().unwrap()
+    }
+
+    /// Returns the standard output of a command that must succeed.
+    #[track_caller]
+    pub fn run_successfully(&self, arguments: &str) -> String {
+        let output = self.run_command(arguments);
+        assert!(output.status.success(), "`{arguments}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Asserts that a command fails with an error that contains `expected_text`.
+    #[track_caller]
+    pub fn assert_failure(&self, arguments: &str, expected_text: &str) {
+        let mut process = self.spawn_process(arguments);
+        let (exit_status, output) = (process.wait_for_exit(), process.read_output());
+        assert!(matches!(exit_status.code(), Some(1 | 2)), "`{arguments}` ended with {exit_status}: {output}");
+        assert!(output.contains(expected_text), "`{arguments}` does not mention {expected_text:?}: {output}");
+    }
+
+    /// Returns the output of `COMMAND --data-dir DIRECTORY --json`, or `None` if the command fails.
+    pub fn query_json(&self, command: &str, directory: &str) -> Option<Value> {
+        let output = self.run_command(&format!("{command} --data-dir {directory} --json"));
+        output.status.success().then(|| serde_json::from_slice(&output.stdout).unwrap())
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&self, directory: &str, condition: impl Fn(&Value) -> bool) -> Value {
+        wait_for("a matching status", || self.query_json("status", directory).filter(&condition))
+    }
+
+    /// Waits for `nodes.json` and returns its entries.
+    pub fn read_nodes(&self) -> Vec<NodeEntry> {
+        let bytes = wait_for("nodes.json", || std::fs::read(self.get_path("cluster/nodes.json")).ok());
+        serde_json::from_slice(&bytes).unwrap()
+    }
+
+    /// Returns the event history of every node of the cluster.
+    pub fn read_histories(&self) -> Vec<Vec<HistoryRecord>> {
+        let paths = std::fs::read_dir(self.get_path("cluster")).unwrap().map(|entry| entry.unwrap().path());
+        let paths = paths.map(|path| path.join("events.jsonl")).filter(|path| path.exists());
+        paths.map(|path| HistoryReader::new(&path).read_new_records()).collect()
+    }
+
+    /// Asserts that every step of `report.json` has the training loss of `reference`, which shows that each step had
+    /// the right batch and weights. The tolerance covers 8-bit traffic.
+    #[track_caller]
+    pub fn assert_matches_reference(&self, seed: u64) {
+        let report = self.read_json("report.json");
+        let options = format!("--config config.toml --seed {seed} --steps {}", report["saved_step"]);
+        self.run_successfully(&format!("reference {options} --report reference.json"));
+        let reference = self.read_json("reference.json");
+        let [losses, expected_losses] = [&report, &reference].map(|report| report["loss_curve"].as_array().unwrap());
+        assert_eq!(losses.len(), expected_losses.len());
+        for (index, (loss, expected)) in losses.iter().zip(expected_losses).enumerate() {
+            let ratio = loss.as_f64().unwrap_or(f64::NAN) / expected.as_f64().unwrap();
+            assert!((ratio - 1.0).abs() < 0.02, "step {} has loss {loss}, expected {expected}", index + 1);
+        }
+    }
+}
+
+impl Process {
+    pub fn get_id(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn read_output(&self) -> String {
+        std::fs::read_to_string(&self.output_path).unwrap_or_default()
+    }
+
+    /// Waits until the output contains `text`. Fails at once if the process ends without printing it.
+    #[track_caller]
+    pub fn wait_for_output(&mut self, text: &str) {
+        wait_until(text, || {
+            let exit_status = self.child.try_wait().unwrap();
+            let is_found = self.read_output().contains(text);
+            assert!(is_found || exit_status.is_none(), "the process ended with {exit_status:?} before {text:?}");
+            is_found
+        });
+    }
+
+    /// Returns the last step that `local` has reported as saved.
+    pub fn get_reported_step(&self) -> u64 {
+        let parse_step = |line: &str| line.strip_prefix("saved step ")?.split_once('/')?.0.parse().ok();
+        self.read_output().lines().rev().find_map(parse_step).unwrap_or(0)
+    }
+
+    #[track_caller]
+    pub fn wait_for_step(&mut self, step: u64) {
+        wait_until(&format!("step {step}"), || {
+            let exit_status = self.child.try_wait().unwrap();
+            let is_saved = self.get_reported_step() >= step;
+            assert!(is_saved || exit_status.is_none(), "local ended with {exit_status:?} before step {step}");
+            is_saved
+        });
+    }
+
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        wait_for("the process to exit", || self.child.try_wait().unwrap())
+    }
+
+    #[track_caller]
+    pub fn wait_for_success(&mut self) {
+        let exit_status = self.wait_for_exit();
+        assert!(exit_status.success(), "the process ended with {exit_status}");
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            let output = self.read_output();
+            let lines: Vec<_> = output.lines().collect();
+            eprintln!(
+                "Last output of process {}:\n{}",
+                self.get_id(),
+                lines[lines.len().saturating_sub(30)..].join("\n")
+            );
+        }
+    }
+}
+
+/// Returns the names and contents of all files under `directory`.
+pub fn snapshot_directory(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let mut paths: Vec<_> = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    let snapshot_path = |path: PathBuf| match path.is_dir() {
+        true => snapshot_directory(&path),
+        false => vec![(path.clone(), std::fs::read(path).unwrap_or_default())],
+    };
+    paths.into_iter().flat_map(snapshot_path).collect()
+}

@@ -1,0 +1,47 @@
+//! The processes of `local`: none outlives it, and `nodes.json` describes them.
+
+use rustix::process::Signal;
+
+use crate::harness::{Workspace, is_running, send_signal, wait_until};
+
+const LONG_RUN: &str = "--steps 1000000 --link 100mbit,40ms";
+
+#[test]
+fn leaves_no_process_behind() {
+    let workspace = Workspace::new();
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let mut local = workspace.spawn_local(LONG_RUN);
+        local.wait_for_output("saved step");
+        let nodes = workspace.read_nodes();
+        assert!(nodes.len() == 9 && nodes.iter().all(|node| is_running(node.pid)));
+        send_signal(nodes[4].pid, Signal::STOP);
+        send_signal(local.get_id(), signal);
+        assert!(!local.wait_for_exit().success());
+        wait_until("every node to exit", || !nodes.iter().any(|node| is_running(node.pid)));
+    }
+}
+
+#[test]
+fn killed_stage_stays_down_until_it_is_restarted_by_hand() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(LONG_RUN);
+    local.wait_for_step(2);
+    workspace.assert_failure("local --data-dir cluster", "in use by another process");
+    let mut killed_nodes = workspace.read_nodes();
+    killed_nodes.retain(|node| node.stage_index == Some(1));
+    killed_nodes.iter().for_each(|node| send_signal(node.pid, Signal::KILL));
+    let status = workspace.wait_for_status("cluster", |status| status["wait_reasons"].to_string().contains("stage 1"));
+    wait_until("nodes.json to drop the stage", || workspace.read_nodes().len() == 6);
+
+    let mut processes: Vec<_> = killed_nodes.iter().map(|node| workspace.restart_node(node)).collect();
+    local.wait_for_step(status["saved_step"].as_u64().unwrap() + 5);
+    for (node, process) in killed_nodes.iter().zip(&processes) {
+        let is_listed =
+            || workspace.read_nodes().iter().any(|it| it.identity == node.identity && it.pid == process.get_id());
+        wait_until("nodes.json to list the new process", is_listed);
+    }
+    send_signal(local.get_id(), Signal::KILL);
+    for process in &mut processes {
+        process.wait_for_exit();
+    }
+}
