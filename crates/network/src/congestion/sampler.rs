@@ -66,6 +66,7 @@ pub(super) struct RateSample {
 struct Bin {
     route: Route,
     start_time: Instant,
+    last_send_time: Instant,
     last_ack_time: Option<Instant>,
     sent_bytes: f64,
     acked_bytes: f64,
@@ -117,8 +118,9 @@ pub(super) struct RateSampler {
 
 impl RateSampler {
     pub fn record_sent(&mut self, now: Instant, path_id: u64, byte_count: u64) {
+        // An acknowledgement finds its bin by send time, so packets with the same time must share a bin.
         let has_open_bin = self.bins.back().is_some_and(|bin| {
-            now <= bin.start_time || (now - bin.start_time < MAX_BIN_DURATION && bin.sent_bytes < MAX_BIN_BYTES)
+            now <= bin.last_send_time || (now - bin.start_time < MAX_BIN_DURATION && bin.sent_bytes < MAX_BIN_BYTES)
         });
         if !has_open_bin {
             if self.bins.len() == MAX_BIN_COUNT {
@@ -127,6 +129,7 @@ impl RateSampler {
             self.bins.push_back(Bin {
                 route: Route::None,
                 start_time: now,
+                last_send_time: now,
                 last_ack_time: None,
                 sent_bytes: 0.0,
                 acked_bytes: 0.0,
@@ -135,6 +138,7 @@ impl RateSampler {
             });
         }
         if let Some(bin) = self.bins.back_mut() {
+            bin.last_send_time = bin.last_send_time.max(now);
             bin.sent_bytes += byte_count as f64;
             if byte_count >= MIN_DATA_PACKET_BYTES {
                 bin.route = bin.route.merge(Route::Path(path_id));
@@ -200,5 +204,23 @@ impl RateSampler {
             has_growing_delay: train.growing_interval_count == train.interval_count,
             unacknowledged_fraction: 1.0 - train.acked_bytes / train.sent_bytes,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_that_cross_the_bin_size_are_fully_acknowledged() {
+        let start_time = Instant::now();
+        let send_times = (0..1000).map(|index| start_time + Duration::from_millis(index / 15));
+        let end_time = start_time + Duration::from_millis(80);
+        let mut sampler = RateSampler::default();
+        send_times.clone().for_each(|time| sampler.record_sent(time, 0, 1500));
+        send_times.for_each(|time| sampler.record_ack(end_time, time, 1500, Duration::ZERO));
+        assert!(sampler.bins.iter().all(|bin| bin.acked_bytes == bin.sent_bytes));
+        let sample = sampler.take_sample(end_time).unwrap();
+        assert!((sample.rate / 22.5e6 - 1.0).abs() < 1e-6, "{sample:?}");
     }
 }
