@@ -21,6 +21,9 @@ pub struct Manifest {
     pub format_version: u32,
     /// The value of `--seed`.
     pub seed: Option<u64>,
+    /// Whether the run was created without a length, a configuration, a scenario or a corpus.
+    #[serde(default)]
+    pub is_demonstration: bool,
     /// The loopback address of every node.
     pub host: Ipv4Addr,
     pub nodes: Vec<NodeRecord>,

@@ -12,15 +12,22 @@ use rustix::process::{Pid, Signal};
 /// Set for the children of `local`. It is absent from `nodes.json`, so a command run by hand does not see it.
 const SUPERVISOR_VARIABLE: &str = "SHAPESHIFT_SUPERVISOR_PID";
 
+/// mimalloc settings for many small nodes on one machine, where zeroing a huge page for each thread's heap costs more
+/// than it saves (`journal/node-runtime.md`). A variable that the user has set takes precedence.
+const SMALL_NODE_ENVIRONMENT: [(&str, &str); 2] = [("MIMALLOC_ALLOW_THP", "0"), ("MIMALLOC_PURGE_DELAY", "10000")];
+
 /// Starts `command` with its standard error appended to `error_path`.
 ///
 /// Call this on the main thread only: Linux sends the parent-death signal when the spawning *thread* exits.
-pub fn spawn_node(command: &[String], error_path: &Path) -> anyhow::Result<Child> {
+pub fn spawn_node(command: &[String], error_path: &Path, has_small_stage: bool) -> anyhow::Result<Child> {
     let errors = OpenOptions::new().create(true).append(true).mode(0o600).open(error_path);
     let errors = errors.with_context(|| format!("cannot open {}", error_path.display()))?;
     Command::new(&command[0])
         .args(&command[1..])
         .env(SUPERVISOR_VARIABLE, std::process::id().to_string())
+        .envs(
+            SMALL_NODE_ENVIRONMENT.into_iter().filter(|(name, _)| has_small_stage && std::env::var_os(name).is_none()),
+        )
         .env_remove("SHAPESHIFT_INVITE")
         .stdin(Stdio::null())
         .stdout(Stdio::null())

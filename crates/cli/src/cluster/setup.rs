@@ -66,6 +66,10 @@ fn count_nodes(config: &RunConfig, is_counted: impl Fn(usize) -> bool) -> usize 
 }
 
 impl ClusterOptions {
+    fn is_demonstration(&self) -> bool {
+        self.run.steps.is_none() && self.run.config.is_none() && self.scenario.is_none() && !self.corpus.is_specified()
+    }
+
     fn build_config(&self, base: RunConfig, scenario: &Scenario) -> anyhow::Result<RunConfig> {
         let mut config = self.run.override_config(base)?;
         if self.run.replicas.is_none() {
@@ -115,6 +119,11 @@ impl Cluster {
             genesis,
             scenario,
         })
+    }
+
+    /// Returns whether neither this session's options nor those that created the run say what to train for how long.
+    pub fn is_demonstration(&self, options: &ClusterOptions) -> bool {
+        self.manifest.is_demonstration && options.is_demonstration()
     }
 
     pub(super) fn get_profile(&self, node_index: usize) -> &NodeProfile {
@@ -209,7 +218,8 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
         |(index, port)| NodeRecord { port, is_vetted: index < vetted_count, profile_index: index, has_departed: false };
     let nodes: Vec<_> = list_free_ports(host, first_port).take(node_count).enumerate().map(create_record).collect();
     ensure!(nodes.len() == node_count, "{host} has {} free UDP ports, but {node_count} are needed", nodes.len());
-    let manifest = Manifest { format_version: FORMAT_VERSION, seed: options.seed, host, nodes };
+    let is_demonstration = options.is_demonstration();
+    let manifest = Manifest { format_version: FORMAT_VERSION, is_demonstration, seed: options.seed, host, nodes };
 
     let create_voter = |node_index| {
         let address = manifest.get_address(node_index);

@@ -90,7 +90,7 @@ impl Supervisor {
             .display
             .show_message(&format!("Starting {node_count} nodes for {stage_count} stages in {path}{resumption}"));
         for node_index in supervisor.list_present_nodes() {
-            supervisor.nodes[node_index].start_process()?;
+            supervisor.nodes[node_index].start_process(&supervisor.cluster.genesis.config.model)?;
         }
         Ok(supervisor)
     }
@@ -103,6 +103,24 @@ impl Supervisor {
     /// Returns the latest status of the run.
     pub fn get_run_status(&self) -> Option<&Status> {
         self.run_status.as_ref()
+    }
+
+    /// Returns the training time of all sessions up to the last save.
+    fn get_training_seconds(&self) -> f64 {
+        self.save_log.steps.iter().map(|record| record.interval_seconds).sum()
+    }
+
+    /// Supervises until the last step is saved, and returns true, or until the training time reaches `time_limit`.
+    pub async fn supervise_training(&mut self, time_limit: Option<Duration>) -> anyhow::Result<bool> {
+        loop {
+            let saved_step = self.get_run_status().map_or(0, |status| status.saved_step);
+            let is_finished = |status: &Status| status.saved_step >= status.total_steps;
+            self.supervise_until(|status| is_finished(status) || status.saved_step > saved_step).await?;
+            let is_finished = self.get_run_status().is_some_and(is_finished);
+            if is_finished || time_limit.is_some_and(|limit| self.get_training_seconds() >= limit.as_secs_f64()) {
+                return Ok(is_finished);
+            }
+        }
     }
 
     /// Supervises until a node that the ledger has confirmed reports a status that satisfies `condition`.

@@ -20,6 +20,8 @@ use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
 use crate::target::find_node;
 
 const PROPOSAL_VALIDITY: Duration = Duration::from_secs(3600);
+/// Long enough for three rotations at the default interval, and short enough to end within two minutes on any machine.
+const DEMONSTRATION_TIME_LIMIT: Duration = Duration::from_secs(95);
 /// The balance of the account behind `DIR/api-key`.
 const LOCAL_DEPOSIT: u64 = 1_000_000_000;
 const SAMPLE_PROMPT: &str = "The ";
@@ -30,6 +32,10 @@ const SAMPLE_DURATION: Duration = Duration::from_secs(8);
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterOptions,
+    /// End training after this much training time, even if steps remain. [default: 95s for a run without --steps,
+    /// --config, --scenario and --corpus; otherwise none]
+    #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
+    time_limit: Option<Duration>,
     /// Stay up after the last step, rotating and serving, until SIGINT or SIGTERM.
     #[arg(long)]
     keep_running: bool,
@@ -73,7 +79,12 @@ async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> any
     if arguments.cluster.http.is_some() {
         create_api_key(supervisor).await?;
     }
-    supervisor.supervise_until(|status| status.saved_step >= status.total_steps).await?;
+    let default_limit = supervisor.cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT);
+    if !supervisor.supervise_training(arguments.time_limit.or(default_limit)).await? {
+        supervisor.display.show_message("Ending training at the time limit; a larger --steps continues it");
+        execute_action(supervisor, FounderAction::EndTraining).await?;
+        supervisor.supervise_training(None).await?;
+    }
     finish_training(supervisor, arguments).await
 }
 

@@ -1,5 +1,6 @@
 //! `shapeshift node`: runs one volunteer's node.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, StartedNode, write_json};
 use shapeshift_protocol::admission::InvitationToken;
-use shapeshift_protocol::{Input, SecretKey};
+use shapeshift_protocol::{Genesis, Input, SecretKey};
 
 use crate::cluster::exit_with_supervisor;
 use crate::data_directory::{check_unused_directory, lock_directory};
@@ -112,11 +113,20 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     if let Some(supervision) = &settings.supervision {
         exit_with_supervisor(&supervision.lock_path)?;
     }
+    let stored_genesis = genesis_path.exists().then(|| read_genesis(&genesis_path)).transpose()?;
+    let stored_invitation = settings.invitation.as_deref().and_then(|token| token.parse::<InvitationToken>().ok());
+    let stored_run_id = stored_genesis.as_ref().map(Genesis::get_run_id).or(stored_invitation.map(|it| it.run_id));
     arguments.override_settings(&mut settings)?;
     let invitation = settings.invitation.as_deref().map(str::parse::<InvitationToken>).transpose();
     let invitation = invitation.context("invalid --invite")?;
-    let stored_genesis_path = genesis_path.exists().then_some(&genesis_path);
-    let genesis = arguments.genesis.as_ref().or(stored_genesis_path).map(|path| read_genesis(path)).transpose()?;
+    let genesis = arguments.genesis.as_deref().map(read_genesis).transpose()?.or(stored_genesis);
+    let run_ids = stored_run_id.into_iter().chain(genesis.as_ref().map(Genesis::get_run_id));
+    let run_ids: BTreeSet<_> = run_ids.chain(invitation.as_ref().map(|it| it.run_id)).map(hex::encode).collect();
+    ensure!(
+        run_ids.len() <= 1,
+        "--data-dir {}, --invite and --genesis name different runs: {run_ids:?}",
+        directory.0.display()
+    );
 
     let stored_key = key_path.exists().then(|| read_key(&key_path)).transpose()?;
     let given_key = arguments.key.as_deref().map(read_key).transpose()?;

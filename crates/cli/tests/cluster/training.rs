@@ -76,6 +76,14 @@ fn resumes_after_sigkill_of_every_process() {
 }
 
 #[test]
+fn time_limit_ends_training_early() {
+    let workspace = Workspace::new();
+    workspace.spawn_local("--steps 1000000 --time-limit 500ms").wait_for_success();
+    let report = workspace.read_json("report.json");
+    assert!(report["training_seconds"].as_f64().unwrap() >= 0.5 && report["saved_step"].as_u64().unwrap() < 1_000_000);
+}
+
+#[test]
 fn exports_the_same_stage_from_running_and_stopped_replicas_and_extends_the_run() {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local("--steps 3 --rotation-interval 1h --keep-running");
