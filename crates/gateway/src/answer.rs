@@ -1,13 +1,14 @@
 //! One answer in progress: turns the backend's tokens into text, and decides when the answer is complete.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shapeshift_data::{StreamDecoder, Tokenizer};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::backend::{Backend, GeneratedToken, GenerationRequest, Outcome, Refusal};
 use crate::error::ApiError;
+use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
 use crate::stop::StopMatcher;
 
@@ -25,6 +26,7 @@ pub(crate) struct Delta {
 /// Dropping an answer ends its generation, so a client that disconnects frees the cluster's resources.
 pub(crate) struct Answer {
     backend: Arc<dyn Backend>,
+    metrics: Arc<Metrics>,
     generation_id: u64,
     tokens: UnboundedReceiver<Result<GeneratedToken, Refusal>>,
     token_timeout: Duration,
@@ -43,6 +45,7 @@ pub(crate) struct Answer {
 impl Answer {
     pub(crate) fn start_generation(
         backend: Arc<dyn Backend>,
+        metrics: Arc<Metrics>,
         generation: GenerationRequest,
         request: &CompletionRequest,
         tokenizer: Arc<Tokenizer>,
@@ -55,6 +58,7 @@ impl Answer {
             stop_tokens: generation.stop_tokens.clone(),
             tokens: backend.start_generation(generation),
             backend,
+            metrics,
             token_timeout,
             decoder: StreamDecoder::new(tokenizer, context),
             stop_matcher: StopMatcher::new(request.stop_strings.clone()),
@@ -74,6 +78,7 @@ impl Answer {
     pub(crate) async fn read_delta(&mut self) -> Result<Delta, ApiError> {
         let result = self.receive_token().await.and_then(|token| self.decode_token(token));
         self.has_failed = result.is_err();
+        self.metrics.interrupted_answers.inc_by((self.has_failed && self.token_count > 0).into());
         if result.as_ref().is_ok_and(|delta| delta.finish_reason.is_some()) {
             self.settle_charge().await?;
         }
@@ -94,6 +99,7 @@ impl Answer {
 
     async fn receive_token(&mut self) -> Result<GeneratedToken, ApiError> {
         let (token_timeout, token_count) = (self.token_timeout, self.token_count);
+        let start_time = Instant::now();
         let token = tokio::time::timeout(token_timeout, self.tokens.recv())
             .await
             .map_err(|_| {
@@ -102,6 +108,9 @@ impl Answer {
             .ok_or_else(|| {
                 ApiError::from_unavailable(format!("generation was interrupted after {token_count} tokens"))
             })??;
+        let histogram =
+            if token_count == 0 { &self.metrics.first_token_seconds } else { &self.metrics.next_token_seconds };
+        histogram.observe(start_time.elapsed().as_secs_f64());
         let version = (token.step, token.epoch);
         let expected = *self.version.get_or_insert(version);
         if version != expected {

@@ -6,7 +6,7 @@ use shapeshift_data::Tokenizer;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
 
-/// A source of tokens and run status. No method may block.
+/// A source of tokens. No method may block.
 pub trait Backend: Send + Sync + 'static {
     /// Describes the served model, or says why none can be served yet.
     fn get_model(&self) -> Result<ServedModel, Refusal>;
@@ -23,9 +23,6 @@ pub trait Backend: Send + Sync + 'static {
     /// remaining work and settles the charge. For `Outcome::Completed` the gateway withholds the end of the answer until
     /// the channel confirms that the charge is committed; an `Err`, or closing the channel, fails the request.
     fn finish_generation(&self, generation_id: u64, outcome: Outcome) -> oneshot::Receiver<Result<(), Refusal>>;
-
-    /// Returns the public run status as JSON, for the dashboard and `/metrics`. It must hold no secrets.
-    fn get_status(&self) -> serde_json::Value;
 }
 
 /// The model behind the API.

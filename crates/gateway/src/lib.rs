@@ -1,10 +1,15 @@
 //! The OpenAI-compatible HTTP API, Prometheus metrics and the dashboard.
 //!
-//! [`serve`] answers HTTP requests from a [`Backend`], which generates tokens and reports the run's status.
+//! [`serve`] answers HTTP requests from a [`Backend`], which generates tokens, and from the run's
+//! [`overview::Overview`].
 
 mod answer;
 mod backend;
+mod dashboard;
 mod error;
+mod history;
+mod metrics;
+pub mod overview;
 mod parameters;
 mod request;
 mod response;

@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use crate::answer::Answer;
 use crate::backend::{Backend, GenerationRequest, ServedModel};
 use crate::error::ApiError;
+use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
 use crate::response::Responder;
 use crate::server::GatewayConfig;
@@ -27,6 +28,7 @@ const MAX_CONCURRENT_TOKENIZATIONS: usize = 2;
 
 struct ApiState {
     backend: Arc<dyn Backend>,
+    metrics: Arc<Metrics>,
     config: GatewayConfig,
     start_time: u64,
     next_generation_id: AtomicU64,
@@ -35,9 +37,15 @@ struct ApiState {
 
 type SharedState = State<Arc<ApiState>>;
 
-pub(crate) fn create_router(backend: Arc<dyn Backend>, config: GatewayConfig) -> Router {
+pub(crate) fn create_router(
+    backend: Arc<dyn Backend>,
+    metrics: Arc<Metrics>,
+    config: GatewayConfig,
+    dashboard_router: Router,
+) -> Router {
     let state = ApiState {
         backend,
+        metrics: Arc::clone(&metrics),
         config,
         start_time: get_unix_time(),
         next_generation_id: AtomicU64::new(0),
@@ -51,7 +59,9 @@ pub(crate) fn create_router(backend: Arc<dyn Backend>, config: GatewayConfig) ->
         .route("/v1/chat/completions", route_completions(Endpoint::Chat))
         .route("/v1/models", get(list_models))
         .route("/v1/models/{*name}", get(get_model))
+        .route_layer(middleware::map_response_with_state(metrics, count_response))
         .with_state(Arc::new(state))
+        .merge(dashboard_router)
         .fallback(async |uri: Uri| {
             ApiError::new(StatusCode::NOT_FOUND, "unknown_url", format!("unknown path {}", uri.path()))
         })
@@ -59,6 +69,11 @@ pub(crate) fn create_router(backend: Arc<dyn Backend>, config: GatewayConfig) ->
             let message = format!("method {method} is not allowed on {}", uri.path());
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
         })
+}
+
+async fn count_response(State(metrics): State<Arc<Metrics>>, response: Response) -> Response {
+    metrics.responses.with_label_values(&[response.status().as_str()]).inc();
+    response
 }
 
 /// A bearer token that the backend knows.
@@ -126,8 +141,10 @@ async fn create_completion(
         seed: request.seed.unwrap_or_else(|| u64::from_le_bytes(std::array::from_fn(|index| request_id[index]))),
         stop_tokens: model.tokenizer.get_stop_tokens(),
     };
-    let (backend, tokenizer) = (Arc::clone(&state.backend), Arc::clone(&model.tokenizer));
-    let answer = Answer::start_generation(backend, generation, &request, tokenizer, state.config.token_timeout);
+    let (backend, metrics, tokenizer) =
+        (Arc::clone(&state.backend), Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
+    let answer =
+        Answer::start_generation(backend, metrics, generation, &request, tokenizer, state.config.token_timeout);
     Responder { request, request_id, model, created: get_unix_time() }.create_response(answer).await
 }
 

@@ -10,11 +10,15 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_io_timeout::TimeoutStream;
 
 use crate::backend::Backend;
+use crate::dashboard::Dashboard;
 use crate::error::ApiError;
+use crate::metrics::Metrics;
+use crate::overview::Overview;
 use crate::routes;
 
 /// Connections over a limit get a 503 response. Beyond this many at once, they are closed without one.
@@ -47,9 +51,21 @@ impl Default for GatewayConfig {
     }
 }
 
-/// Serves HTTP on `listener` until the future is dropped, which also closes every connection.
-pub async fn serve(listener: TcpListener, backend: Arc<dyn Backend>, config: GatewayConfig) {
-    let router = routes::create_router(backend, config);
+/// Serves HTTP on `listener` until the future is dropped, which also closes every connection. `overview` should be
+/// updated about once a second.
+pub async fn serve(
+    listener: TcpListener,
+    backend: Arc<dyn Backend>,
+    overview: watch::Receiver<Overview>,
+    config: GatewayConfig,
+) {
+    let metrics = Arc::new(Metrics::new());
+    let dashboard = Dashboard::new(overview, Arc::clone(&metrics));
+    let router = routes::create_router(backend, metrics, config, dashboard.create_router());
+    tokio::join!(accept_connections(listener, router, config), dashboard.record_history());
+}
+
+async fn accept_connections(listener: TcpListener, router: Router, config: GatewayConfig) {
     let refusal_router =
         Router::new().fallback(async || ApiError::from_unavailable("the gateway has too many connections"));
     let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());

@@ -153,3 +153,25 @@ async fn idempotency_key_fixes_the_request_id_and_seed_for_one_member() {
     assert_eq!(compare_requests(0, 2), [false, false, false]);
     assert_eq!(compare_requests(3, 4), [false, false, true]);
 }
+
+#[tokio::test]
+async fn metrics_and_dashboard_data_need_no_key() {
+    let server = start_server("text").await;
+    server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 3})).await;
+    server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 5})).await;
+    let metrics = read_response(server.send_request("GET /metrics", "", "").await).await.body;
+    for expected in [
+        "shapeshift_saved_step 7",
+        "shapeshift_training_loss 1.5",
+        r#"shapeshift_stage_members{stage="0",state="learner"} 1"#,
+        r#"shapeshift_api_responses_total{status="200"} 1"#,
+        r#"shapeshift_api_responses_total{status="503"} 1"#,
+        "shapeshift_interrupted_answers_total 1",
+        "shapeshift_first_token_seconds_count 2",
+        "shapeshift_next_token_seconds_count 5",
+    ] {
+        assert!(metrics.lines().any(|line| line == expected), "{expected:?} is missing from:\n{metrics}");
+    }
+    let overview = read_response(server.send_request("GET /overview.json", "", "").await).await.parse_json();
+    assert_eq!((&overview["saved_step"], &overview["history"]["training_loss"]), (&json!(7), &json!([[7, 1.5]])));
+}

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use serde_json::Value;
 use shapeshift_data::Tokenizer;
+use shapeshift_gateway::overview::{MemberOverview, MemberState, Overview, StageOverview};
 use shapeshift_gateway::{Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -59,10 +60,17 @@ impl Backend for ScriptedBackend {
         sender.send(self.settlement_refusal.clone().map_or(Ok(()), Err)).unwrap();
         receiver
     }
+}
 
-    fn get_status(&self) -> Value {
-        Value::Null
-    }
+fn create_overview() -> Overview {
+    let member = MemberOverview {
+        identity: "ab".into(),
+        state: MemberState::Learner,
+        is_coordinator: false,
+        microbatch_count: 0,
+    };
+    let stages = vec![StageOverview { is_guarded: true, quorum_size: 2, members: vec![member] }];
+    Overview { saved_step: 7, training_loss: Some(1.5), stages, ..Default::default() }
 }
 
 /// A gateway on a loopback port.
@@ -81,7 +89,12 @@ impl Server {
     pub async fn start_gateway(backend: ScriptedBackend, config: GatewayConfig) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Self { backend: Arc::new(backend), address: listener.local_addr().unwrap() };
-        tokio::spawn(shapeshift_gateway::serve(listener, server.backend.clone(), config));
+        tokio::spawn(shapeshift_gateway::serve(
+            listener,
+            server.backend.clone(),
+            watch::channel(create_overview()).1,
+            config,
+        ));
         server
     }
 

@@ -1,0 +1,87 @@
+//! The routes that need no API key: the dashboard, its data and `/metrics`.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::Serialize;
+use tokio::sync::watch;
+
+use crate::error::ApiError;
+use crate::history::History;
+use crate::metrics::Metrics;
+use crate::overview::Overview;
+
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+/// The path, content type and contents of each file of the dashboard.
+const ASSETS: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
+    ("/dashboard.css", "text/css; charset=utf-8", include_str!("../assets/dashboard.css")),
+    ("/dashboard.js", JAVASCRIPT, include_str!("../assets/dashboard.js")),
+    ("/chart.js", JAVASCRIPT, include_str!("../assets/chart.js")),
+    ("/prompt.js", JAVASCRIPT, include_str!("../assets/prompt.js")),
+];
+/// The page handles an API key, so it may load and contact only this server.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
+
+pub(crate) struct Dashboard {
+    overview: watch::Receiver<Overview>,
+    history: Mutex<History>,
+    metrics: Arc<Metrics>,
+}
+
+#[derive(Serialize)]
+struct DashboardData<'a> {
+    #[serde(flatten)]
+    overview: &'a Overview,
+    history: &'a History,
+}
+
+impl Dashboard {
+    pub(crate) fn new(overview: watch::Receiver<Overview>, metrics: Arc<Metrics>) -> Arc<Self> {
+        Arc::new(Self { overview, history: Mutex::default(), metrics })
+    }
+
+    /// Adds each overview to the history, until the sender is dropped.
+    pub(crate) async fn record_history(&self) {
+        let (mut overview, start_time) = (self.overview.clone(), Instant::now());
+        overview.mark_changed();
+        while overview.changed().await.is_ok() {
+            self.lock_history().record_overview(start_time.elapsed().as_secs_f64(), &overview.borrow());
+        }
+    }
+
+    pub(crate) fn create_router(self: &Arc<Self>) -> Router {
+        let mut router = Router::new().route("/overview.json", get(get_overview)).route("/metrics", get(get_metrics));
+        for (path, content_type, contents) in ASSETS {
+            let headers = [
+                (header::CONTENT_TYPE, content_type),
+                (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+                (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            ];
+            router = router.route(path, get((headers, contents)));
+        }
+        router.with_state(Arc::clone(self))
+    }
+
+    fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn get_overview(State(dashboard): State<Arc<Dashboard>>) -> Response {
+    let history = dashboard.lock_history();
+    let data = DashboardData { overview: &dashboard.overview.borrow(), history: &history };
+    ([(header::CACHE_CONTROL, "no-store")], Json(data)).into_response()
+}
+
+async fn get_metrics(State(dashboard): State<Arc<Dashboard>>) -> Result<Response, ApiError> {
+    let history = dashboard.lock_history();
+    let text =
+        dashboard.metrics.render_text(&dashboard.overview.borrow(), &history).map_err(ApiError::from_internal)?;
+    Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
+}

@@ -1,0 +1,138 @@
+//! The loss and throughput curves, recorded from successive overviews in bounded memory.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+
+use crate::overview::Overview;
+
+const MAX_POINT_COUNT: usize = 512;
+/// Throughput is averaged over at least this long, so that it does not depend on when overviews arrive.
+const THROUGHPUT_WINDOW_SECONDS: f64 = 10.0;
+
+/// Points of `(step, value)`. When it is full, every second point is dropped and later points are spaced as widely.
+#[derive(Default, Serialize)]
+#[serde(transparent)]
+struct Curve {
+    points: Vec<(u64, f64)>,
+    #[serde(skip)]
+    min_step_spacing: u64,
+}
+
+impl Curve {
+    /// The last point is always the newest value. It is replaced until it is far enough from the one before.
+    fn add_point(&mut self, step: u64, value: f64) {
+        if let [.., (previous_step, _), (last_step, _)] = self.points[..]
+            && last_step - previous_step < self.min_step_spacing
+        {
+            self.points.pop();
+        }
+        self.points.retain(|point| point.0 < step);
+        if self.points.len() == MAX_POINT_COUNT {
+            self.points = self.points.iter().copied().step_by(2).collect();
+            self.min_step_spacing = (step - self.points[0].0) / self.points.len() as u64;
+        }
+        self.points.push((step, value));
+    }
+}
+
+/// What this process has observed since it started.
+#[derive(Default, Serialize)]
+pub(crate) struct History {
+    training_loss: Curve,
+    validation_loss: Curve,
+    throughput: Curve,
+    /// The current rate. It falls toward zero while no step is saved.
+    pub(crate) tokens_per_second: f64,
+    /// The time since the current epoch was first observed.
+    pub(crate) epoch_age_seconds: f64,
+    /// The observation time and saved tokens of recent saves.
+    #[serde(skip)]
+    recent_saves: VecDeque<(f64, u64)>,
+    #[serde(skip)]
+    saved_tokens: Option<u64>,
+    #[serde(skip)]
+    epoch_start: (u64, f64),
+}
+
+impl History {
+    /// Records `overview`, observed `now` seconds after an arbitrary start.
+    pub(crate) fn record_overview(&mut self, now: f64, overview: &Overview) {
+        if overview.stages.is_empty() {
+            return;
+        }
+        if self.epoch_start.0 != overview.epoch {
+            self.epoch_start = (overview.epoch, now);
+        }
+        self.epoch_age_seconds = now - self.epoch_start.1;
+        if let Some(loss) = overview.training_loss {
+            self.training_loss.add_point(overview.saved_step, loss.into());
+        }
+        if let Some(validation) = overview.validation {
+            self.validation_loss.add_point(validation.step, validation.loss);
+        }
+        // The first overview does not say when its step was saved, so it cannot start a measurement.
+        let has_new_save =
+            self.saved_tokens.replace(overview.saved_tokens).is_some_and(|old| old < overview.saved_tokens);
+        if has_new_save {
+            self.recent_saves.push_back((now, overview.saved_tokens));
+            while self.recent_saves.get(1).is_some_and(|(time, _)| now - time >= THROUGHPUT_WINDOW_SECONDS) {
+                self.recent_saves.pop_front();
+            }
+        }
+        let rate = self.compute_throughput(now);
+        if let Some(rate) = rate.filter(|_| has_new_save) {
+            self.throughput.add_point(overview.saved_step, rate);
+        }
+        let is_training = !overview.is_paused && overview.saved_step < overview.total_steps;
+        self.tokens_per_second = rate.filter(|_| is_training).unwrap_or(0.0);
+    }
+
+    fn compute_throughput(&self, now: f64) -> Option<f64> {
+        let (&(first_time, first_tokens), &(last_time, last_tokens)) =
+            (self.recent_saves.front()?, self.recent_saves.back()?);
+        let duration = Some(last_time - first_time).filter(|duration| *duration > 0.0)?;
+        let save_interval = duration / (self.recent_saves.len() - 1) as f64;
+        let overdue_time = (now - last_time - save_interval).max(0.0);
+        Some(last_tokens.saturating_sub(first_tokens) as f64 / (duration + overdue_time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::overview::StageOverview;
+
+    #[test]
+    fn curve_is_bounded_and_spans_the_whole_run_evenly() {
+        let mut curve = Curve::default();
+        for step in 1..=100_000 {
+            curve.add_point(step, 0.0);
+            curve.add_point(step, 1.0);
+            assert!(curve.points.len() <= MAX_POINT_COUNT);
+        }
+        assert_eq!((curve.points[0], curve.points[curve.points.len() - 1]), ((1, 1.0), (100_000, 1.0)));
+        assert!(curve.points.windows(2).all(|pair| (1..1000).contains(&(pair[1].0 - pair[0].0))));
+    }
+
+    #[test]
+    fn throughput_is_steady_between_slow_steps_and_falls_in_a_stall() {
+        let mut history = History::default();
+        let stages = vec![StageOverview { is_guarded: true, quorum_size: 2, members: Vec::new() }];
+        let mut observe_rate = |second: u64, saved_step: u64| {
+            let overview = Overview {
+                saved_step,
+                saved_tokens: saved_step * 6000,
+                total_steps: 99,
+                stages: stages.clone(),
+                ..Default::default()
+            };
+            history.record_overview(second as f64, &overview);
+            history.tokens_per_second
+        };
+        for second in 50..300 {
+            assert_eq!(observe_rate(second, 10 + second / 60), if second < 120 { 0.0 } else { 100.0 });
+        }
+        assert_eq!(observe_rate(840, 14), 10.0);
+    }
+}

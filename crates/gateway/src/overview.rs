@@ -1,0 +1,135 @@
+//! The public state of a run. The dashboard and `/metrics` show it to anyone, so it must hold no secrets.
+
+use serde::Serialize;
+
+/// One node's view of its run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Overview {
+    /// What this node is doing or waiting for.
+    pub activity: String,
+    /// Why the run is not making progress. Empty when all is well.
+    pub wait_reasons: Vec<String>,
+    /// The last saved step.
+    pub saved_step: u64,
+    /// The tokens of all saved steps.
+    pub saved_tokens: u64,
+    /// The step at which training ends.
+    pub total_steps: u64,
+    /// Whether the founders have paused training.
+    pub is_paused: bool,
+    /// The loss of the last saved step, in nats per token.
+    pub training_loss: Option<f32>,
+    /// The latest validation result.
+    pub validation: Option<Validation>,
+    /// The epoch of the last saved version.
+    pub epoch: u64,
+    /// The epoch of the rotation in progress.
+    pub pending_epoch: Option<u64>,
+    /// The number of committed rotations.
+    pub rotation_count: u64,
+    /// The configured time between rotations.
+    pub rotation_interval_seconds: f64,
+    /// The stages, in pipeline order.
+    pub stages: Vec<StageOverview>,
+    /// The stage that limits throughput, if one does.
+    pub bottleneck: Option<Bottleneck>,
+    /// The identities that wait for their stage, next first.
+    pub join_queue: Vec<Joiner>,
+    /// The contributors with the most credit, in descending order.
+    pub contributors: Vec<Contributor>,
+    /// This node's counters.
+    pub node: NodeCounters,
+}
+
+/// A validation loss.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Validation {
+    /// The step that was evaluated.
+    pub step: u64,
+    /// The loss in nats per token.
+    pub loss: f64,
+}
+
+/// One stage and its members.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct StageOverview {
+    /// Whether only vetted identities may hold the stage.
+    pub is_guarded: bool,
+    /// The number of available replicas that a save needs.
+    pub quorum_size: usize,
+    /// The replicas and learners.
+    pub members: Vec<MemberOverview>,
+}
+
+/// A replica or a learner.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct MemberOverview {
+    /// The public key in hexadecimal.
+    pub identity: String,
+    /// Its part in the stage.
+    pub state: MemberState,
+    /// Whether it leads the ledger's consensus group.
+    pub is_coordinator: bool,
+    /// Its share of the next step.
+    pub microbatch_count: u32,
+}
+
+/// A member's part in its stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    /// A reachable replica that follows the saved version.
+    Available,
+    /// A replica that is unreachable or behind.
+    Unavailable,
+    /// A member that is fetching the stage.
+    Learner,
+}
+
+/// The stage that limits throughput.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Bottleneck {
+    /// The stage.
+    pub stage_index: usize,
+    /// The cause, as a clause.
+    pub reason: String,
+}
+
+/// An identity in the join queue.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Joiner {
+    /// The public key in hexadecimal.
+    pub identity: String,
+    /// Its stage, once that is drawn.
+    pub stage_index: Option<usize>,
+}
+
+/// A volunteer's credit.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Contributor {
+    /// The public key in hexadecimal.
+    pub identity: String,
+    /// Tokens of saved training steps.
+    pub training_tokens: u64,
+    /// Tokens of charged answers.
+    pub served_tokens: u64,
+    /// The fraction of all credited work.
+    pub share: f64,
+}
+
+/// Figures about the process that serves the overview.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct NodeCounters {
+    /// Bytes sent to peers.
+    pub uplink_bytes: u64,
+    /// Bytes received from peers.
+    pub downlink_bytes: u64,
+    /// Open peer connections.
+    pub connection_count: usize,
+    /// Messages rejected for a wrong run, epoch, step or attempt.
+    pub rejected_message_count: u64,
+    /// The largest resident set size.
+    pub peak_memory_bytes: u64,
+    /// Inference requests in progress.
+    pub request_count: usize,
+}
