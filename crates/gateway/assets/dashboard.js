@@ -35,12 +35,14 @@ function updateChildren(id, children) {
   }
 }
 
+function renderNotices(id, notices) {
+  const items = notices.map((notice) => createElement("li", {}, notice));
+  updateChildren(id, items);
+}
+
 function renderState(state, reasons) {
   Object.assign(getElement("run-state"), { textContent: state, className: reasons.length ? "badge error" : "badge" });
-  updateChildren(
-    "wait-reasons",
-    reasons.map((reason) => createElement("li", {}, reason)),
-  );
+  renderNotices("wait-reasons", reasons);
 }
 
 function describeState(overview) {
@@ -65,11 +67,11 @@ function renderTiles(overview) {
   const rate = history.tokens_per_second;
   const remainingSeconds = (((totalSteps - step) / step) * tokens) / rate;
   const hasEstimate = rate > 0 && overview.wait_reasons.length === 0;
-  const lastSaveText = step >= totalSteps && step > 0 ? "training has ended" : "no estimate";
+  const idleText = step >= totalSteps && step > 0 ? "training has ended" : "no estimate";
   renderTile(
     "throughput",
     formatInteger(rate),
-    hasEstimate ? `about ${formatDuration(remainingSeconds)} left` : lastSaveText,
+    hasEstimate ? `about ${formatDuration(remainingSeconds)} left` : idleText,
   );
   const schedule = `age ${formatDuration(history.epoch_age_seconds)} of ${formatDuration(overview.rotation_interval_seconds)}`;
   const rotation = overview.pending_epoch === null ? schedule : `rotating to epoch ${overview.pending_epoch}`;
@@ -141,6 +143,7 @@ function renderOverview(overview) {
   const { training_loss: training, validation_loss: validation, throughput } = overview.history;
   renderState(describeState(overview), overview.wait_reasons);
   getElement("activity").textContent = overview.activity && `This node: ${overview.activity}`;
+  renderNotices("warnings", overview.warnings);
   renderTiles(overview);
   drawChart(getElement("loss-chart"), { training, validation });
   drawChart(getElement("throughput-chart"), { training: throughput }, { includesZero: true });

@@ -9,6 +9,8 @@ pub struct Overview {
     pub activity: String,
     /// Why the run is not making progress. Empty when all is well.
     pub wait_reasons: Vec<String>,
+    /// What the founders should act on although the run makes progress.
+    pub warnings: Vec<String>,
     /// The last saved step.
     pub saved_step: u64,
     /// The tokens of all saved steps.

@@ -175,6 +175,13 @@ impl Ledger {
         self.admission.records.iter().filter_map(get_exposure).collect()
     }
 
+    /// Returns the identities that wait for admission, next first, each with its stage if that is drawn.
+    pub fn get_join_queue(&self) -> Vec<(PublicKey, Option<usize>)> {
+        let assigned = self.admission.queue.iter().filter_map(|member_id| self.members.get(member_id));
+        let candidates = self.admission.candidates.iter().map(|candidate| (candidate.contact.public_key, None));
+        assigned.map(|member| (member.public_key, Some(member.stage_index))).chain(candidates).collect()
+    }
+
     /// Returns the replicas of stage 0 with their addresses, available ones first.
     pub fn get_voter_contacts(&self) -> Vec<Contact> {
         let mut voters: Vec<MemberId> = self.replicas[0].iter().copied().collect();
