@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use shapeshift_data::{DataError, Dataset, DatasetManifest, Format, PrepareOptions, prepare_dataset_with_progress};
+use shapeshift_data::{
+    DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, prepare_dataset_with_progress,
+};
 use shapeshift_protocol::config::RunConfig;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
@@ -55,9 +57,14 @@ impl CorpusOptions {
     pub fn prepare_dataset(&self, output_directory: &Path) -> anyhow::Result<DatasetManifest> {
         let style = ProgressStyle::with_template("Preparing {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
         let progress_bar = ProgressBar::no_length().with_style(style);
-        let report_progress = |read_byte_count, total_byte_count| {
-            progress_bar.set_length(total_byte_count);
-            progress_bar.set_position(read_byte_count);
+        let warning = std::sync::Once::new();
+        let report_progress = |progress: Progress| {
+            progress_bar.set_length(progress.total_byte_count);
+            progress_bar.set_position(progress.read_byte_count);
+            if let Some(path) = progress.invalid_utf8_path {
+                let print_warning = || eprintln!("warning: {}: invalid UTF-8 was replaced with U+FFFD", path.display());
+                warning.call_once(|| progress_bar.suspend(print_warning));
+            }
         };
         let result = prepare_dataset_with_progress(&self.to_prepare_options(), output_directory, &report_progress);
         progress_bar.finish_and_clear();

@@ -20,7 +20,7 @@ pub use chat::ChatMessage;
 pub use dataset::{Dataset, Sequences};
 pub use error::DataError;
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
-pub use prepare::{PrepareOptions, prepare_dataset, prepare_dataset_with_progress};
+pub use prepare::{PrepareOptions, Progress, prepare_dataset, prepare_dataset_with_progress};
 pub use source::Format;
 pub use stream_decoder::StreamDecoder;
 pub use tokenizer::{Tokenizer, TokenizerConfig};

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::fs;
 use std::mem;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::sync_channel;
 use std::thread;
@@ -62,16 +63,27 @@ impl Default for PrepareOptions {
     }
 }
 
-/// Writes the token shards, the tokenizer and finally the manifest into `output_directory`.
-pub fn prepare_dataset(options: &PrepareOptions, output_directory: &Path) -> Result<DatasetManifest, DataError> {
-    prepare_dataset_with_progress(options, output_directory, &|_, _| {})
+/// The state of a preparation after a batch of records.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress<'a> {
+    /// The file bytes read so far.
+    pub read_byte_count: u64,
+    /// The size of all corpus files.
+    pub total_byte_count: u64,
+    /// A file whose invalid UTF-8 was replaced with U+FFFD, which only a Hugging Face tokenizer requires.
+    pub invalid_utf8_path: Option<&'a Path>,
 }
 
-/// Like [`prepare_dataset`], and calls `report_progress` with the file bytes read so far and in total.
+/// Writes the token shards, the tokenizer and finally the manifest into `output_directory`.
+pub fn prepare_dataset(options: &PrepareOptions, output_directory: &Path) -> Result<DatasetManifest, DataError> {
+    prepare_dataset_with_progress(options, output_directory, &|_| {})
+}
+
+/// Like [`prepare_dataset`], and calls `report_progress` after each batch of records.
 pub fn prepare_dataset_with_progress(
     options: &PrepareOptions,
     output_directory: &Path,
-    report_progress: &(dyn Fn(u64, u64) + Sync),
+    report_progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<DatasetManifest, DataError> {
     let training_files = source::list_files(&options.corpus)?;
     let validation_files = source::list_files(&options.validation_corpus)?;
@@ -86,7 +98,9 @@ pub fn prepare_dataset_with_progress(
         tokenizer: &tokenizer,
         token_width,
         read_byte_count: AtomicU64::new(0),
-        report_progress: &|byte_count| report_progress(byte_count, total_byte_count),
+        total_byte_count,
+        invalid_utf8_path: OnceLock::new(),
+        report_progress,
     };
 
     let mut training = ShardWriter::new(output_directory, token_width);
@@ -175,7 +189,9 @@ struct Encoder<'a> {
     tokenizer: &'a Tokenizer,
     token_width: usize,
     read_byte_count: AtomicU64,
-    report_progress: &'a (dyn Fn(u64) + Sync),
+    total_byte_count: u64,
+    invalid_utf8_path: OnceLock<PathBuf>,
+    report_progress: &'a (dyn Fn(Progress) + Sync),
 }
 
 impl Encoder<'_> {
@@ -192,7 +208,11 @@ impl Encoder<'_> {
                 if token_sender.send(results.into_iter().collect::<Result<_, _>>()?).is_err() {
                     break;
                 }
-                (self.report_progress)(self.read_byte_count.load(Ordering::Relaxed));
+                (self.report_progress)(Progress {
+                    read_byte_count: self.read_byte_count.load(Ordering::Relaxed),
+                    total_byte_count: self.total_byte_count,
+                    invalid_utf8_path: self.invalid_utf8_path.get().map(PathBuf::as_path),
+                });
             }
             drop(token_sender);
             writer.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))?;
@@ -252,8 +272,7 @@ impl Encoder<'_> {
             let cut_index = remainder.get(..MAX_ENCODE_BYTES).map_or(remainder.len(), reader::find_cut_index);
             let part = String::from_utf8_lossy(&remainder[..cut_index]);
             if matches!(part, Cow::Owned(_)) {
-                let (path, first_line) = (record.path.display(), record.number);
-                tracing::warn!(%path, first_line, "replaced invalid UTF-8 with U+FFFD");
+                self.invalid_utf8_path.get_or_init(|| record.path.to_owned());
             }
             let tokens = self.tokenizer.encode_text(&part, mem::take(&mut add_special_tokens));
             let tokens = tokens.map_err(|error| DataError::from_invalid_record(record.path, record.number, error))?;

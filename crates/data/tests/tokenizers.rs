@@ -3,11 +3,11 @@
 mod common;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use common::Fixture;
 use serde_json::{Value, json};
-use shapeshift_data::{ChatMessage, PrepareOptions, StreamDecoder, Tokenizer};
+use shapeshift_data::{ChatMessage, PrepareOptions, StreamDecoder, Tokenizer, prepare_dataset_with_progress};
 
 const BOS_TOKEN: u32 = 256;
 const EOS_TOKEN: u32 = 257;
@@ -68,6 +68,20 @@ fn documents_are_delimited_by_special_tokens_and_never_truncated() {
     let long_document = fixture.write_file("corpus.txt", ["a"; 50_000].join(" "));
     let expected = [&[BOS_TOKEN][..], &[260; 50_000], &[10, EOS_TOKEN]].concat();
     assert!(fixture.read_tokens(&long_document, options).unwrap() == expected);
+}
+
+#[test]
+fn replaced_invalid_utf8_is_reported() {
+    let fixture = Fixture::new();
+    let path = fixture.write_file("latin1.txt", b"caf\xe9 ".repeat(20));
+    let options =
+        PrepareOptions { corpus: vec![path.clone()], tokenizer: Some(write_tokenizer(&fixture)), ..Default::default() };
+    let reported_path = Mutex::new(None);
+    prepare_dataset_with_progress(&options, &fixture.get_path("dataset"), &|progress| {
+        *reported_path.lock().unwrap() = progress.invalid_utf8_path.map(PathBuf::from);
+    })
+    .unwrap();
+    assert_eq!(reported_path.into_inner().unwrap(), Some(path));
 }
 
 #[test]
