@@ -110,7 +110,7 @@ function renderStages({ stages, bottleneck }) {
     "stages",
     stages.map((stage, stageIndex) => createStage(stage, stageIndex, bottleneck)),
   );
-  const description = bottleneck ? `stage ${bottleneck.stage_index}, ${bottleneck.reason}` : "no stage stands out";
+  const description = bottleneck ? `stage ${bottleneck.stage_index}, ${bottleneck.reason}` : "none";
   getElement("bottleneck").textContent = `Bottleneck: ${description}.`;
 }
 

@@ -15,6 +15,7 @@ mod driver;
 mod error;
 mod handle;
 mod history;
+mod overview;
 mod resources;
 mod rolling_file;
 mod serving;

@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shapeshift_gateway::overview::Overview;
 use shapeshift_gateway::{Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
 use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
 use shapeshift_protocol::serving::{self, Payer, Sampling, ServingError, ServingRequest, ServingResponse};
@@ -13,7 +15,9 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Inference;
+use crate::driver::Driver;
 use crate::error::NodeError;
+use crate::overview::create_overview;
 
 /// The name under which the run's model is listed.
 const MODEL_NAME: &str = "shapeshift";
@@ -29,16 +33,9 @@ type Ending = (Outcome, oneshot::Sender<Result<(), Refusal>>);
 
 struct ClusterBackend {
     inference: Arc<Inference>,
-    snapshot: watch::Receiver<Snapshot>,
-    endings: Mutex<HashMap<u64, oneshot::Sender<Ending>>>,
-}
-
-/// What the gateway reads without waiting for the event loop.
-#[derive(Default)]
-struct Snapshot {
-    status: serde_json::Value,
     /// Until the ledger names this process, it may be too old to hold a valid key.
-    is_registered: bool,
+    is_registered: AtomicBool,
+    endings: Mutex<HashMap<u64, oneshot::Sender<Ending>>>,
 }
 
 impl Inference {
@@ -64,18 +61,25 @@ impl Inference {
     }
 
     async fn serve_http(self: Arc<Self>, listener: TcpListener) {
-        let (sender, snapshot) = watch::channel(Snapshot::default());
-        let backend = Arc::new(ClusterBackend { inference: self.clone(), snapshot, endings: Mutex::default() });
+        let (sender, overview) = watch::channel(Overview::default());
+        let backend = Arc::new(ClusterBackend {
+            inference: self.clone(),
+            is_registered: AtomicBool::new(false),
+            endings: Mutex::default(),
+        });
+        let read_state = |driver: &mut Driver| {
+            let status = driver.get_status();
+            (status.status.is_registered, create_overview(status, driver.node.get_ledger()))
+        };
         let refresh_snapshot = async {
-            while let Ok(status) = self.handle.call_driver(|driver| driver.node.get_status()).await {
-                let is_registered = status.is_registered;
-                sender
-                    .send_replace(Snapshot { status: serde_json::to_value(status).unwrap_or_default(), is_registered });
+            while let Ok((is_registered, overview)) = self.handle.call_driver(read_state).await {
+                backend.is_registered.store(is_registered, Ordering::Relaxed);
+                sender.send_replace(overview);
                 tokio::time::sleep(SNAPSHOT_INTERVAL).await;
             }
         };
         tokio::select! {
-            _ = shapeshift_gateway::serve(listener, backend, GatewayConfig::default()) => {}
+            () = shapeshift_gateway::serve(listener, backend.clone(), overview, GatewayConfig::default()) => {}
             () = refresh_snapshot => {}
         }
     }
@@ -142,7 +146,7 @@ impl Backend for ClusterBackend {
     fn authenticate(&self, api_key: &str) -> Result<(), Refusal> {
         match self.inference.keys.lock().contains_key(&KeyHash::from_api_key(api_key)) {
             true => Ok(()),
-            false if self.snapshot.borrow().is_registered => Err(Refusal::InvalidApiKey),
+            false if self.is_registered.load(Ordering::Relaxed) => Err(Refusal::InvalidApiKey),
             false => Err(convert_error(ServingError::NotGateway)),
         }
     }
@@ -160,10 +164,6 @@ impl Backend for ClusterBackend {
             let _ = ending.send((outcome, sender));
         }
         confirmation
-    }
-
-    fn get_status(&self) -> serde_json::Value {
-        self.snapshot.borrow().status.clone()
     }
 }
 
