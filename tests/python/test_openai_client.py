@@ -13,6 +13,9 @@ from prometheus_client.parser import text_string_to_metric_families
 STEP_COUNT = 60
 MODEL = "shapeshift"
 
+# The client marks the completions endpoint as deprecated, but it is the natural one for a base model.
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
