@@ -22,6 +22,7 @@ const STEADY_GAIN: f64 = 1.1;
 const GROWTH_GAIN: f64 = 1.5;
 /// The number of consecutive samples with spare capacity that select `GROWTH_GAIN`.
 const GROWTH_SAMPLE_COUNT: u32 = 2;
+const MIN_UNCONGESTED_FRACTION: f64 = 0.95;
 const MIN_GAIN: f64 = 0.2;
 /// The queueing delay above which the gain falls, by `DELAY_SLOPE` per second of delay.
 const DELAY_THRESHOLD: Duration = Duration::from_millis(10);
@@ -178,12 +179,15 @@ impl UplinkEstimator {
             self.unmeasured_allowance = None;
         }
         let has_overflow = sample.unacknowledged_fraction > 0.1 && self.get_loss_fraction() > 0.1;
+        let is_congested = sample.has_growing_delay || has_overflow;
         // Any other sample only shows that the application had little to send.
-        if !(sample.has_growing_delay || has_overflow || sample.send_rate > 0.85 * self.capacity) {
+        if !is_congested && sample.send_rate < 0.85 * self.capacity {
             return;
         }
         self.unmeasured_allowance = None;
-        let sustained_rate = self.history.add_sample(now, sample.route, sample.rate);
+        // Without congestion, a low sample is most likely a descheduled process, so it has a limited effect.
+        let rate = if is_congested { sample.rate } else { sample.rate.max(MIN_UNCONGESTED_FRACTION * self.capacity) };
+        let sustained_rate = self.history.add_sample(now, sample.route, rate);
         let upper_quartile = self.history.get_rate(0.75).unwrap_or(INITIAL_RATE);
         let has_spare_capacity = sample.rate > 0.96 * sample.send_rate.max(upper_quartile)
             && sample.delay_seconds < DELAY_THRESHOLD.as_secs_f64();
