@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use shapeshift_protocol::admission::FounderAction;
 use shapeshift_protocol::{Event, Input, SecretKey};
 use shapeshift_storage::MemoryFileSystem;
 
@@ -30,9 +31,11 @@ enum Fault {
     FullDisk,
     Leave,
     Join,
+    /// The founders pause, resume or extend the run, which invalidates unsaved work.
+    ScheduleChange,
 }
 
-const FAULT_WEIGHTS: [(Fault, u32); 13] = [
+const FAULT_WEIGHTS: [(Fault, u32); 14] = [
     (Fault::Kill, 4),
     (Fault::PowerLoss, 6),
     (Fault::StagePowerLoss, 2),
@@ -46,6 +49,7 @@ const FAULT_WEIGHTS: [(Fault, u32); 13] = [
     (Fault::FullDisk, 2),
     (Fault::Leave, 1),
     (Fault::Join, 3),
+    (Fault::ScheduleChange, 2),
 ];
 
 pub(crate) enum Repair {
@@ -142,12 +146,26 @@ impl World {
                 self.add_machine(secret_key);
             }
             Fault::Join => {}
+            Fault::ScheduleChange => {
+                let ledger = &self.consensus.ledger;
+                let action = match (ledger.is_paused, self.rng.random()) {
+                    (true, _) => FounderAction::Resume,
+                    (false, true) => FounderAction::Pause,
+                    (false, false) => FounderAction::Extend { total_steps: ledger.total_steps + 3 },
+                };
+                self.submit_proposal(index, action);
+            }
         }
         for victim in victims {
             let max_duration_ms = if self.rng.random_bool(0.2) { 12_000 } else { 2500 };
             let duration = draw_milliseconds(&mut self.rng, 10..max_duration_ms);
             self.schedule(duration, Timer::Repair(Repair::Machine(victim)));
         }
+    }
+
+    fn submit_proposal(&mut self, index: MachineIndex, action: FounderAction) {
+        let proposal = self.scenario.sign_proposal(action, self.rng.random());
+        self.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
     }
 
     /// Two holders tolerate one lost disk, so a stage gets the next such fault only after it has recovered.
@@ -200,6 +218,11 @@ impl World {
             self.faults.next_fault_time = self.now + FORMATION_JOIN_INTERVAL;
             let secret_key = SecretKey::from_bytes(self.rng.random());
             self.add_machine(secret_key);
+        }
+        if let Some(leader) =
+            self.consensus.leader.filter(|_| self.consensus.ledger.is_paused && self.rng.random_bool(0.02))
+        {
+            self.submit_proposal(leader, FounderAction::Resume);
         }
         self.revive_excess_machines();
         (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use shapeshift_protocol::Message;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::replica::{SeedMessage, StepBody, StepMessage, TensorKind};
+use shapeshift_protocol::serving::ServingResponse;
 
 use crate::machine::MachineIndex;
 use crate::world::World;
@@ -21,6 +22,8 @@ pub enum PlantedBug {
     AcceptOldEpoch,
     /// A stage's gradient goes to a member of another stage.
     SendStateToOtherStage,
+    /// An answer names the step before the one that computed it.
+    MislabelAnswer,
     /// Seeds are not delivered to the stage before their boundary.
     LoseSeeds,
 }
@@ -34,6 +37,14 @@ pub(crate) struct Saboteur {
 impl Saboteur {
     pub fn new(bug: Option<PlantedBug>) -> Self {
         Self { bug, activations: BTreeMap::new() }
+    }
+
+    pub fn alter_response(&self, mut response: ServingResponse) -> ServingResponse {
+        if let (Some(PlantedBug::MislabelAnswer), ServingResponse::Tokens { position, .. }) = (self.bug, &mut response)
+        {
+            position.step = position.step.saturating_sub(1);
+        }
+        response
     }
 
     pub fn alter_storage_request(&self, mut request: StorageRequest) -> StorageRequest {

@@ -8,11 +8,12 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use shapeshift_data::Dataset;
 use shapeshift_model::{CodecConfig, ModelConfig};
-use shapeshift_protocol::admission::InvitationToken;
+use shapeshift_protocol::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
 
 pub(crate) const VOTER_COUNT: usize = 3;
+pub(crate) const SEQUENCE_LENGTH: usize = 8;
 pub(crate) const VOCABULARY_SIZE: u32 = 16;
 /// Far beyond the end of any simulation.
 pub(crate) const EXPIRY_SECONDS: u64 = 86_400;
@@ -42,13 +43,13 @@ impl Scenario {
             width: 8,
             ffn_width: 8,
             head_count: 2,
-            sequence_length: 4,
+            sequence_length: SEQUENCE_LENGTH,
             vocabulary_size: VOCABULARY_SIZE as usize,
             ..ModelConfig::default()
         };
         // Without quantization, a checker can compare every update with the exact one.
         let mut config = RunConfig { model, codec: CodecConfig::UNCOMPRESSED, ..RunConfig::default() };
-        config.training.batch_tokens = 4 * rng.random_range(2..=7);
+        config.training.batch_tokens = SEQUENCE_LENGTH * rng.random_range(2..=7);
         config.training.microbatch_sequences = rng.random_range(1..=2);
         config.training.max_unsaved_steps = rng.random_range(1..=3);
         config.training.steps = if rng.random_bool(0.15) { rng.random_range(1..20) } else { 400 };
@@ -78,6 +79,14 @@ impl Scenario {
             fault_phase_duration: draw_milliseconds(rng, 6000..25_000),
             mean_fault_gap_ms: rng.random_range(500..6000),
         }
+    }
+
+    pub fn sign_proposal(&self, action: FounderAction, id: [u8; 16]) -> Proposal {
+        let mut proposal = Proposal::new(&self.genesis, ProposalTerms { id, expires_at: EXPIRY_SECONDS, action });
+        for founder in &self.founders[..2] {
+            proposal.sign(&self.genesis, founder).expect("the key is a founder's");
+        }
+        proposal
     }
 
     /// A vetted invitation, which is valid for every stage.

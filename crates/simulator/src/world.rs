@@ -302,6 +302,9 @@ impl World {
                     self.check_event(index, &event);
                     self.trigger_fault(index, &event);
                 }
+                Output::Serving { request_id, response } => {
+                    self.check_response(index, request_id, self.saboteur.alter_response(response));
+                }
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
                 Output::Exit(reason) => {
                     self.report_violation(Promise::Progress, format!("machine {index} exited: {reason}"))

@@ -10,7 +10,13 @@ fn keep_every_promise_on_a_thousand_seeds() {
         [],
         "replay with `cargo run -p shapeshift-simulator --example simulate -- --trace --first-seed N`"
     );
-    let counts = [totals.rotation_count, totals.fault_count, totals.catch_up_count, totals.saved_step_count];
+    let counts = [
+        totals.rotation_count,
+        totals.fault_count,
+        totals.catch_up_count,
+        totals.saved_step_count,
+        totals.answer_count,
+    ];
     assert!(counts.iter().all(|count| *count > 1000) && totals.abort_count > 0, "too little happened: {totals:?}");
 }
 
@@ -28,6 +34,7 @@ fn catch_each_planted_bug() {
         (PlantedBug::DuplicateMicrobatch, Promise::Consistency),
         (PlantedBug::AcceptOldEpoch, Promise::Consistency),
         (PlantedBug::SendStateToOtherStage, Promise::Confinement),
+        (PlantedBug::MislabelAnswer, Promise::Inference),
         (PlantedBug::LoseSeeds, Promise::Progress),
     ];
     for (bug, expected_promise) in cases {

@@ -3,6 +3,7 @@
 mod confinement;
 mod consistency;
 mod durability;
+mod inference;
 mod progress;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use shapeshift_protocol::ledger::{Command, Refusal};
 use shapeshift_protocol::version::Position;
 
 use self::confinement::Exposure;
+use self::inference::Clients;
 use self::progress::LivenessGoal;
 use crate::machine::MachineIndex;
 use crate::world::World;
@@ -47,6 +49,7 @@ pub(crate) struct Checkers {
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     exposure: Exposure,
+    clients: Clients,
     liveness_goal: Option<LivenessGoal>,
 }
 
@@ -57,6 +60,7 @@ impl World {
 
     pub(crate) fn advance_checkers(&mut self) {
         self.record_recovered_disks();
+        self.send_random_request();
         self.check_progress();
     }
 
