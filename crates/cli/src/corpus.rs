@@ -48,6 +48,11 @@ impl CorpusOptions {
         if descriptions.is_empty() { "the built-in sample".into() } else { descriptions.join(" with ") }
     }
 
+    /// Returns the options with `tokenizer` as the default of `--tokenizer`.
+    pub fn with_default_tokenizer(&self, tokenizer: Option<PathBuf>) -> Self {
+        Self { tokenizer: self.tokenizer.clone().or(tokenizer), ..self.clone() }
+    }
+
     /// Returns whether any option was given.
     pub fn is_specified(&self) -> bool {
         self.to_prepare_options() != PrepareOptions::default()

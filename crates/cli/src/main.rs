@@ -5,6 +5,7 @@ mod commands;
 mod corpus;
 mod data_directory;
 mod founder;
+mod import;
 mod inference;
 mod logging;
 mod progress;

@@ -1,54 +1,26 @@
 //! Replicas of stage 0 fetch the dataset's files from each other and verify them against the genesis.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize};
 use shapeshift_data::{Dataset, DatasetManifest};
-use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::status::DownloadProgress;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::error::NodeError;
+use crate::file_transfer::{CHUNK_TIMEOUT, FileChannel, FileMessage, RETRY_DELAY, read_chunk};
 
-const CHUNK_BYTES: usize = 256 << 10;
-/// Requests in flight: twice the bandwidth-delay product of 100 Mbit/s and 80 ms.
-const WINDOW_CHUNK_COUNT: usize = 8;
 const MAX_MANIFEST_BYTES: u64 = 64 << 20;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum DatasetMessage {
-    Request {
-        name: String,
-        offset: u64,
-    },
-    /// A chunk shorter than `CHUNK_BYTES` ends the file.
-    Chunk {
-        name: String,
-        offset: u64,
-        bytes: Bytes,
-    },
-    Unavailable,
-}
 
 /// Obtains the dataset, then serves it.
 pub(crate) struct DatasetExchange {
     pub directory: PathBuf,
     pub digest: [u8; 32],
-    /// The other members of stage 0. Nobody else receives tokens.
-    pub peers: watch::Receiver<BTreeSet<PublicKey>>,
-    pub incoming: mpsc::Receiver<(PublicKey, DatasetMessage)>,
-    pub send_message: Box<dyn Fn(PublicKey, DatasetMessage) + Send + Sync>,
+    /// Its peers are the other members of stage 0. Nobody else receives tokens.
+    pub channel: FileChannel,
     pub progress: watch::Sender<Option<DownloadProgress>>,
 }
 
@@ -89,7 +61,7 @@ impl DatasetExchange {
 
     async fn fetch_missing_files(&mut self) -> Result<(), NodeError> {
         let manifest = loop {
-            let bytes = self.fetch_file(DatasetManifest::FILE_NAME, MAX_MANIFEST_BYTES, |_| {}).await;
+            let bytes = self.channel.fetch_file(DatasetManifest::FILE_NAME, MAX_MANIFEST_BYTES, |_| {}).await;
             match serde_json::from_slice::<DatasetManifest>(&bytes) {
                 Ok(manifest) if manifest.get_digest() == self.digest => break manifest,
                 _ => tokio::time::sleep(RETRY_DELAY).await,
@@ -108,7 +80,7 @@ impl DatasetExchange {
                 let remaining_seconds = Some(start_time.elapsed().as_secs_f64() * remaining_ratio);
                 progress.send_replace(Some(DownloadProgress { received_bytes, total_bytes, remaining_seconds }));
             };
-            let contents = self.fetch_file(&file.name, file.byte_count, report_progress).await;
+            let contents = self.channel.fetch_file(&file.name, file.byte_count, report_progress).await;
             stored_bytes += file.byte_count;
             let directory = self.directory.clone();
             run_blocking(move || file.store(&directory, &contents)).await?;
@@ -117,77 +89,30 @@ impl DatasetExchange {
         Ok(run_blocking(move || manifest.write(&directory)).await?)
     }
 
-    /// Returns at most one chunk more than `max_bytes`. When a source fails, a random one continues the file.
-    async fn fetch_file(&mut self, name: &str, max_bytes: u64, report_progress: impl Fn(u64)) -> Vec<u8> {
-        let mut contents = Vec::new();
-        loop {
-            let source = self.peers.borrow().iter().copied().choose(&mut rand::rng());
-            let mut next_offset = contents.len();
-            while let Some(source) = source {
-                while next_offset < contents.len() + WINDOW_CHUNK_COUNT * CHUNK_BYTES && next_offset as u64 <= max_bytes
-                {
-                    (self.send_message)(
-                        source,
-                        DatasetMessage::Request { name: name.into(), offset: next_offset as u64 },
-                    );
-                    next_offset += CHUNK_BYTES;
-                }
-                let Some(chunk) = self.receive_chunk(source, name, contents.len() as u64).await else { break };
-                contents.extend_from_slice(&chunk);
-                report_progress(contents.len() as u64);
-                if chunk.len() < CHUNK_BYTES || contents.len() as u64 > max_bytes {
-                    return contents;
-                }
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-    }
-
-    async fn receive_chunk(&mut self, source: PublicKey, expected_name: &str, expected_offset: u64) -> Option<Bytes> {
-        let deadline = Instant::now() + CHUNK_TIMEOUT;
-        loop {
-            match tokio::time::timeout_at(deadline, self.incoming.recv()).await.ok()?? {
-                (peer, DatasetMessage::Request { .. }) => (self.send_message)(peer, DatasetMessage::Unavailable),
-                (peer, _) if peer != source => {}
-                (_, DatasetMessage::Unavailable) => return None,
-                (_, DatasetMessage::Chunk { name, offset, bytes }) => {
-                    if name == expected_name && offset == expected_offset {
-                        return (bytes.len() <= CHUNK_BYTES).then_some(bytes);
-                    }
-                }
-            }
-        }
-    }
-
     /// Answers the requests of stage 0's members for the files of `dataset`.
     pub async fn serve_dataset(mut self, dataset: &Dataset) {
         let files = dataset.get_manifest().map(DatasetManifest::list_files).unwrap_or_default();
         let names: BTreeSet<_> =
             files.into_iter().map(|file| file.name).chain([DatasetManifest::FILE_NAME.to_owned()]).collect();
-        while let Some((peer, message)) = self.incoming.recv().await {
-            let DatasetMessage::Request { name, offset } = message else { continue };
-            let mut reply = DatasetMessage::Unavailable;
-            if names.contains(&name) && self.peers.borrow().contains(&peer) {
+        while let Some((peer, message)) = self.channel.incoming.recv().await {
+            let FileMessage::Request { name, offset } = message else { continue };
+            let mut reply = FileMessage::Unavailable;
+            if names.contains(&name) && self.channel.peers.borrow().contains(&peer) {
                 let path = self.directory.join(&name);
                 if let Ok(bytes) = run_blocking(move || read_chunk(&path, offset)).await {
-                    reply = DatasetMessage::Chunk { name, offset, bytes };
+                    reply = FileMessage::Chunk { name, offset, bytes };
                 }
             }
-            (self.send_message)(peer, reply);
+            (self.channel.send_message)(peer, reply);
         }
     }
-}
-
-fn read_chunk(path: &Path, offset: u64) -> std::io::Result<Bytes> {
-    let file = File::open(path)?;
-    let mut chunk = vec![0; file.metadata()?.len().saturating_sub(offset).min(CHUNK_BYTES as u64) as usize];
-    file.read_exact_at(&mut chunk, offset)?;
-    Ok(chunk.into())
 }
 
 #[cfg(test)]
 mod tests {
     use shapeshift_data::{PrepareOptions, prepare_dataset};
+    use shapeshift_protocol::identity::PublicKey;
+    use tokio::sync::mpsc;
 
     use super::*;
 
@@ -204,9 +129,11 @@ mod tests {
         .map(|(name, key, peers, incoming, outgoing)| DatasetExchange {
             directory: root.join(name),
             digest,
-            peers: watch::channel(peers).1,
-            incoming,
-            send_message: Box::new(move |_, message| drop(outgoing.try_send((key, message)))),
+            channel: FileChannel {
+                peers: watch::channel(peers).1,
+                incoming,
+                send_message: Box::new(move |_, message| drop(outgoing.try_send((key, message)))),
+            },
             progress: watch::channel(None).0,
         })
     }
@@ -237,8 +164,8 @@ mod tests {
             std::fs::write(root.path().join("other"), "private").unwrap();
             let [server, mut client] = connect_exchanges(root.path(), peers);
             start_server(server);
-            (client.send_message)(KEYS[0], DatasetMessage::Request { name: name.into(), offset: 0 });
-            assert!(matches!(client.incoming.recv().await, Some((_, DatasetMessage::Unavailable))));
+            (client.channel.send_message)(KEYS[0], FileMessage::Request { name: name.into(), offset: 0 });
+            assert!(matches!(client.channel.incoming.recv().await, Some((_, FileMessage::Unavailable))));
         }
     }
 }

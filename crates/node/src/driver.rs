@@ -175,7 +175,9 @@ impl Driver {
 
     fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
         tracing::info!(stage_index, "admitted");
-        if let Some(seed) = self.settings.supervision.as_ref().and_then(|supervision| supervision.seed) {
+        if !genesis.config.imported_digests.is_empty() {
+            crate::import::start_import(self, genesis.clone(), stage_index);
+        } else if let Some(seed) = self.settings.supervision.as_ref().and_then(|supervision| supervision.seed) {
             self.handle_input(Input::InitialWeights(InitialWeights::Seed(Seed::derive_stage_seed(seed, stage_index))));
         }
         if stage_index == 0 {

@@ -13,8 +13,10 @@ mod directory;
 mod disk;
 mod driver;
 mod error;
+mod file_transfer;
 mod handle;
 mod history;
+mod import;
 mod overview;
 mod resources;
 mod rolling_file;
@@ -30,6 +32,7 @@ pub use directory::{NodeDirectory, create_private_directory, read_json, write_js
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeMetrics, NodeStatus};
 pub use history::{HistoryReader, HistoryRecord, get_unix_seconds};
+pub use import::get_stage_file_name;
 pub use resources::get_peak_memory_bytes;
 pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};

@@ -32,6 +32,8 @@ pub struct NodeSettings {
     pub http: Option<SocketAddr>,
     /// A prepared dataset that the node only reads. `None` makes a replica of stage 0 fetch its own copy.
     pub dataset_directory: Option<PathBuf>,
+    /// The output of `shapeshift import`, from which this node sends each member its stage.
+    pub import_directory: Option<PathBuf>,
     /// What the node may use of its machine.
     pub limits: Limits,
     /// Set by `local` for the nodes of its cluster.

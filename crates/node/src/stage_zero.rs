@@ -15,6 +15,7 @@ use crate::consensus::start_consensus;
 use crate::dataset::{DatasetExchange, open_dataset, run_blocking};
 use crate::driver::Driver;
 use crate::error::NodeError;
+use crate::file_transfer::FileChannel;
 use crate::transport::StageZeroRoutes;
 
 const DATASET_QUEUE_CAPACITY: usize = 256;
@@ -43,9 +44,11 @@ impl StageZero {
         let mut exchange = DatasetExchange {
             directory: given_directory.clone().unwrap_or_else(|| driver.directory.get_dataset_path()),
             digest,
-            peers: peer_receiver,
-            incoming,
-            send_message: Box::new(move |peer, message| transport.send_dataset_message(peer, &message)),
+            channel: FileChannel {
+                peers: peer_receiver,
+                incoming,
+                send_message: Box::new(move |peer, message| transport.send_dataset_message(peer, &message)),
+            },
             progress,
         };
         let (inference, config) = (driver.inference.clone(), genesis.config.clone());

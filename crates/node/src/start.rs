@@ -68,7 +68,7 @@ impl StartedNode {
 
         let (network, incoming) = Network::bind(network_config).await?;
         let addresses = network.get_local_addresses();
-        let transport = Transport { network, stage_zero_routes: Arc::default() };
+        let transport = Transport { network, stage_zero_routes: Arc::default(), import_route: Arc::default() };
         let (message_sender, messages) = mpsc::channel(MESSAGE_QUEUE_CAPACITY);
         let (command_sender, commands) = mpsc::unbounded_channel();
         let handle = NodeHandle(command_sender);

@@ -1,4 +1,4 @@
-//! Carries three kinds of messages over one network: the protocol's, consensus's and the dataset exchange's.
+//! Carries the messages of the protocol, of consensus, and of the dataset and import exchanges over one network.
 //!
 //! A protocol message starts with its variant index, which is below 0x80, so it needs no tag and no further copy.
 
@@ -12,23 +12,25 @@ use shapeshift_protocol::io::{self, Input, LinkState};
 use shapeshift_protocol::message::Message;
 use tokio::sync::{mpsc, watch};
 
-use crate::dataset::DatasetMessage;
+use crate::file_transfer::FileMessage;
 
 const CONSENSUS_TAG: u8 = 0xc0;
 const DATASET_TAG: u8 = 0xc1;
+const IMPORT_TAG: u8 = 0xc2;
 
 /// The receivers of the messages that only members of stage 0 handle.
 pub(crate) struct StageZeroRoutes {
     pub peers: watch::Receiver<BTreeSet<PublicKey>>,
     /// Weak, because consensus holds a `Transport`.
     pub consensus: watch::Receiver<Weak<Consensus>>,
-    pub dataset_messages: mpsc::Sender<(PublicKey, DatasetMessage)>,
+    pub dataset_messages: mpsc::Sender<(PublicKey, FileMessage)>,
 }
 
 #[derive(Clone)]
 pub(crate) struct Transport {
     pub network: Network,
     pub stage_zero_routes: Arc<OnceLock<StageZeroRoutes>>,
+    pub import_route: Arc<OnceLock<mpsc::Sender<(PublicKey, FileMessage)>>>,
 }
 
 impl Transport {
@@ -46,8 +48,16 @@ impl Transport {
         self.network.send(peer.0, Priority::Control, [&[CONSENSUS_TAG], bytes].concat().into());
     }
 
-    pub fn send_dataset_message(&self, peer: PublicKey, message: &DatasetMessage) {
-        if let Ok(bytes) = postcard::to_extend(message, vec![DATASET_TAG]) {
+    pub fn send_dataset_message(&self, peer: PublicKey, message: &FileMessage) {
+        self.send_file_message(peer, DATASET_TAG, message);
+    }
+
+    pub fn send_import_message(&self, peer: PublicKey, message: &FileMessage) {
+        self.send_file_message(peer, IMPORT_TAG, message);
+    }
+
+    fn send_file_message(&self, peer: PublicKey, tag: u8, message: &FileMessage) {
+        if let Ok(bytes) = postcard::to_extend(message, vec![tag]) {
             self.network.send(peer.0, Priority::Bulk, bytes.into());
         }
     }
@@ -67,6 +77,13 @@ impl Transport {
                 (Some(&DATASET_TAG), Some(routes)) => {
                     if let Ok(message) = postcard::from_bytes(&message.bytes[1..]) {
                         let _ = routes.dataset_messages.try_send((peer, message));
+                    }
+                }
+                (Some(&IMPORT_TAG), _) => {
+                    if let Some((route, message)) =
+                        self.import_route.get().zip(postcard::from_bytes(&message.bytes[1..]).ok())
+                    {
+                        let _ = route.try_send((peer, message));
                     }
                 }
                 // This node has not learned yet that it is a member of stage 0. The sender retries.

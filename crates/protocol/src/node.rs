@@ -127,6 +127,12 @@ impl Node {
         self.participant.as_ref()?.get_saved_state()
     }
 
+    /// The stage that a verified certificate assigns to the active member `peer`. If the certificate is not known yet,
+    /// it is requested.
+    pub fn verify_peer_stage(&mut self, peer: &PublicKey) -> Option<usize> {
+        self.participant.as_ref()?.verify_peer_stage(&mut self.environment, peer)
+    }
+
     pub fn get_status(&self) -> Status {
         let status = self.participant.as_ref().map(|participant| participant.get_status(&self.environment));
         let status = status.or_else(|| self.applicant.as_ref().map(|(applicant, _)| applicant.get_status()));

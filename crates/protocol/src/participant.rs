@@ -112,6 +112,15 @@ impl Participant {
         Some((version, self.replica.find_state(version)?))
     }
 
+    pub fn verify_peer_stage(&self, environment: &mut Environment, peer: &PublicKey) -> Option<usize> {
+        let context = &mut self.process.get_context(environment);
+        let ledger = context.ledger;
+        context.request_certificate(
+            ledger.find_member_id(peer).filter(|member_id| ledger.admission.is_active(*member_id))?,
+        );
+        context.environment.gate.get_certified_stage(ledger, peer)
+    }
+
     pub fn handle(&mut self, environment: &mut Environment, input: Input) {
         if self.has_exited {
             return;

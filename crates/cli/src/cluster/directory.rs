@@ -66,6 +66,11 @@ impl ClusterDirectory {
         self.0.join("dataset")
     }
 
+    /// The stages of an imported model.
+    pub fn get_import_path(&self) -> PathBuf {
+        self.0.join("import")
+    }
+
     /// The running nodes.
     pub fn get_node_list_path(&self) -> PathBuf {
         self.0.join("nodes.json")

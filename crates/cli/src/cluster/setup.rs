@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
 use shapeshift_data::Dataset;
+use shapeshift_model::ModelConfig;
 use shapeshift_network::{format_emulated_address, is_emulated_address};
 use shapeshift_node::{Breakpoints, Limits, NodeSettings, Supervision, create_private_directory, write_json};
 use shapeshift_protocol::admission::MINIMUM_VOTER_COUNT;
@@ -18,6 +19,8 @@ use super::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION,
 use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::founder::{Founders, generate_random_bytes, read_genesis, read_key, write_key};
+use crate::import::{ImportOptions, import_model};
+use crate::progress::print_line;
 use crate::run_config::{RunOptions, list_differences};
 use crate::scenario::{NodeProfile, Scenario, UniformLink};
 
@@ -34,6 +37,12 @@ pub struct ClusterOptions {
     pub run: RunOptions,
     #[command(flatten)]
     corpus: CorpusOptions,
+    /// Start from a Llama-architecture model: its name on Hugging Face, or its directory. It is only served unless
+    /// --steps is given.
+    #[arg(long, value_name = "MODEL")]
+    import: Option<String>,
+    #[command(flatten)]
+    import_options: ImportOptions,
     /// A TOML file with replicas per stage, link classes, regions, compute and disk speeds, churn and faults.
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
@@ -67,7 +76,17 @@ fn count_nodes(config: &RunConfig, is_counted: impl Fn(usize) -> bool) -> usize 
 
 impl ClusterOptions {
     fn is_demonstration(&self) -> bool {
-        self.run.steps.is_none() && self.run.config.is_none() && self.scenario.is_none() && !self.corpus.is_specified()
+        self.import.is_none()
+            && self.run.steps.is_none()
+            && self.run.config.is_none()
+            && self.scenario.is_none()
+            && !self.corpus.is_specified()
+    }
+
+    /// An imported model brings its own tokenizer.
+    fn get_corpus(&self, directory: &ClusterDirectory) -> CorpusOptions {
+        let path = directory.get_import_path().join("tokenizer.json");
+        self.corpus.with_default_tokenizer(path.exists().then_some(path))
     }
 
     fn build_config(&self, base: RunConfig, scenario: &Scenario) -> anyhow::Result<RunConfig> {
@@ -171,6 +190,7 @@ impl Cluster {
             listen: Some(self.manifest.get_address(node_index)),
             http: self.http.filter(|_| node_index == 0),
             dataset_directory: is_first_voter.then(|| self.directory.get_dataset_path()),
+            import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),
             limits: Limits { thread_count, ..Limits::default() },
             supervision: Some(Supervision {
                 lock_path: self.directory.get_lock_path(),
@@ -202,7 +222,8 @@ fn ensure_key(directory: &ClusterDirectory, node_index: usize) -> anyhow::Result
 /// Deletes what an interrupted or failed creation left. No node has run in such a directory.
 fn remove_incomplete_run(directory: &ClusterDirectory) -> std::io::Result<()> {
     let voter_paths = (0..MINIMUM_VOTER_COUNT).map(|index| directory.get_node_directory(index).0);
-    let paths = voter_paths.chain([directory.get_dataset_path(), directory.0.join("founders")]);
+    let paths =
+        voter_paths.chain([directory.get_dataset_path(), directory.get_import_path(), directory.0.join("founders")]);
     paths.filter(|path| path.exists()).try_for_each(std::fs::remove_dir_all)?;
     [directory.get_genesis_path()].into_iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)
 }
@@ -210,7 +231,24 @@ fn remove_incomplete_run(directory: &ClusterDirectory) -> std::io::Result<()> {
 fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
     remove_incomplete_run(directory).with_context(|| format!("cannot clear {}", directory.0.display()))?;
     let mut config = options.build_config(RunConfig::default(), scenario)?;
-    let dataset = options.corpus.prepare_for_run(&mut config, &directory.get_dataset_path())?;
+    if let Some(source) = &options.import {
+        print_line(&format!("Importing {source}"));
+        config = import_model(
+            source,
+            &options.import_options,
+            &options.run,
+            options.seed,
+            config,
+            &directory.get_import_path(),
+        )?;
+    } else {
+        ensure!(options.import_options.context_length.is_none(), "--context-length requires --import");
+        ensure!(
+            config.imported_digests.is_empty(),
+            "--config has imported_digests, but `local` takes a model from --import"
+        );
+    }
+    let dataset = options.get_corpus(directory).prepare_for_run(&mut config, &directory.get_dataset_path())?;
     let node_count = count_nodes(&config, |_| true);
     let vetted_count = count_nodes(&config, |index| config.placement.is_guarded(index, config.model.stage_count));
     let (host, first_port) = choose_loopback_address();
@@ -250,11 +288,20 @@ fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scen
     let stored_dataset = Dataset::open(&directory.get_dataset_path())?;
     if options.corpus.is_specified() {
         let candidate_path = directory.get_dataset_path().with_extension("partial");
-        let digest = options.corpus.prepare_dataset(&candidate_path).map(|manifest| manifest.get_digest());
+        let digest =
+            options.get_corpus(directory).prepare_dataset(&candidate_path).map(|manifest| manifest.get_digest());
         let _ = std::fs::remove_dir_all(&candidate_path);
         if digest? != genesis.dataset_digest {
             differences.push("the tokens differ from those of --corpus and --validation-corpus".to_owned());
         }
+    }
+    if !genesis.config.imported_digests.is_empty() {
+        let stored = &genesis.config;
+        let sequence_length = options.import_options.context_length.unwrap_or(stored.model.sequence_length);
+        config.model = ModelConfig { stage_count: config.model.stage_count, sequence_length, ..stored.model.clone() };
+        config.imported_digests.clone_from(&stored.imported_digests);
+    } else if options.import.is_some() {
+        differences.push("the initial weights were random, not those of --import".to_owned());
     }
     let vocabulary_size = stored_dataset.get_tokenizer().get_vocabulary_size();
     config.model.vocabulary_size = config.model.vocabulary_size.max(vocabulary_size);

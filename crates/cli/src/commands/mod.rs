@@ -4,6 +4,7 @@ mod completions;
 mod export_stage;
 mod exposure;
 mod generate;
+mod import;
 mod init;
 mod invite;
 mod keygen;
@@ -42,6 +43,8 @@ pub enum Command {
     ExportStage(export_stage::Arguments),
     /// Turn a corpus into hashed token shards.
     Prepare(prepare::Arguments),
+    /// Divide a Hugging Face model into stages, from which a run can start.
+    Import(import::Arguments),
     /// Create a founder's or a volunteer's key.
     Keygen(keygen::Arguments),
     /// Write a run's genesis.
@@ -74,6 +77,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Usage(arguments) => usage::run_command(arguments),
         Command::ExportStage(arguments) => export_stage::run_command(arguments),
         Command::Prepare(arguments) => prepare::run_command(arguments),
+        Command::Import(arguments) => import::run_command(arguments),
         Command::Keygen(arguments) => keygen::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Invite(arguments) => invite::run_command(arguments),

@@ -41,6 +41,9 @@ pub struct Arguments {
     /// The dataset from `prepare`. At least one first voter needs it; the rest of stage 0 fetches it.
     #[arg(long, value_name = "DIR")]
     dataset: Option<PathBuf>,
+    /// The output of `import`. At least one first voter needs it, and sends each member only its own stage.
+    #[arg(long, value_name = "DIR")]
+    import: Option<PathBuf>,
     /// The UDP address to bind. [default: a free port]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
@@ -90,6 +93,10 @@ impl Arguments {
         if let Some(path) = &self.dataset {
             shapeshift_data::DatasetManifest::read(path).context("invalid --dataset")?;
             settings.dataset_directory = Some(std::path::absolute(path)?);
+        }
+        if let Some(path) = &self.import {
+            ensure!(path.is_dir(), "--import {} is not a directory", path.display());
+            settings.import_directory = Some(std::path::absolute(path)?);
         }
         let limits = &mut settings.limits;
         limits.thread_count = self.threads.or(limits.thread_count);

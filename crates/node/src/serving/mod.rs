@@ -90,10 +90,11 @@ impl Inference {
 
     /// Scores the fixed probe inputs.
     pub async fn probe_model(self: &Arc<Self>) -> Result<Scores, NodeError> {
-        let config =
-            self.handle.call_driver(|driver| driver.node.get_ledger().map(|ledger| ledger.get_config().clone()));
-        let config = config.await?.ok_or(ServingError::NotGateway)?;
-        self.score_sequences(ScoringRequest::create_probe(&config.model)).await
+        let is_admitted = self.handle.call_driver(|driver| driver.node.get_ledger().is_some()).await?;
+        if !is_admitted {
+            return Err(NodeError::Refused("the node has not been admitted to its run yet".into()));
+        }
+        self.score_sequences(ServingRequest::Probe).await
     }
 
     /// Scores at most `max_sequence_count` validation sequences, and has the ledger record their loss.
@@ -103,11 +104,17 @@ impl Inference {
         let sequences =
             run_blocking(move || dataset.read_validation_sequences(max_sequence_count, sequence_length)).await?;
         let (inputs, targets) = (sequences.inputs, sequences.targets);
-        self.score_sequences(ScoringRequest { inputs, targets, sequence_length, is_validation: true }).await
+        self.score_sequences(ServingRequest::Score(ScoringRequest {
+            inputs,
+            targets,
+            sequence_length,
+            is_validation: true,
+        }))
+        .await
     }
 
-    async fn score_sequences(self: &Arc<Self>, request: ScoringRequest) -> Result<Scores, NodeError> {
-        let mut request = self.submit_request(ServingRequest::Score(request));
+    async fn score_sequences(self: &Arc<Self>, request: ServingRequest) -> Result<Scores, NodeError> {
+        let mut request = self.submit_request(request);
         loop {
             if let ServingResponse::Scores(scores) = request.receive_response().await? {
                 return Ok(scores);

@@ -246,6 +246,8 @@ impl Replica {
             format!("waiting: {reason}")
         } else if !status.is_registered {
             "registering this process with the coordinator".to_owned()
+        } else if ledger.saved.is_none() && !ledger.get_config().imported_digests.is_empty() {
+            "distributing the imported model; a first voter must run with --import".to_owned()
         } else if ledger.saved.is_none() {
             "creating the initial weights".to_owned()
         } else if status.stage_index == Some(0) && self.trainer.dataset.is_none() && ledger.is_training() {

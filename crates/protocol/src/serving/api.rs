@@ -11,8 +11,10 @@ use super::{NgramModel, SampledToken, Sampling};
 use crate::metering::{Idempotency, KeyHash, MeteringError};
 use crate::version::Position;
 
-/// A request. The caller numbers its requests, and never reuses a number within a process.
+/// A request. The caller numbers its requests from zero, and never reuses a number within a process.
 pub enum ServingRequest {
+    /// Scores fixed inputs, at a node of any stage. Answered by one `Scores` or `Failed`.
+    Probe,
     /// Answered by one `Scores` or `Failed`.
     Score(ScoringRequest),
     /// Answered by `Tokens` until one is final, or until `Failed`. The caller must then send `Finish`.
@@ -52,7 +54,7 @@ pub struct ScoringRequest {
 
 impl ScoringRequest {
     /// Returns the fixed inputs of `shapeshift probe`.
-    pub fn create_probe(model: &ModelConfig) -> Self {
+    pub(super) fn create_probe(model: &ModelConfig) -> Self {
         const TEXT: &[u8] =
             b"A pipeline divides a model into stages, and each stage passes its activations to the next. ";
         const SEQUENCE_COUNT: usize = 2;
@@ -116,6 +118,8 @@ pub enum ServingError {
     Overloaded { request_count: usize },
     #[error("stage {stage_index} has no available replica")]
     MissingStage { stage_index: usize },
+    #[error("no replica of stage 0 answered the probe within {timeout:?}")]
+    ProbeTimeout { timeout: Duration },
     #[error("the ledger pinned no saved version within {timeout:?}")]
     PinTimeout { timeout: Duration },
     #[error("the request made no progress for {timeout:?}: {cause}")]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::api::{GenerationRequest, ServingError, ServingRequest, ServingResponse};
+use super::api::{GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use super::config::{get_cache_bytes, get_row_bytes};
 use super::lease::LeaseHolder;
 use super::ledger::{Purpose, Validation};
@@ -50,6 +50,7 @@ impl Gateway {
     pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {
         let config = context.ledger.get_config();
         let admitted = match request {
+            ServingRequest::Probe => self.admit_probe(context, request_id),
             ServingRequest::Score(request) => {
                 Task::from_scoring(request, config).and_then(|task| self.admit_task(context, request_id, task, None))
             }
@@ -62,6 +63,30 @@ impl Gateway {
             Ok(request) => drop(self.requests.insert(request_id, request)),
             Err(error) => send_response(context, request_id, ServingResponse::Failed(error)),
         }
+    }
+
+    /// Runs a probe for `sender`, which has at most one in progress here.
+    pub fn handle_probe_request(&mut self, context: &mut Context, sender: MemberId, sender_request_id: u64) {
+        let request_id = u64::MAX - u64::from(sender.0);
+        if self.requests.contains_key(&request_id) {
+            return;
+        }
+        match self.admit_probe(context, request_id) {
+            Ok(request) => {
+                drop(self.requests.insert(request_id, Request { origin: Some((sender, sender_request_id)), ..request }))
+            }
+            Err(error) => send_message(
+                context,
+                sender,
+                ServingMessage::ProbeResult { request_id: sender_request_id, result: Err(error) },
+            ),
+        }
+    }
+
+    fn admit_probe(&self, context: &Context, request_id: u64) -> Result<Request, ServingError> {
+        let config = context.ledger.get_config();
+        let task = Task::from_scoring(ScoringRequest::create_probe(&config.model), config)?;
+        self.admit_task(context, request_id, task, None)
     }
 
     fn admit_generation(
@@ -121,6 +146,7 @@ impl Gateway {
             client_id,
             weight,
             progress_time: context.now,
+            origin: None,
             last_failure: None,
             route: Vec::new(),
         })
@@ -142,8 +168,15 @@ impl Gateway {
     fn end_request(&mut self, context: &mut Context, request_id: u64, response: ServingResponse) {
         let Some(request) = self.requests.get(&request_id) else { return };
         (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
-        self.requests.remove(&request_id);
-        send_response(context, request_id, response);
+        let Some((recipient, request_id)) = self.requests.remove(&request_id).and_then(|request| request.origin) else {
+            return send_response(context, request_id, response);
+        };
+        let result = match response {
+            ServingResponse::Scores(scores) => Ok(scores),
+            ServingResponse::Failed(error) => Err(error),
+            _ => return,
+        };
+        send_message(context, recipient, ServingMessage::ProbeResult { request_id, result });
     }
 
     fn close_stream(&mut self, request_id: u64, stream_index: usize) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{SampledToken, Sampling};
+use super::{SampledToken, Sampling, Scores, ServingError};
 use crate::ledger::MemberId;
 use crate::version::Position;
 
@@ -38,6 +38,14 @@ pub enum ServingMessage {
     Results {
         position: Position,
         results: Vec<ChunkResult>,
+    },
+    /// From any other stage to stage 0, which runs the probe on the sender's behalf.
+    ProbeRequest {
+        request_id: u64,
+    },
+    ProbeResult {
+        request_id: u64,
+        result: Result<Scores, ServingError>,
     },
     /// From any stage to the gateway: the stream is late because it was moved to another replica.
     Rerouted {

@@ -13,6 +13,7 @@ mod lease;
 mod ledger;
 mod message;
 mod ngram;
+mod probe;
 mod request;
 mod router;
 mod sampler;
@@ -37,6 +38,7 @@ pub use self::ledger::{LeaseCommand, ServingLedger, Validation};
 use self::message::StreamId;
 pub use self::message::{Failure, ServingMessage};
 pub use self::ngram::NgramModel;
+use self::probe::RemoteProbes;
 pub use self::sampler::{SampledToken, Sampling, compute_log_probability};
 use self::worker::Worker;
 use crate::context::Context;
@@ -65,12 +67,13 @@ pub struct ServingStatus {
 pub(crate) struct Serving {
     worker: Worker,
     gateway: Gateway,
+    probes: RemoteProbes,
 }
 
 impl Serving {
     pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {
         if context.stage_index != 0 {
-            return send_response(context, request_id, ServingResponse::Failed(ServingError::NotGateway));
+            return self.probes.handle_request(context, request_id, &request);
         }
         self.gateway.handle_request(context, request_id, request);
         self.advance_gateway(context);
@@ -99,6 +102,13 @@ impl Serving {
                 results.into_iter().for_each(|result| self.gateway.handle_result(context, sender, position, result));
                 self.advance_gateway(context);
             }
+            ServingMessage::ProbeRequest { request_id } if context.stage_index == 0 => {
+                self.gateway.handle_probe_request(context, sender, request_id);
+                self.advance_gateway(context);
+            }
+            ServingMessage::ProbeResult { request_id, result } if sender_stage == 0 => {
+                self.probes.handle_result(context, request_id, result);
+            }
             ServingMessage::Rerouted { stream_number } => self.gateway.handle_reroute(context, stream_number),
             ServingMessage::Failed { stream_number, failure } => {
                 self.gateway.handle_failure(context, stream_number, failure);
@@ -126,6 +136,7 @@ impl Serving {
     pub fn handle_tick(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<Arc<StageState>>) {
         self.worker.update_states(context, find_state);
         self.worker.handle_tick(context);
+        self.probes.send_requests(context);
         if context.stage_index == 0 {
             self.gateway.handle_tick(context);
         }

@@ -11,7 +11,7 @@ const MIN_CONTEXT_COUNT: usize = 4;
 /// Only the most frequent successors of a context are stored.
 const MAX_SUCCESSOR_COUNT: usize = 24;
 /// Pseudo-count that each distinct successor gives to the shorter context (Witten-Bell smoothing).
-const BACKOFF_PSEUDO_COUNT: f32 = 3.0;
+const BACKOFF_PSEUDO_COUNT: f32 = 8.0;
 
 /// Successor statistics of the frequent contexts of a corpus sample.
 #[derive(Debug, Default)]

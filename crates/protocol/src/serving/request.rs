@@ -18,6 +18,8 @@ pub(super) struct Request {
     pub weight: usize,
     /// When the request was admitted or last advanced.
     pub progress_time: Instant,
+    /// For a probe of another node, that node and its number for the request.
+    pub origin: Option<(MemberId, u64)>,
     pub last_failure: Option<Failure>,
     /// The route of the most recent result, which earns the credit.
     pub route: Vec<MemberId>,

@@ -142,9 +142,8 @@ fn end_answer_at_first_stop_token() {
 fn pin_at_most_two_serving_versions_and_probe_newest() {
     let mut cluster = Cluster::new(ServingConfig::default());
     let requests = [0, 1, 2].map(|gateway_index| (cluster.save_version(), cluster.start_answer(gateway_index)));
-    let probe = ScoringRequest::create_probe(&cluster.ledger.get_config().model);
     let newest_position = cluster.save_version();
-    let probe_id = cluster.submit_request(0, ServingRequest::Score(probe));
+    let probe_id = cluster.submit_request(0, ServingRequest::Probe);
     let response = cluster.wait_for_last_response(probe_id);
     assert!(matches!(response, ServingResponse::Scores(scores) if scores.step == newest_position.step));
     let positions = requests.map(|(_, request_id)| cluster.verify_answer(request_id));
@@ -153,6 +152,17 @@ fn pin_at_most_two_serving_versions_and_probe_newest() {
         assert_eq!(cluster.finish_request(gateway_index, request_id, 60), ServingResponse::Settled);
     }
     cluster.assert_idle();
+}
+
+#[test]
+fn probe_from_any_stage_while_two_gateways_are_silent() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.stopped_nodes.extend([1, 2]);
+    let request_ids =
+        [0, REPLICA_COUNT, REPLICA_COUNT].map(|node_index| cluster.submit_request(node_index, ServingRequest::Probe));
+    let responses = request_ids.map(|request_id| cluster.wait_for_last_response(request_id));
+    assert!(matches!(responses[0], ServingResponse::Scores(_)));
+    assert!(responses.iter().all(|response| *response == responses[0]), "{responses:?}");
 }
 
 #[test]

@@ -1,0 +1,139 @@
+//! Distribution of an imported model. A first voter that has the converted files sends each member its own stage
+//! only, and only until the initial version is saved. Later members fetch their stage from its replicas as usual.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shapeshift_model::{Layout, StageState};
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::io::{InitialWeights, Input};
+use shapeshift_protocol::{Genesis, RunConfig};
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+
+use crate::dataset::run_blocking;
+use crate::driver::Driver;
+use crate::error::NodeError;
+use crate::file_transfer::{FileChannel, FileMessage, read_chunk};
+use crate::handle::NodeHandle;
+
+const QUEUE_CAPACITY: usize = 4096;
+/// More concurrent downloads would only lengthen the importer's send queue until all of them time out.
+const MAX_DOWNLOAD_COUNT: usize = 8;
+const IDLE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_HEADER_BYTES: u64 = 1 << 20;
+
+/// Returns the name of a stage's file in the output directory of `shapeshift import`.
+pub fn get_stage_file_name(stage_index: usize) -> String {
+    format!("stage-{stage_index}.safetensors")
+}
+
+struct ImportExchange {
+    genesis: Arc<Genesis>,
+    directory: Option<PathBuf>,
+    channel: FileChannel,
+    handle: NodeHandle,
+}
+
+/// Obtains this node's imported stage in the background, then answers the other members.
+pub(crate) fn start_import(driver: &Driver, genesis: Arc<Genesis>, stage_index: usize) {
+    let (sender, incoming) = mpsc::channel(QUEUE_CAPACITY);
+    let _ = driver.transport.import_route.set(sender);
+    let sources: BTreeSet<_> =
+        genesis.voters.iter().map(|voter| voter.public_key).filter(|key| *key != driver.identity).collect();
+    let transport = driver.transport.clone();
+    let send_message = Box::new(move |peer, message| transport.send_import_message(peer, &message));
+    let channel = FileChannel { peers: watch::channel(sources).1, incoming, send_message };
+    let (directory, handle) = (driver.settings.import_directory.clone(), driver.handle.clone());
+    let mut exchange = ImportExchange { genesis, directory, channel, handle: handle.clone() };
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            () = wait_for_initial_save(&handle) => {}
+            result = exchange.obtain_stage(stage_index) => match result {
+                Ok(state) => handle.send_input(Input::InitialWeights(InitialWeights::Imported(state))),
+                Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
+            },
+        }
+        exchange.serve_stages().await;
+    });
+}
+
+async fn wait_for_initial_save(handle: &NodeHandle) {
+    let is_unsaved = |driver: &mut Driver| driver.node.get_ledger().is_none_or(|ledger| ledger.saved.is_none());
+    while handle.call_driver(is_unsaved).await.unwrap_or(false) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Parses a stage's file and checks it against the genesis.
+fn decode_stage(config: &RunConfig, stage_index: usize, bytes: &[u8]) -> Result<Arc<StageState>, String> {
+    let state = StageState::from_safetensors(&config.model, stage_index, bytes).map_err(|error| error.to_string())?;
+    let (digest, expected_digest) = (state.get_digest(), config.imported_digests[stage_index].0);
+    if digest != expected_digest {
+        return Err(format!(
+            "its digest is {}, but the genesis names {}",
+            hex::encode(digest),
+            hex::encode(expected_digest)
+        ));
+    }
+    Ok(Arc::new(state))
+}
+
+fn read_stage(directory: &Path, config: &RunConfig, stage_index: usize) -> Result<Arc<StageState>, NodeError> {
+    let path = directory.join(get_stage_file_name(stage_index));
+    let bytes = std::fs::read(&path).map_err(NodeError::describe_io("read", &path))?;
+    decode_stage(config, stage_index, &bytes).map_err(|reason| NodeError::InvalidFile { path, reason })
+}
+
+impl ImportExchange {
+    async fn obtain_stage(&mut self, stage_index: usize) -> Result<Arc<StageState>, NodeError> {
+        if let Some((directory, genesis)) = self.directory.clone().zip(Some(self.genesis.clone())) {
+            return run_blocking(move || read_stage(&directory, &genesis.config, stage_index)).await;
+        }
+        let value_count = Layout::new(&self.genesis.config.model, stage_index).get_value_count() as u64;
+        let max_bytes = 2 * value_count * size_of::<f64>() as u64 + MAX_HEADER_BYTES;
+        loop {
+            let bytes = self.channel.fetch_file(&get_stage_file_name(stage_index), max_bytes, |_| {}).await;
+            let genesis = self.genesis.clone();
+            match run_blocking(move || decode_stage(&genesis.config, stage_index, &bytes)).await {
+                Ok(state) => return Ok(state),
+                Err(reason) => tracing::warn!(reason, "the downloaded stage is invalid"),
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn serve_stages(&mut self) {
+        let mut request_times: BTreeMap<PublicKey, Instant> = BTreeMap::new();
+        while let Some((peer, message)) = self.channel.incoming.recv().await {
+            let FileMessage::Request { name, offset } = message else { continue };
+            request_times.retain(|other, time| *other != peer && time.elapsed() < IDLE_DOWNLOAD_TIMEOUT);
+            let mut reply = FileMessage::Unavailable;
+            if request_times.len() < MAX_DOWNLOAD_COUNT
+                && let Some(path) = self.find_permitted_file(peer, &name).await
+                && let Ok(bytes) = run_blocking(move || read_chunk(&path, offset)).await
+            {
+                if !bytes.is_empty() {
+                    request_times.insert(peer, Instant::now());
+                }
+                reply = FileMessage::Chunk { name, offset, bytes };
+            }
+            (self.channel.send_message)(peer, reply);
+        }
+    }
+
+    /// Returns the path of `name` if that is the file of the stage in `peer`'s certificate.
+    async fn find_permitted_file(&self, peer: PublicKey, name: &str) -> Option<PathBuf> {
+        let directory = self.directory.as_ref()?;
+        let find_stage = move |driver: &mut Driver| {
+            driver.node.get_ledger().filter(|ledger| ledger.saved.is_none())?;
+            driver.node.verify_peer_stage(&peer)
+        };
+        let stage_index = self.handle.call_driver(find_stage).await.ok()??;
+        (name == get_stage_file_name(stage_index)).then(|| directory.join(name))
+    }
+}
