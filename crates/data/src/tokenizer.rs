@@ -168,3 +168,15 @@ fn read_optional_json(path: &Path) -> Result<Value, DataError> {
     let Some(text) = read_optional_text(path)? else { return Ok(Value::Null) };
     serde_json::from_str(&text).map_err(|error| DataError::from_invalid_file(path, error))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn byte_level_alphabet_maps_back_to_bytes() {
+        let decode_name = |name: &str| name.chars().map(decode_byte_level_character).collect::<Option<Vec<u8>>>();
+        assert_eq!(decode_name("ĠaĊæĹ¥Ń"), Some(b" a\n\xe6\x97\xa5\xad".to_vec()));
+        assert_eq!(decode_name("日"), None);
+    }
+}

@@ -25,6 +25,7 @@ use crate::routes;
 const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
 /// Bounds a request's headers, and the response bytes buffered for a slow client.
 const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The gateway's limits.
@@ -100,13 +101,18 @@ async fn serve_connection(stream: TcpStream, router: Router, client_timeout: Dur
     }
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(client_timeout));
+    let mut stream = std::pin::pin!(stream);
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(client_timeout)
         .max_buf_size(CONNECTION_BUFFER_BYTES)
         .keep_alive(keep_alive)
-        .serve_connection(TokioIo::new(Box::pin(stream)), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
     if let Err(error) = connection.await {
         tracing::debug!(%error, "an HTTP connection ended with an error");
+        return;
     }
+    // Closing with unread input resets the connection, so a client that is still sending a refused body would see a
+    // broken pipe instead of the response.
+    let _ = tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
 }

@@ -107,10 +107,15 @@ async fn incomplete_request_times_out() {
 }
 
 #[tokio::test]
-async fn oversized_body_and_excess_connection_are_refused() {
-    let config = GatewayConfig { max_request_bytes: 32, max_connection_count: 4, ..Default::default() };
+async fn oversized_body_is_refused_while_the_client_is_still_sending() {
+    let server = Server::start_gateway(ScriptedBackend::default(), GatewayConfig::default()).await;
+    assert_eq!(server.post_json("/v1/completions", json!({"prompt": "a".repeat(32 << 20)})).await.status, 413);
+}
+
+#[tokio::test]
+async fn one_address_may_hold_only_half_of_the_connections() {
+    let config = GatewayConfig { max_connection_count: 4, ..Default::default() };
     let server = Server::start_gateway(ScriptedBackend::default(), config).await;
-    assert_eq!(server.post_json("/v1/completions", json!({"prompt": "a".repeat(32)})).await.status, 413);
     let _idle_connections = [server.send_raw("").await, server.send_raw("").await];
     let response = server.post_json("/v1/completions", json!({"prompt": "a"})).await;
     assert!(response.status == 503 && response.body.contains("too many connections"), "{}", response.body);
