@@ -1,7 +1,7 @@
 //! Update and fold give the same bits on every instruction set and for every thread count.
 
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
-use shapeshift_model::{CodecConfig, GradientCodec, ModelConfig, OptimizerConfig, Seed, StageState};
+use shapeshift_model::{CodecConfig, GradientCodec, ModelConfig, OptimizerConfig, Seed, StageState, TrainingPrecision};
 
 use crate::fixtures::{create_config, create_gradient, train_stages};
 
@@ -45,5 +45,7 @@ fn match_bits_with_structured_transform_and_narrow_boundary() {
 
 #[test]
 fn match_bits_of_reference_training() {
-    assert_same_result(|| Vec::from_iter(train_stages(&create_config(), 2).iter().map(|stage| stage.get_digest())));
+    // bf16 passes run only where the CPU has them, so only f32 gradients are equal everywhere.
+    let config = ModelConfig { training_precision: TrainingPrecision::F32, ..create_config() };
+    assert_same_result(|| Vec::from_iter(train_stages(&config, 2).iter().map(|stage| stage.get_digest())));
 }
