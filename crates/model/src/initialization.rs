@@ -8,6 +8,8 @@ use crate::{Layout, MatrixLayout, MatrixRole, ModelConfig, Seed};
 
 /// The number of values drawn from one random stream. Changing it changes the weights that a seed gives.
 const STREAM_VALUE_COUNT: usize = 1 << 16;
+/// Starting each block near the identity function lowers the final loss (`journal/optimizer.md`).
+const OUTPUT_SCALE: f64 = 0.1;
 
 /// Returns a stage's weight buffer. Boundary matrices are (truncated) identities, so adjacent stages fit together
 /// without sharing a seed.
@@ -23,7 +25,7 @@ pub(crate) fn create_initial_weights(config: &ModelConfig, layout: &Layout, seed
             MatrixRole::Embedding => 1.0,
             MatrixRole::Head => 1.0 / config.width as f64,
             MatrixRole::AttentionOutput | MatrixRole::Down => {
-                1.0 / ((2 * config.get_block_count() * matrix.row_count) as f64).sqrt()
+                OUTPUT_SCALE / ((2 * config.get_block_count() * matrix.row_count) as f64).sqrt()
             }
             _ => 1.0 / (matrix.row_count as f64).sqrt(),
         };

@@ -43,10 +43,10 @@ pub struct OptimizerConfig {
 impl Default for OptimizerConfig {
     fn default() -> Self {
         Self {
-            muon_learning_rate: 0.04,
+            muon_learning_rate: 0.06,
             boundary_learning_rate: 0.01,
             embedding_learning_rate: 0.15,
-            head_learning_rate: 1.0,
+            head_learning_rate: 3.0,
             muon_momentum: 0.8,
             newton_schulz_iteration_count: 5,
             muon_group_size: None,
@@ -54,8 +54,8 @@ impl Default for OptimizerConfig {
             adam_beta1: 0.9,
             adam_beta2: 0.95,
             max_gradient_norm: 1.0,
-            warmup_fraction: 0.05,
-            decay_fraction: 0.6,
+            warmup_fraction: 0.02,
+            decay_fraction: 0.3,
         }
     }
 }
