@@ -44,7 +44,7 @@ impl Default for OptimizerConfig {
     fn default() -> Self {
         Self {
             muon_learning_rate: 0.06,
-            boundary_learning_rate: 0.01,
+            boundary_learning_rate: 0.002,
             embedding_learning_rate: 0.15,
             head_learning_rate: 3.0,
             muon_momentum: 0.8,
@@ -55,7 +55,7 @@ impl Default for OptimizerConfig {
             adam_beta2: 0.95,
             max_gradient_norm: 1.0,
             warmup_fraction: 0.02,
-            decay_fraction: 0.3,
+            decay_fraction: 0.2,
         }
     }
 }

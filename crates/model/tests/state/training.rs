@@ -1,6 +1,8 @@
 //! Convergence of the optimizer, with and without a cluster's numerical effects.
 
-use shapeshift_model::{ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer};
+use shapeshift_model::{
+    ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed, rotate_stages,
+};
 
 use crate::fixtures::{
     compute_max_difference, compute_probe, create_batch, create_config, list_configs, train_model, train_stages,
@@ -8,13 +10,37 @@ use crate::fixtures::{
 
 #[test]
 fn follow_same_curve_with_rotation() {
-    for config in list_configs() {
+    // A narrow boundary amplifies any rounding difference over 30 steps; the next test covers it.
+    for config in list_configs().into_iter().filter(|config| config.boundary_width.is_none()) {
         let (_, expected) = train_model(&config, ClusterEmulation::default(), 30);
         let (_, actual) = train_model(&config, ClusterEmulation { rotation_step_count: 2, ..Default::default() }, 30);
         assert!(expected[29] < 0.5 * expected[0], "loss falls from {} only to {}", expected[0], expected[29]);
         // Rounding the momentum to bf16 in another basis is the only difference.
         for (step, (actual, expected)) in actual.iter().zip(expected).enumerate() {
             assert!((actual / expected - 1.0).abs() < 0.005, "step {step}: {actual} against {expected}, {config:?}");
+        }
+    }
+}
+
+#[test]
+fn take_same_steps_after_rotation() {
+    for config in list_configs() {
+        let mut stages = train_stages(&config, 0);
+        for round in 0..10 {
+            let rotated = rotate_stages(&stages, &Seed::derive_stage_seed(round, 0), false);
+            let mut trainers = [stages, rotated].map(|stages| {
+                ReferenceTrainer::from_stages(stages, &OptimizerConfig::default(), 3 * round, 30).unwrap()
+            });
+            for step in 3 * round..3 * round + 3 {
+                let (inputs, targets) = create_batch(step, 72);
+                let [expected, actual] =
+                    trainers.each_mut().map(|trainer| trainer.train_step(&inputs, &targets).unwrap());
+                assert!(
+                    (actual / expected - 1.0).abs() < 0.001,
+                    "step {step}: {actual} against {expected}, {config:?}"
+                );
+            }
+            stages = trainers[0].get_stages().to_vec();
         }
     }
 }
