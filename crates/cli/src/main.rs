@@ -5,6 +5,7 @@ mod commands;
 mod corpus;
 mod data_directory;
 mod founder;
+mod history;
 mod import;
 mod inference;
 mod logging;

@@ -175,6 +175,7 @@ impl Driver {
 
     fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
         tracing::info!(stage_index, "admitted");
+        self.history.set_owner(self.identity, stage_index);
         if !genesis.config.imported_digests.is_empty() {
             crate::import::start_import(self, genesis.clone(), stage_index);
         } else if let Some(seed) = self.settings.supervision.as_ref().and_then(|supervision| supervision.seed) {

@@ -31,7 +31,7 @@ pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError
 pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeMetrics, NodeStatus};
-pub use history::{HistoryReader, HistoryRecord, get_unix_seconds};
+pub use history::{HistoryOwner, HistoryReader, HistoryRecord, get_unix_seconds};
 pub use import::get_stage_file_name;
 pub use resources::get_peak_memory_bytes;
 pub use rolling_file::RollingFile;

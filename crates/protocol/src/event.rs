@@ -1,10 +1,15 @@
 //! Facts that a node reports for progress displays, histories and fault triggers. They contain no secrets.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::identity::PublicKey;
 use crate::ledger::{Command, Ledger};
 use crate::version::{Digest, Position, Version, VersionRecord};
+
+/// The period of `Event::RotationDelayed`.
+pub const DELAY_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -13,6 +18,7 @@ pub enum Event {
     Registered {
         stage_index: usize,
         incarnation: u64,
+        ledger_index: u64,
         saved: Option<Position>,
     },
     BecameLead,
@@ -55,6 +61,11 @@ pub enum Event {
     RotationBegun {
         epoch: u64,
         after_step: u64,
+    },
+    /// Throughout the last `DELAY_REPORT_INTERVAL` a rotation was due, the coordinator was reachable, and a majority
+    /// of every stage was available.
+    RotationDelayed {
+        saved_epoch: u64,
     },
     SeedProposed {
         epoch: u64,

@@ -10,7 +10,7 @@ use shapeshift_model::StageState;
 
 use crate::admission::{AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
-use crate::control::{ControlMessage, Coordinator, CoordinatorHint, StageGroup};
+use crate::control::{ControlMessage, Coordinator, CoordinatorHint, DelayMonitor, StageGroup};
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
@@ -66,6 +66,7 @@ pub(crate) struct Participant {
     witnessed_term: u64,
     /// The number of committed rotations, and when this process saw it change.
     last_rotation: (Option<u64>, Instant),
+    delay_monitor: DelayMonitor,
     leave_deadline: Option<Instant>,
     has_exited: bool,
 }
@@ -96,6 +97,7 @@ impl Participant {
             witnessed_index: 0,
             witnessed_term: 0,
             last_rotation: (None, environment.now),
+            delay_monitor: DelayMonitor::default(),
             leave_deadline: None,
             has_exited: false,
         };
@@ -128,6 +130,11 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         match input {
             Input::Tick => {
+                self.delay_monitor.handle_tick(
+                    context,
+                    self.last_rotation.1,
+                    self.group.has_coordinator_contact(context.now),
+                );
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
@@ -321,7 +328,8 @@ impl Participant {
             (false, true) => {
                 self.is_registered = true;
                 let Context { stage_index, incarnation, .. } = *context;
-                context.emit_event(Event::Registered { stage_index, incarnation, saved: ledger.get_saved_position() });
+                let (ledger_index, saved) = (ledger.index, ledger.get_saved_position());
+                context.emit_event(Event::Registered { stage_index, incarnation, ledger_index, saved });
             }
             _ => {}
         }

@@ -99,7 +99,12 @@ mod tests {
             (event, offset)
         });
         for (event, offset) in [(start, start_offset)].into_iter().chain(saves) {
-            log.handle_record(HistoryRecord { format_version: 1, time: log.session_start_time + offset, event });
+            log.handle_record(HistoryRecord {
+                format_version: 1,
+                time: log.session_start_time + offset,
+                owner: None,
+                event,
+            });
         }
     }
 

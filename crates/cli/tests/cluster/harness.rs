@@ -91,6 +91,22 @@ impl Workspace {
         std::fs::write(path, contents).unwrap();
     }
 
+    /// Appends to `config.toml`, whose last table is `[training]`.
+    pub fn append_config(&self, text: &str) {
+        self.write_file("config.toml", &(std::fs::read_to_string(self.get_path("config.toml")).unwrap() + text + "\n"));
+    }
+
+    /// Holds all histories in the workspace against the promises, and returns the checker's counts.
+    #[track_caller]
+    pub fn check_history(&self) -> Value {
+        let output = self.run_command("check-history --data-dir . --json");
+        let [text, error] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        assert!(output.status.success(), "{error}{text}");
+        let findings: Value = serde_json::from_str(&text).unwrap();
+        assert!(findings["saved_step_count"].as_u64() > Some(0), "{findings}");
+        findings
+    }
+
     pub fn read_json(&self, name: &str) -> Value {
         serde_json::from_slice(&std::fs::read(self.get_path(name)).unwrap()).unwrap()
     }

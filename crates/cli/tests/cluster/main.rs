@@ -1,8 +1,10 @@
 //! Tests of the `shapeshift` binary, on real processes, sockets and disks.
 
+mod epoch_mismatch;
 mod harness;
 mod lifecycle;
 mod options;
 mod scenarios;
+mod test_peer;
 mod training;
 mod volunteer;

@@ -1,30 +1,8 @@
 //! `--scenario`: the shipped fault scenarios, uneven nodes and churn.
 
-use std::collections::BTreeMap;
-
 use rustix::process::Signal;
-use shapeshift_protocol::Event;
 
 use crate::harness::{Workspace, send_signal, wait_until};
-
-/// Asserts that no position was saved with two digests in any stage, so that no epoch number has two meanings.
-fn assert_unique_saved_versions(workspace: &Workspace) {
-    let mut digests = BTreeMap::new();
-    for history in workspace.read_histories() {
-        let Some(stage_index) = history.iter().find_map(|record| match record.event {
-            Event::Registered { stage_index, .. } => Some(stage_index),
-            _ => None,
-        }) else {
-            continue;
-        };
-        for record in history {
-            if let Event::Saved { position, digest, .. } = record.event {
-                assert_eq!(*digests.entry((stage_index, position)).or_insert(digest), digest, "{position:?}");
-            }
-        }
-    }
-    assert!(!digests.is_empty());
-}
 
 /// Runs a shipped scenario until its last fault has fired and the cluster has rotated twice more.
 fn run_shipped_scenario(name: &str, last_fault_index: usize, step_count: u64) {
@@ -43,7 +21,7 @@ fn run_shipped_scenario(name: &str, last_fault_index: usize, step_count: u64) {
     local.wait_for_success();
     assert!(!local.read_output().contains("warning: the node"), "a node failed");
     workspace.assert_matches_reference(7);
-    assert_unique_saved_versions(&workspace);
+    workspace.check_history();
 }
 
 #[test]
@@ -84,5 +62,5 @@ fn trains_on_uneven_nodes_while_churn_replaces_identities() {
         members.any(|member| member["is_replica"] == true && is_newcomer(&member["identity"].as_str().unwrap().into()))
     });
     local.wait_for_step(local.get_reported_step() + 3);
-    assert_unique_saved_versions(&workspace);
+    workspace.check_history();
 }

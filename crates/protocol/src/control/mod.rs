@@ -2,6 +2,7 @@
 
 mod certificates;
 mod coordinator;
+mod delay_monitor;
 mod failure_detector;
 mod lead;
 mod membership;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::coordinator::Coordinator;
+pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::stage_group::StageGroup;
 use crate::identity::Signature;
 use crate::ledger::{Command, MemberId, Registration};

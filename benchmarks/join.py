@@ -1,0 +1,90 @@
+"""F2: nodes join a stage with 250 MB of weights at 100 Mbit/s and 80 ms, while that stage trains and rotates.
+
+The first joiner is undisturbed. The second loses a source at a quarter of its download and is killed at half of it.
+"""
+
+import json
+import os
+import signal
+import time
+from pathlib import Path
+
+from running_cluster import (
+    ROOT,
+    RunningCluster,
+    create_parser,
+    query_status,
+    read_events,
+    read_lines,
+    run_command,
+    start_cluster,
+)
+
+STAGE_INDEX = 1
+LINK_BYTES_PER_SECOND = 100e6 / 8
+
+
+def prepare_joiner(cluster: RunningCluster, directory: Path) -> None:
+    """Give the node a new invitation, and the emulated link and thread count of a member."""
+    member = Path(cluster.read_nodes()[-1]["data_dir"])
+    file = json.loads((member / "node.json").read_text())
+    token = run_command("invite", "--data-dir", cluster.directory, "--count", 1).strip()
+    file["settings"].update(invitation=token, listen=None, dataset_directory=None)
+    directory.mkdir(mode=0o700)
+    (directory / "node.json").write_text(json.dumps(file))
+
+
+def get_download_fraction(directory: Path) -> float:
+    download = query_status(directory).get("download")
+    return float(download["received_bytes"] / download["total_bytes"]) if download else 0.0
+
+
+def measure_join(cluster: RunningCluster, name: str, is_disturbed: bool) -> None:
+    directory = cluster.output_directory / name
+    prepare_joiner(cluster, directory)
+    sources = [node for node in cluster.read_nodes() if node["stage_index"] == STAGE_INDEX]
+    start_time, wire_bytes = time.time(), 0
+    process = cluster.spawn_process("node", "--data-dir", directory)
+    if is_disturbed:
+        cluster.wait_until(lambda: get_download_fraction(directory) > 0.25)
+        source = next(node for node in sources if read_events(Path(node["data_dir"]), "state_sent", start_time))
+        os.kill(source["pid"], signal.SIGKILL)
+        sources.remove(source)
+        cluster.wait_until(lambda: get_download_fraction(directory) > 0.5)
+        wire_bytes = query_status(directory)["downlink_bytes"]
+        process.kill()
+        process = cluster.spawn_process("node", "--data-dir", directory)
+    cluster.wait_until(lambda: read_events(directory, "caught_up"))
+    wire_bytes += query_status(directory)["downlink_bytes"]
+    caught_up, downloads = read_events(directory, "caught_up")[0], read_events(directory, "download_started")
+    # The digest covers every weight and all optimizer state.
+    saves = read_events(Path(sources[0]["data_dir"]), "saved")
+    if caught_up["version"] not in [{"position": save["position"], "digest": save["digest"]} for save in saves]:
+        raise RuntimeError(f"{name} holds {caught_up['version']}, which its peers have not saved")
+    seconds, link_seconds = caught_up["time"] - start_time, wire_bytes / LINK_BYTES_PER_SECOND
+    print(
+        f"{name}: {len(downloads)} snapshot of {downloads[0]['byte_count'] / 1e6:.0f} MB at "
+        f"{downloads[0]['version']['position']}, caught up at {caught_up['version']['position']} after {seconds:.1f} s; "
+        f"received {wire_bytes / 1e6:.0f} MB, or {link_seconds:.1f} s of link time; ratio {seconds / link_seconds:.2f}"
+    )
+    traced = {"registered", "download_started", "saved", "version_computed", "version_durable", "caught_up"}
+    events = [event for event in read_lines(directory / "events.jsonl") if event["event"] in traced]
+    print("  " + ", ".join(f"{event['event']} {event['time'] - start_time:.1f}" for event in events), flush=True)
+    process.terminate()
+    process.wait()
+
+
+def main() -> None:
+    arguments = create_parser(__doc__).parse_args()
+    files = ROOT / "benchmarks/configs/wide.toml", ROOT / "scenarios/join.toml"
+    with start_cluster(arguments.output_directory, *files, "--stages", 3, "--steps", 1000) as cluster:
+        # The optimizer state exists from the first step on.
+        cluster.wait_until(cluster.read_steps)
+        measure_join(cluster, "undisturbed", is_disturbed=False)
+        measure_join(cluster, "disturbed", is_disturbed=True)
+        print("save intervals:", [round(step["interval_seconds"], 1) for step in cluster.read_steps()])
+        print(cluster.check_history(rotation_timeout="10m"))
+
+
+if __name__ == "__main__":
+    main()

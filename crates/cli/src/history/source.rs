@@ -1,0 +1,64 @@
+//! Finds and reads history files.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use shapeshift_node::{HistoryOwner, HistoryReader, HistoryRecord};
+use shapeshift_protocol::Event;
+
+/// How many levels below `--data-dir` are searched.
+const MAX_DIRECTORY_DEPTH: usize = 4;
+
+/// The retained events of one node directory, oldest first.
+pub struct History {
+    /// The file's path relative to `--data-dir`.
+    pub name: String,
+    /// The first owner that the records name.
+    pub owner: HistoryOwner,
+    pub records: Vec<HistoryRecord>,
+}
+
+impl History {
+    /// Returns `None` if no record names an owner, because the node was never admitted.
+    pub fn new(name: String, records: Vec<HistoryRecord>) -> Option<Self> {
+        Some(Self { name, owner: records.iter().find_map(|record| record.owner)?, records })
+    }
+
+    pub fn list_events(&self) -> impl Iterator<Item = &Event> {
+        self.records.iter().map(|record| &record.event)
+    }
+
+    /// Splits the records where a new process begins.
+    pub fn list_processes(&self) -> impl Iterator<Item = &[HistoryRecord]> {
+        let mut current = self.records.first().and_then(|record| record.owner);
+        self.records.chunk_by(move |_, next| next.owner.is_none_or(|owner| current.replace(owner) == Some(owner)))
+    }
+}
+
+/// Reads every `*.jsonl` file in or below `directory` that holds events, together with its rolled predecessor.
+pub fn read_histories(directory: &Path) -> anyhow::Result<Vec<History>> {
+    let mut paths = Vec::new();
+    find_line_files(directory, MAX_DIRECTORY_DEPTH, &mut paths)?;
+    paths.sort();
+    let mut histories = Vec::new();
+    for path in paths {
+        std::fs::File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let name = path.strip_prefix(directory).unwrap_or(&path).display().to_string();
+        histories.extend(History::new(name, HistoryReader::new(&path).read_new_records()));
+    }
+    ensure!(!histories.is_empty(), "--data-dir {} contains no history of an admitted node", directory.display());
+    Ok(histories)
+}
+
+fn find_line_files(directory: &Path, remaining_depth: usize, paths: &mut Vec<PathBuf>) -> anyhow::Result<()> {
+    let describe_failure = || format!("cannot list {}", directory.display());
+    for entry in std::fs::read_dir(directory).with_context(describe_failure)? {
+        let path = entry.with_context(describe_failure)?.path();
+        if path.is_dir() && remaining_depth > 0 {
+            find_line_files(&path, remaining_depth - 1, paths)?;
+        } else if path.is_file() && path.extension().is_some_and(|extension| extension == "jsonl") {
+            paths.push(path);
+        }
+    }
+    Ok(())
+}

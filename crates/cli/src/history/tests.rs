@@ -1,0 +1,145 @@
+//! Each rule catches a violation that is planted in an otherwise valid history.
+
+use std::time::Duration;
+
+use shapeshift_node::{HistoryOwner, HistoryRecord};
+use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
+use shapeshift_protocol::{Event, PublicKey};
+
+use super::{History, Promise, check_histories};
+
+/// The initial weights, a step, a rotation and a step.
+const POSITIONS: [(u64, u64); 4] = [(0, 0), (1, 0), (1, 1), (2, 1)];
+
+fn get_version(stage_index: usize, save_index: usize) -> Version {
+    let (step, epoch) = POSITIONS[save_index];
+    Version { position: Position { step, epoch }, digest: Digest::from_content(&[stage_index as u8, save_index as u8]) }
+}
+
+/// Nodes `2 * s` and `2 * s + 1` hold stage `s`. Their clocks are hours apart.
+fn build_history(node_index: usize) -> History {
+    let stage_index = node_index / 2;
+    let mut events = vec![Event::Registered { stage_index, incarnation: 1, ledger_index: 1, saved: None }];
+    for save_index in 0..POSITIONS.len() {
+        let (version, is_rotation) = (get_version(stage_index, save_index), save_index == 2);
+        let boundaries = (stage_index..stage_index + 2).filter(|_| is_rotation);
+        let record = VersionRecord {
+            version,
+            parent: save_index.checked_sub(1).map(|index| get_version(stage_index, index)),
+            attempt: 0,
+            seed_commitments: boundaries.map(|boundary_index| Digest([boundary_index as u8; 32])).collect(),
+            training_loss: None,
+        };
+        let saved = Event::Saved {
+            ledger_index: 10 * (save_index as u64 + 1),
+            position: version.position,
+            is_rotation,
+            training_loss: None,
+            digest: version.digest,
+            holders: [0, 1].map(|offset| PublicKey([2 * stage_index as u8 + offset; 32])).into(),
+            replica_count: 3,
+        };
+        events.extend([Event::VersionComputed { record }, Event::VersionDurable { version }, saved]);
+    }
+    let owner = HistoryOwner { identity: PublicKey([node_index as u8; 32]), stage_index, process_id: 1 };
+    let time = 1e4 * node_index as f64;
+    let build_record = |event| HistoryRecord { format_version: 1, time, owner: Some(owner), event };
+    History::new(format!("node {node_index}"), events.into_iter().map(build_record).collect()).unwrap()
+}
+
+/// Changes the history of node 2, and returns the violations of all histories.
+fn list_violations(change: impl FnOnce(&mut Vec<HistoryRecord>)) -> Vec<(Promise, String)> {
+    let mut histories: Vec<_> = (0..6).map(build_history).collect();
+    change(&mut histories[2].records);
+    let findings = check_histories(&histories, Duration::from_secs(60));
+    findings.violations.into_iter().map(|violation| (violation.promise, violation.description)).collect()
+}
+
+#[track_caller]
+fn assert_caught(promise: Promise, expected_text: &str, change: impl FnOnce(&mut Vec<HistoryRecord>)) {
+    let violations = list_violations(change);
+    assert!(violations.iter().any(|(found, text)| *found == promise && text.contains(expected_text)), "{violations:?}");
+}
+
+fn append_event(records: &mut Vec<HistoryRecord>, seconds: f64, event: Event) {
+    let last = records[records.len() - 1].clone();
+    records.push(HistoryRecord { time: last.time + seconds, event, ..last });
+}
+
+fn get_derivation(records: &mut [HistoryRecord], save_index: usize) -> &mut VersionRecord {
+    let Event::VersionComputed { record } = &mut records[1 + 3 * save_index].event else { unreachable!() };
+    record
+}
+
+#[test]
+fn accepts_valid_and_truncated_histories() {
+    let findings = check_histories(&(0..6).map(build_history).collect::<Vec<_>>(), Duration::from_secs(60));
+    let coverage = &findings.coverage;
+    assert_eq!(
+        (coverage.saved_step_count, coverage.rotation_count, coverage.confirmed_stage_version_count),
+        (2, 1, 12)
+    );
+    assert!(findings.violations.is_empty());
+    for count in 0..13 {
+        assert_eq!(list_violations(|records| drop(records.drain(..count))), []);
+        assert_eq!(list_violations(|records| records.truncate(count)), []);
+    }
+}
+
+#[test]
+fn catches_lost_durability() {
+    assert_caught(Promise::P1, "without having written it", |records| drop(records.remove(5)));
+    let change_save = |change: fn(&mut u64, &mut Digest, &mut usize)| {
+        move |records: &mut Vec<HistoryRecord>| {
+            let Event::Saved { ledger_index, digest, replica_count, .. } = &mut records[6].event else { panic!() };
+            change(ledger_index, digest, replica_count);
+        }
+    };
+    assert_caught(Promise::P1, "2 holders, expected 3", change_save(|_, _, replica_count| *replica_count = 4));
+    assert_caught(Promise::P1, "its stage has", change_save(|_, digest, _| *digest = Digest([9; 32])));
+    assert_caught(Promise::P1, "saved both", change_save(|ledger_index, _, _| *ledger_index = 30));
+    assert_caught(Promise::P1, "after entry 40", change_save(|ledger_index, _, _| *ledger_index = 50));
+    assert_caught(Promise::P1, "resumed from", |records| {
+        records.truncate(1);
+        let saved = Some(get_version(1, 2).position);
+        append_event(records, 1.0, Event::Registered { stage_index: 1, incarnation: 2, ledger_index: 41, saved });
+    });
+}
+
+#[test]
+fn catches_mixed_epochs() {
+    assert_caught(Promise::P2, "derived step 2 of epoch 1", |records| {
+        get_derivation(records, 3).parent = Some(get_version(1, 1));
+    });
+    assert_caught(Promise::P2, "not the prior save", |records| {
+        get_derivation(records, 3).parent = Some(get_version(0, 2));
+    });
+    assert_caught(Promise::P2, "two seeds were folded at boundary 2", |records| {
+        get_derivation(records, 2).seed_commitments[1] = Digest([9; 32]);
+    });
+    assert_caught(Promise::P2, "epoch 1 begins after step 1 and after step 2", |records| {
+        append_event(records, 1.0, Event::RotationBegun { epoch: 1, after_step: 2 });
+    });
+}
+
+#[test]
+fn catches_a_second_stage() {
+    assert_caught(Promise::P3, "received stages {1, 2}", |records| {
+        append_event(records, 1.0, Event::StateSent { peer: PublicKey([4; 32]), version: get_version(1, 3) });
+    });
+    assert_caught(Promise::P3, "seed of boundary 3", |records| {
+        append_event(records, 1.0, Event::SeedReceived { epoch: 2, boundary_index: 3 });
+    });
+}
+
+#[test]
+fn catches_a_stalled_rotation_unless_an_outage_explains_it() {
+    let append_delay = |records: &mut Vec<HistoryRecord>, first_gap_seconds| {
+        for index in 0..8 {
+            let seconds = if index == 0 { first_gap_seconds } else { 5.0 };
+            append_event(records, seconds, Event::RotationDelayed { saved_epoch: 1 });
+        }
+    };
+    assert_caught(Promise::P5, "epoch 1 outlasted", |records| (0..2).for_each(|_| append_delay(records, 5.0)));
+    assert_eq!(list_violations(|records| (0..2).for_each(|_| append_delay(records, 30.0))), []);
+}
