@@ -76,7 +76,7 @@ class LocalCluster:
 
 
 @contextmanager
-def run_cluster(directory: Path, step_count: int) -> Iterator[LocalCluster]:
+def run_cluster(directory: Path, step_count: int, *options: str) -> Iterator[LocalCluster]:
     """Starts three stages of a small model, and yields once a step is saved and the API key exists."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
@@ -84,7 +84,7 @@ def run_cluster(directory: Path, step_count: int) -> Iterator[LocalCluster]:
     config_file.write_text(SMALL_MODEL_CONFIG)
     command = [BINARY, "local", "--data-dir", str(data_directory), "--config", str(config_file), "--http", address]
     command += ["--stages", "3", "--replicas", "3", "--steps", str(step_count), "--batch-tokens", "1024"]
-    command += ["--rotation-interval", "2s", "--seed", "1", "--keep-running"]
+    command += ["--rotation-interval", "2s", "--seed", "1", "--keep-running", *options]
     with log_file.open("ab") as log:
         process = subprocess.Popen(command, stdout=log, stderr=log)
     cluster = LocalCluster(data_directory, f"http://{address}", process, log_file)

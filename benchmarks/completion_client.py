@@ -1,0 +1,64 @@
+"""A streaming client of /v1/completions that records everything it receives."""
+
+import json
+import time
+from dataclasses import dataclass, field
+from typing import Any
+
+import aiohttp
+
+
+@dataclass
+class Answer:
+    """One attempt at a request. `status` is 0 if no response arrived."""
+
+    request: dict[str, Any]
+    start_time: float
+    status: int = 0
+    tokens: list[int] = field(default_factory=list)
+    log_probabilities: list[float] = field(default_factory=list)
+    token_times: list[float] = field(default_factory=list)
+    versions: set[tuple[int, int]] = field(default_factory=set)
+    finish_reason: str | None = None
+    usage: dict[str, int] | None = None
+    error: dict[str, Any] | None = None
+    has_retry_after: bool = False
+
+    def add_event(self, event: dict[str, Any]) -> None:
+        if "error" in event:
+            self.error = event["error"]
+            return
+        self.versions.add((event["step"], event["epoch"]))
+        self.usage = event.get("usage")
+        for choice in event["choices"]:
+            self.tokens += choice["logprobs"]["token_ids"]
+            self.log_probabilities += choice["logprobs"]["token_logprobs"]
+            self.token_times += [time.monotonic()] * len(choice["logprobs"]["token_ids"])
+            self.finish_reason = choice["finish_reason"]
+
+
+def create_session() -> aiohttp.ClientSession:
+    """Returns a session without limits on the number of connections or on an answer's duration."""
+    timeout = aiohttp.ClientTimeout(total=None, sock_read=180)
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=timeout)
+
+
+async def request_answer(
+    session: aiohttp.ClientSession, url: str, api_key: str, request: dict[str, Any], idempotency_key: str | None = None
+) -> Answer:
+    """Streams one completion. A broken connection ends the answer where it is."""
+    answer = Answer(request, time.monotonic())
+    headers = {"Authorization": f"Bearer {api_key}"} | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
+    body = request | {"model": "shapeshift", "stream": True, "logprobs": 0, "stream_options": {"include_usage": True}}
+    try:
+        async with session.post(f"{url}/v1/completions", json=body, headers=headers) as response:
+            answer.status, answer.has_retry_after = response.status, "Retry-After" in response.headers
+            if response.status != 200:
+                answer.add_event(await response.json())
+                return answer
+            async for line in response.content:
+                if line.startswith(b"data: {"):
+                    answer.add_event(json.loads(line.removeprefix(b"data: ")))
+    except aiohttp.ClientError as error:
+        answer.error = {"code": "connection", "message": repr(error)}
+    return answer
