@@ -89,7 +89,8 @@ def run_cluster(directory: Path, step_count: int, *options: str) -> Iterator[Loc
         process = subprocess.Popen(command, stdout=log, stderr=log)
     cluster = LocalCluster(data_directory, f"http://{address}", process, log_file)
     try:
-        cluster.wait_until("a saved step", lambda: cluster.read_api_key() and cluster.fetch_overview()["saved_step"])
+        cluster.wait_until("the API key", cluster.read_api_key)
+        cluster.wait_until("a saved step", lambda: cluster.fetch_overview()["saved_step"] >= min(step_count, 1))
         yield cluster
     finally:
         for child in [process, *cluster.restarted_processes]:

@@ -95,7 +95,8 @@ class FaultInjector:
                 path.unlink(missing_ok=True)
                 if run_command(random.choice(nodes)["data_dir"], "export-stage", "--output", path).returncode != 0:
                     return False
-                metadata = safe_open(path, "pt").metadata()
+                stage_file: Any = safe_open(path, "pt")
+                metadata = stage_file.metadata()
                 versions.add((int(metadata["step"]), int(metadata["epoch"])))
             return len(versions) == 1 and min(versions)[0] == step and min(versions)[1] >= first_epoch
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use shapeshift_node::control::{ControlClient, ControlRequest};
-use shapeshift_node::{NodeDirectory, NodeStatus};
+use shapeshift_node::{NodeDirectory, NodeStatus, StoppedNode};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -50,6 +50,24 @@ pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBu
     }
     let best = replies.into_iter().max_by_key(|(_, reply)| (rank_role(reply), reply.status.ledger_index));
     Ok(best.map(|(directory, _)| directory))
+}
+
+/// Returns the stopped node in `directory` whose stored ledger is the newest.
+pub fn read_newest_stopped_node(directory: &Path) -> anyhow::Result<Option<(NodeDirectory, StoppedNode)>> {
+    let mut newest: Option<(NodeDirectory, StoppedNode)> = None;
+    let is_node = is_node_directory(directory);
+    for node_directory in list_node_directories(directory)?.into_iter().map(NodeDirectory) {
+        let node = match StoppedNode::read(&node_directory) {
+            Err(error) if is_node => return Err(anyhow::Error::from(error).context("the node does not answer")),
+            node => node.ok().flatten(),
+        };
+        if let Some(node) =
+            node.filter(|node| newest.as_ref().is_none_or(|(_, best)| node.ledger.index >= best.ledger.index))
+        {
+            newest = Some((node_directory, node));
+        }
+    }
+    Ok(newest)
 }
 
 /// Orders nodes by how well their role lets them describe the run.

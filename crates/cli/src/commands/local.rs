@@ -154,8 +154,9 @@ async fn generate_sample(directory: &Path) -> anyhow::Result<String> {
         Ok(())
     };
     // On slow links the sample is cut short, so that it does not prolong the run.
-    tokio::time::timeout_at(deadline, request_answer(directory, request, append_part)).await.unwrap_or(Ok(()))?;
-    Ok(escape_control_characters(&text))
+    let result = tokio::time::timeout_at(deadline, request_answer(directory, request, append_part)).await;
+    let is_complete = result.ok().transpose()?.is_some();
+    Ok(escape_control_characters(&text) + if is_complete { "" } else { " [cut short]" })
 }
 
 async fn finish_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {

@@ -4,14 +4,13 @@ use std::path::Path;
 
 use serde_json::json;
 use shapeshift_node::control::ControlClient;
-use shapeshift_node::{NodeDirectory, StoppedNode};
 use shapeshift_protocol::status::Status;
 
 use crate::founder::read_key;
 use crate::progress::print_line;
 use crate::runtime::block_on;
 use crate::status_line::format_status_line;
-use crate::target::{TargetOptions, find_running_node, is_node_directory, list_node_directories};
+use crate::target::{TargetOptions, find_running_node, is_node_directory, read_newest_stopped_node};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,17 +48,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 /// Returns the newest status that a stored ledger in `directory` gives.
 fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
     let mut newest = Status::default();
-    let directories = list_node_directories(directory)?;
-    let is_node = is_node_directory(directory);
-    for node_directory in directories.into_iter().map(NodeDirectory) {
-        let node = match StoppedNode::read(&node_directory) {
-            Err(error) if is_node => return Err(anyhow::Error::from(error).context("the node does not answer")),
-            node => node.ok().flatten(),
-        };
-        if let Some(node) = node.filter(|node| node.ledger.index >= newest.ledger_index) {
-            let stage_index = node.get_stage_index(&read_key(&node_directory.get_key_path())?.get_public_key());
-            newest = Status { stage_index, ..Status::from_ledger(&node.ledger) };
-        }
+    if let Some((node_directory, node)) = read_newest_stopped_node(directory)? {
+        let stage_index = node.get_stage_index(&read_key(&node_directory.get_key_path())?.get_public_key());
+        newest = Status { stage_index, ..Status::from_ledger(&node.ledger) };
     }
     let reason = format!("no node is running in {}; this is the last stored state", directory.display());
     Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], ..newest })

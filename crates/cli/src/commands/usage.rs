@@ -5,7 +5,7 @@ use serde_json::Value;
 use shapeshift_protocol::metering::UsageReport;
 
 use crate::founder::fetch_ledger;
-use crate::target::TargetOptions;
+use crate::target::{TargetOptions, read_newest_stopped_node};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -40,7 +40,13 @@ const MEMBER_COLUMNS: [&str; 8] = [
 const VOLUNTEER_COLUMNS: [&str; 5] = ["identity", "training_tokens", "served_tokens", "share", "revenue"];
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let report = fetch_ledger(&arguments.target.data_dir)?.metering.create_report();
+    let directory = &arguments.target.data_dir;
+    let ledger = fetch_ledger(directory).or_else(|error| {
+        let Ok(Some((_, node))) = read_newest_stopped_node(directory) else { return Err(error) };
+        eprintln!("No node is running in {}; this is the last stored state.", directory.display());
+        Ok(node.ledger)
+    })?;
+    let report = ledger.metering.create_report();
     let text = match if arguments.json { Format::Json } else { arguments.format } {
         Format::Table => format_tables(&report)?,
         Format::Json => serde_json::to_string_pretty(&report)? + "\n",

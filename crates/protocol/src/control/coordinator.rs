@@ -23,6 +23,8 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A lead that has not reported for this long gets no more entries pushed.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
+/// Half of the largest entry that consensus accepts.
+const MAX_QUEUED_BYTES_PER_ENTRY: usize = 512 << 10;
 /// A longer pause between two calls means that this process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
@@ -139,7 +141,12 @@ impl Coordinator {
         entry.append(&mut commands);
         let registrations = std::mem::take(&mut self.registrations).into_values();
         entry.extend(registrations.filter(|registration| registration.is_next(ledger)).map(Command::Register));
-        entry.append(&mut self.queued_commands);
+        // Consensus drops an oversized entry, and with it the save. Proposers repeat whatever does not fit.
+        let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
+        entry.extend(self.queued_commands.drain(..).filter(|command| {
+            let byte_count = postcard::experimental::serialized_size(command).unwrap_or(usize::MAX);
+            byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
+        }));
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
             let request = ConsensusRequest::Propose(encode_versioned(&entry).into());

@@ -1,7 +1,7 @@
 //! What distinguishes scoring from generation: the streams that a request needs, and the meaning of their results.
 
 use super::api::{GenerationRequest, Scores, ScoringRequest, ServingError, ServingResponse};
-use super::config::get_message_row_count;
+use super::config::{get_cache_bytes, get_message_row_count};
 use super::drafter::{DraftLimits, DraftTree};
 use super::ledger::Purpose;
 use super::message::{Chunk, OutputKind, StreamId};
@@ -70,7 +70,14 @@ impl Task {
         check_vocabulary(prompt.iter(), config)?;
         let run_limit = config.serving.get_draft_token_count(&config.model, 1) as u8;
         let draft_limit = request.max_draft_tokens.map_or(run_limit, |limit| limit.min(run_limit));
-        let streams = vec![Stream::new(prompt.clone(), token_count + usize::from(draft_limit))];
+        let capacity = token_count + usize::from(draft_limit);
+        let (cache_bytes, max_bytes) = (get_cache_bytes(&config.model, capacity), config.serving.cache_bytes);
+        if cache_bytes > max_bytes {
+            return Err(ServingError::InvalidRequest(format!(
+                "{token_count} tokens need a key-value cache of {cache_bytes} bytes, above serving.cache_bytes={max_bytes}"
+            )));
+        }
+        let streams = vec![Stream::new(prompt.clone(), capacity)];
         request.max_draft_tokens = Some(draft_limit);
         Ok(Self { streams, kind: TaskKind::Generation(request) })
     }
