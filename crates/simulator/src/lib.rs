@@ -10,7 +10,9 @@
 mod checkers;
 mod consensus;
 mod faults;
+mod invalid_input;
 mod machine;
+mod mutation;
 mod network;
 mod planted_bug;
 mod scenario;
@@ -21,6 +23,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 pub use self::checkers::{Promise, Violation};
+pub use self::invalid_input::{broadcast_message, simulate_invalid_input};
 pub use self::planted_bug::PlantedBug;
 use self::world::World;
 
@@ -43,6 +46,7 @@ pub struct Statistics {
     pub rejected_message_count: u64,
     pub answer_count: u64,
     pub message_count: u64,
+    pub invalid_message_count: u64,
 }
 
 impl Statistics {
@@ -55,6 +59,7 @@ impl Statistics {
         self.rejected_message_count += other.rejected_message_count;
         self.answer_count += other.answer_count;
         self.message_count += other.message_count;
+        self.invalid_message_count += other.invalid_message_count;
     }
 }
 

@@ -15,6 +15,7 @@ use shapeshift_storage::{MemoryFileSystem, Store};
 use crate::checkers::{Checkers, Promise, Violation};
 use crate::consensus::Consensus;
 use crate::faults::{Faults, Repair};
+use crate::invalid_input::InvalidInput;
 use crate::machine::{Machine, MachineIndex, Process, convert_contents, execute_request};
 use crate::network::Network;
 use crate::planted_bug::Saboteur;
@@ -52,6 +53,7 @@ pub(crate) struct World {
     pub consensus: Consensus,
     pub faults: Faults,
     pub saboteur: Saboteur,
+    pub invalid_input: Option<InvalidInput>,
     pub checkers: Checkers,
     pub statistics: Statistics,
 }
@@ -60,7 +62,7 @@ impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut rng);
-        Self {
+        let mut world = Self {
             options,
             rng,
             origin: Instant::now(),
@@ -75,35 +77,48 @@ impl World {
             saboteur: Saboteur::new(options.planted_bug),
             checkers: Checkers::default(),
             statistics: Statistics::default(),
+            invalid_input: None,
             scenario,
+        };
+        world.trace(0, format_args!("{:?}", world.scenario.genesis.config));
+        for secret_key in world.scenario.initial_keys.clone() {
+            world.add_machine(secret_key);
         }
+        world.schedule(Duration::ZERO, Timer::World);
+        world
     }
 
     pub fn run(mut self) -> Result<Statistics, Violation> {
-        self.trace(0, format_args!("{:?}", self.scenario.genesis.config));
-        for secret_key in self.scenario.initial_keys.clone() {
-            self.add_machine(secret_key);
-        }
-        self.schedule(Duration::ZERO, Timer::World);
         while self.checkers.violation.is_none() && !self.checkers.is_liveness_shown {
-            let ((time, _), timer) = self.timers.pop_first().expect("the world timer repeats");
-            self.now = time;
-            match timer {
-                Timer::World => {
-                    self.advance_consensus();
-                    self.advance_faults();
-                    self.advance_checkers();
-                    self.schedule(WORLD_TICK_INTERVAL, Timer::World);
-                }
-                Timer::Repair(repair) => self.repair_fault(repair),
-                Timer::Process { index, generation, timer } => {
-                    if self.machines[index].generation == generation && self.machines[index].process.is_some() {
-                        self.handle_process_timer(index, timer);
-                    }
+            self.handle_next_timer();
+        }
+        self.checkers.violation.map_or(Ok(self.statistics), Err)
+    }
+
+    /// Runs until `end_time`, whatever the checkers find.
+    pub fn run_until(&mut self, end_time: Duration) {
+        while self.now < end_time {
+            self.handle_next_timer();
+        }
+    }
+
+    fn handle_next_timer(&mut self) {
+        let ((time, _), timer) = self.timers.pop_first().expect("the world timer repeats");
+        self.now = time;
+        match timer {
+            Timer::World => {
+                self.advance_consensus();
+                self.advance_faults();
+                self.advance_checkers();
+                self.schedule(WORLD_TICK_INTERVAL, Timer::World);
+            }
+            Timer::Repair(repair) => self.repair_fault(repair),
+            Timer::Process { index, generation, timer } => {
+                if self.machines[index].generation == generation && self.machines[index].process.is_some() {
+                    self.handle_process_timer(index, timer);
                 }
             }
         }
-        self.checkers.violation.map_or(Ok(self.statistics), Err)
     }
 
     pub fn trace(&self, index: MachineIndex, text: Arguments) {
@@ -166,7 +181,7 @@ impl World {
         };
         let opened =
             Store::open(machine.disk.clone()).map_err(|error| error.to_string()).and_then(|(store, contents)| {
-                let node = Node::new(options, convert_contents(contents), self.origin + self.now);
+                let node = Node::new(options, self.mutate_contents(convert_contents(contents)), self.origin + self.now);
                 Ok((store, node.map_err(|error| error.to_string())?))
             });
         let (store, node) = match opened {
@@ -176,6 +191,7 @@ impl World {
             }
         };
         let (job_queues, storage_queue) = Default::default();
+        let machine = &mut self.machines[index];
         machine.process = Some(Process { node, store, paused_inputs: None, job_queues, storage_queue });
         machine.generation += 1;
         self.trace(index, format_args!("started"));
@@ -319,15 +335,22 @@ impl World {
         let Some((recipient, message)) = self.alter_message(sender, recipient, message) else { return };
         self.check_message(sender, recipient, &message);
         self.statistics.message_count += 1;
+        self.send_invalid_message(sender, recipient, &message);
         let (priority, is_running) = (message.get_priority(), self.machines[recipient].is_running());
         if let Some(time) =
             self.network.route_message(&mut self.rng, self.now, (sender, recipient), priority, is_running)
         {
-            self.schedule_process(
-                recipient,
-                time - self.now,
-                ProcessTimer::Message { sender, bytes: message.encode() },
-            );
+            self.schedule_message(sender, recipient, time - self.now, &message);
         }
+    }
+
+    pub fn schedule_message(
+        &mut self,
+        sender: MachineIndex,
+        recipient: MachineIndex,
+        delay: Duration,
+        message: &Message,
+    ) {
+        self.schedule_process(recipient, delay, ProcessTimer::Message { sender, bytes: message.encode() });
     }
 }

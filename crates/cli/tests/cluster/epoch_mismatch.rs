@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use shapeshift_protocol::replica::{StepBody, StepMessage, TensorKind, TransferMessage};
+use shapeshift_protocol::replica::{CompressedChunk, StepBody, StepMessage, TensorKind, TransferMessage};
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Event, Message, Node, PublicKey};
 
@@ -103,7 +103,7 @@ impl Forger {
                 }
             }
             TransferMessage::Chunk { bytes: bytes @ None, .. } if self.is_serving_old_snapshot => {
-                (*bytes, self.is_serving_old_snapshot) = (Some(old_snapshot.into()), false);
+                (*bytes, self.is_serving_old_snapshot) = (Some(CompressedChunk::compress(&old_snapshot)), false);
             }
             _ => {}
         }

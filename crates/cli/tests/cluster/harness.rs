@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal};
 use serde::Deserialize;
 use serde_json::Value;
 use shapeshift_node::{HistoryReader, HistoryRecord};
+use shapeshift_protocol::Event;
 use tempfile::TempDir;
 
 /// Only a hang reaches this limit, even on two busy cores.
@@ -72,6 +73,19 @@ pub fn send_signal(process_id: u32, signal: Signal) {
 /// A zombie has no command line, and counts as ended.
 pub fn is_running(process_id: u32) -> bool {
     std::fs::read(format!("/proc/{process_id}/cmdline")).is_ok_and(|command_line| !command_line.is_empty())
+}
+
+impl NodeEntry {
+    /// Sends SIGKILL, and waits until the process has ended.
+    pub fn kill_process(&self) {
+        send_signal(self.pid, Signal::KILL);
+        wait_until("the node to end", || !is_running(self.pid));
+    }
+
+    pub fn read_events(&self) -> Vec<Event> {
+        let records = HistoryReader::new(&Path::new(&self.data_dir).join("events.jsonl")).read_new_records();
+        records.into_iter().map(|record| record.event).collect()
+    }
 }
 
 impl Workspace {
@@ -178,6 +192,35 @@ impl Workspace {
         serde_json::from_slice(&bytes).unwrap()
     }
 
+    pub fn read_stage_nodes(&self, stage_index: usize) -> Vec<NodeEntry> {
+        let is_complete = |nodes: &Vec<NodeEntry>| nodes.iter().all(|node| node.stage_index.is_some());
+        let nodes = wait_for("every node's stage", || Some(self.read_nodes()).filter(is_complete));
+        nodes.into_iter().filter(|node| node.stage_index == Some(stage_index)).collect()
+    }
+
+    /// Waits for more steps and rotations than can have been under way.
+    #[track_caller]
+    pub fn wait_for_progress(&self, directory: &str) {
+        let start = self.wait_for_status(directory, |status| status["is_registered"] == true);
+        let has_grown = |status: &Value, field, increase| {
+            status[field].as_u64() >= start[field].as_u64().map(|count| count + increase)
+        };
+        self.wait_for_status(directory, |status| {
+            has_grown(status, "saved_step", 4) && has_grown(status, "rotation_count", 2)
+        });
+    }
+
+    /// Waits until the ledger names the process that runs in `directory` as an available replica.
+    #[track_caller]
+    pub fn wait_for_available_replica(&self, directory: &str) -> Value {
+        self.wait_for_status(directory, |status| {
+            let stages = status["stages"].as_array().into_iter().flatten();
+            let mut members = stages.flat_map(|stage| stage["members"].as_array().unwrap());
+            status["is_registered"] == true
+                && members.any(|member| member["identity"] == status["identity"] && member["is_available"] == true)
+        })
+    }
+
     /// Returns the event history of every node of the cluster.
     pub fn read_histories(&self) -> Vec<Vec<HistoryRecord>> {
         let paths = std::fs::read_dir(self.get_path("cluster")).unwrap().map(|entry| entry.unwrap().path());
@@ -262,6 +305,19 @@ impl Drop for Process {
                 self.get_id(),
                 lines[lines.len().saturating_sub(30)..].join("\n")
             );
+        }
+    }
+}
+
+/// Copies the regular files under `source`, except histories and those that a running node deletes meanwhile.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    shapeshift_node::create_private_directory(destination).unwrap();
+    for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let (path, copy_path) = (entry.path(), destination.join(entry.file_name()));
+        if path.is_dir() {
+            copy_directory(&path, &copy_path);
+        } else if path.is_file() && entry.file_name() != "events.jsonl" {
+            let _ = std::fs::copy(path, copy_path);
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Tests of the `shapeshift` binary, on real processes, sockets and disks.
 
+mod disks;
 mod epoch_mismatch;
 mod harness;
 mod lifecycle;
 mod options;
+mod outages;
 mod scenarios;
 mod test_peer;
 mod training;

@@ -9,7 +9,7 @@ fn probe_cluster(workspace: &Workspace) -> Value {
     wait_for("a probe", || workspace.query_json("probe", "cluster"))
 }
 
-fn assert_close_probes(probe: &Value, expected: &Value) {
+pub fn assert_close_probes(probe: &Value, expected: &Value) {
     assert_eq!(probe["step"], expected["step"]);
     let [values, expected_values] = [probe, expected].map(|probe| probe["log_probabilities"].as_array().unwrap());
     assert!(!values.is_empty() && values.len() == expected_values.len());

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blob::{Blob, compute_blob_id};
 use super::chain::{Chain, Derivation, Operation};
+use super::chunk_compression::CompressedChunk;
 use super::disk_format::decode_snapshot;
 use super::download::Download;
 use super::transfer::{OperationOffer, TransferMessage};
@@ -310,13 +311,14 @@ impl CatchUp {
         sender: MemberId,
         blob_id: Digest,
         chunk_index: usize,
-        bytes: Option<Bytes>,
+        bytes: Option<CompressedChunk>,
     ) {
         let Some((target, download)) = self.download.as_mut().filter(|(_, download)| download.blob_id == blob_id)
         else {
             return;
         };
         let Some(bytes) = bytes else { return download.remove_source(sender) };
+        let bytes = bytes.decompress().unwrap_or_default();
         self.fetched_byte_count += bytes.len() as u64;
         if !download.insert_chunk(chunk_index, bytes.clone()) {
             download.remove_source(sender);

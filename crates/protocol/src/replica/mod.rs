@@ -7,6 +7,7 @@ mod blob;
 mod catch_up;
 mod chain;
 mod checked_message;
+mod chunk_compression;
 mod disk_format;
 mod download;
 mod pass;
@@ -28,6 +29,7 @@ use shapeshift_model::StageState;
 
 use self::catch_up::CatchUp;
 use self::chain::{Chain, Derived};
+pub use self::chunk_compression::CompressedChunk;
 pub use self::disk_format::{RestoreError, restore_stored_version};
 use self::persistence::{EncodedVersion, Persistence};
 use self::seeds::SeedExchange;

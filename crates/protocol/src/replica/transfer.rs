@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shapeshift_model::Seed;
 
 use super::ReplicaJobResult;
 use super::blob::Blob;
 use super::chain::{Chain, Operation};
+use super::chunk_compression::CompressedChunk;
 use crate::context::Context;
 use crate::event::Event;
 use crate::io::{JobLane, JobOutput, JobPriority};
@@ -61,7 +61,7 @@ pub enum TransferMessage {
     Chunk {
         blob_id: Digest,
         chunk_index: usize,
-        bytes: Option<Bytes>,
+        bytes: Option<CompressedChunk>,
     },
 }
 
@@ -189,7 +189,7 @@ impl TransferSource {
     ) {
         let gradients = self.get_operations(chain).filter_map(|(_, operation)| get_gradient(operation));
         let blob = self.snapshots.values().flatten().chain(gradients).find(|blob| blob.id == blob_id);
-        let bytes = blob.and_then(|blob| blob.get_chunk(chunk_index));
+        let bytes = blob.and_then(|blob| blob.get_chunk(chunk_index)).map(|chunk| CompressedChunk::compress(&chunk));
         if let Some(pin) = self.pins.get_mut(&recipient).filter(|_| bytes.is_some()) {
             pin.request_time = context.now;
         }

@@ -1,0 +1,140 @@
+//! P1 and F2: empty, old, corrupt and full disks, and copies that are fetched while the stage moves or stands still.
+
+use std::path::{Path, PathBuf};
+
+use shapeshift_protocol::Event;
+
+use crate::harness::{NodeEntry, Workspace, copy_directory, snapshot_directory, wait_for, wait_until};
+use crate::outages::ENDLESS_RUN;
+
+fn list_state_directories(node: &NodeEntry) -> Vec<PathBuf> {
+    let paths = ["state", "consensus"].map(|name| Path::new(&node.data_dir).join(name));
+    paths.into_iter().filter(|path| path.exists()).collect()
+}
+
+/// Damages the disk of one node in each stage, and then lets the run depend on those nodes.
+fn check_recovery(prepare: impl Fn(&NodeEntry), damage: impl Fn(&NodeEntry)) {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(3);
+    let stages = [0, 1].map(|stage_index| workspace.read_stage_nodes(stage_index));
+    stages.iter().for_each(|nodes| prepare(&nodes[0]));
+    workspace.wait_for_progress("cluster");
+    let mut processes = Vec::new();
+    for nodes in &stages {
+        nodes[0].kill_process();
+        damage(&nodes[0]);
+        processes.push(workspace.restart_node(&nodes[0]));
+    }
+    for nodes in &stages {
+        workspace.wait_for_available_replica(&nodes[0].data_dir);
+    }
+    workspace.wait_for_progress(&stages[0][0].data_dir);
+    stages.iter().for_each(|nodes| nodes[1].kill_process());
+    workspace.wait_for_progress(&stages[0][0].data_dir);
+    workspace.check_history();
+}
+
+#[test]
+fn recovers_from_an_old_disk() {
+    let copy_state = |node: &NodeEntry| {
+        list_state_directories(node).iter().for_each(|path| copy_directory(path, &path.with_extension("old")));
+    };
+    check_recovery(copy_state, |node| {
+        for path in list_state_directories(node) {
+            std::fs::remove_dir_all(&path).unwrap();
+            std::fs::rename(path.with_extension("old"), path).unwrap();
+        }
+    });
+}
+
+#[test]
+fn recovers_from_a_flipped_bit_in_every_file() {
+    let flip_bits = |node: &NodeEntry| {
+        for (path, mut bytes) in list_state_directories(node).iter().flat_map(|path| snapshot_directory(path)) {
+            let index = bytes.len() / 2;
+            bytes.get_mut(index).into_iter().for_each(|byte| *byte ^= 1);
+            std::fs::write(path, bytes).unwrap();
+        }
+    };
+    check_recovery(|_| {}, flip_bits);
+}
+
+#[test]
+fn counts_no_copy_on_a_full_disk() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(3);
+    let nodes = workspace.read_stage_nodes(1);
+    let (full_directory, observer) = (&nodes[0].data_dir, &workspace.read_stage_nodes(0)[0].data_dir);
+    let has_reason = |text| move |status: &serde_json::Value| status["wait_reasons"].to_string().contains(text);
+    nodes[0].kill_process();
+    let process = workspace.spawn_process(&format!("node --data-dir {full_directory} --max-disk 10kB"));
+    workspace.wait_for_status(full_directory, has_reason("cannot write to its disk"));
+    workspace.wait_for_progress(observer);
+
+    nodes[1].kill_process();
+    workspace.wait_for_status(observer, has_reason("stage 1 has 1 of"));
+    drop(process);
+    let _process = workspace.spawn_process(&format!("node --data-dir {full_directory} --max-disk 1GB"));
+    workspace.wait_for_progress(observer);
+    workspace.check_history();
+}
+
+/// Waits until the nodes in `directories` export the same bytes.
+fn wait_for_equal_exports(workspace: &Workspace, directories: [&str; 2]) {
+    let export_stage = |directory: &str| {
+        let output = workspace.run_command(&format!("export-stage --data-dir {directory} --output stage.safetensors"));
+        output.status.success().then(|| std::fs::read(workspace.get_path("stage.safetensors")).unwrap())
+    };
+    wait_until(
+        "equal exports",
+        || matches!(directories.map(export_stage), [Some(first), Some(second)] if first == second),
+    );
+}
+
+#[test]
+fn restores_copies_while_training_is_stopped() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"3s\"");
+    let mut local = workspace.spawn_local("--steps 5 --rotation-interval 1h --keep-running");
+    local.wait_for_output("until SIGINT");
+    let probe = wait_for("a probe", || workspace.query_json("probe", "cluster"));
+    // One by one, every original holder of stage 1 is replaced by a newcomer.
+    let mut processes = Vec::new();
+    for (index, node) in workspace.read_stage_nodes(1).iter().enumerate() {
+        node.kill_process();
+        let token = workspace.run_successfully("invite --data-dir cluster --count 1");
+        processes.push(workspace.spawn_process(&format!("node --data-dir newcomer-{index} --invite {token}")));
+        workspace.wait_for_available_replica(&format!("newcomer-{index}"));
+        workspace.wait_for_status("cluster", |status| status["stages"][1]["replica_count"] == 3);
+    }
+    wait_for_equal_exports(&workspace, ["newcomer-0", "newcomer-2"]);
+    crate::training::assert_close_probes(&wait_for("a probe", || workspace.query_json("probe", "cluster")), &probe);
+    workspace.check_history();
+}
+
+#[test]
+fn joins_a_moving_stage_through_the_loss_of_a_source_and_a_restart() {
+    let workspace = Workspace::new();
+    // A snapshot of stage 1 has about 20 chunks, and takes seconds to download.
+    let config = std::fs::read_to_string(workspace.get_path("config.toml")).unwrap();
+    workspace.write_file("config.toml", &config.replace("ffn_width = 32", "ffn_width = 16384"));
+    workspace.write_file("scenario.toml", "replicas = [3, 4, 2]\nlinks = [{ uplink = \"10mbit\" }]");
+    let mut local = workspace.spawn_local("--scenario scenario.toml --steps 1000000 --rotation-interval 1ms");
+    local.wait_for_step(1);
+    let sources = workspace.read_stage_nodes(1);
+    let token = workspace.run_successfully("invite --data-dir cluster --count 1");
+    let process = workspace.spawn_process(&format!("node --data-dir joiner --invite {token}"));
+    let has_sent_state = |node: &&NodeEntry| node.read_events().iter().any(|it| matches!(it, Event::StateSent { .. }));
+    workspace.wait_for_status("joiner", |status| status["download"]["received_bytes"].as_u64() > Some(0));
+    let lost_source = sources.iter().find(has_sent_state).unwrap();
+    lost_source.kill_process();
+    drop(process);
+
+    let _process = workspace.spawn_process("node --data-dir joiner");
+    workspace.wait_for_available_replica("joiner");
+    let peer = sources.iter().find(|node| node.pid != lost_source.pid).unwrap();
+    wait_for_equal_exports(&workspace, ["joiner", &peer.data_dir]);
+    workspace.check_history();
+}

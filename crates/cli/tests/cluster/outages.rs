@@ -1,0 +1,147 @@
+//! P5 and the life of a process: pauses, partitions, stragglers, clones, new addresses and leaving.
+
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use shapeshift_network::LinkConditions;
+use shapeshift_node::control::{ControlClient, ControlRequest};
+use shapeshift_node::{NodeDirectory, NodeSettings};
+use shapeshift_protocol::Event;
+
+use crate::harness::{NodeEntry, Workspace, copy_directory, is_running, send_signal, wait_for, wait_until};
+
+pub const ENDLESS_RUN: &str = "--steps 1000000 --rotation-interval 500ms --link 100mbit,10ms";
+
+fn set_partition(node: &NodeEntry, partition: u32) {
+    let request = ControlRequest::SetLinkConditions(LinkConditions { partition, ..LinkConditions::default() });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(ControlClient::query_node::<()>(Path::new(&node.data_dir), &request)).unwrap();
+}
+
+/// Orders a stage's nodes by how much the run relies on them: the coordinator, then the holders of the last save.
+fn rank_replicas(workspace: &Workspace, stage_index: usize) -> Vec<NodeEntry> {
+    let mut nodes = workspace.read_stage_nodes(stage_index);
+    let status = workspace.wait_for_status(&nodes[0].data_dir, |status| status["coordinator"].is_string());
+    let find_holders = |event| match event {
+        Event::Saved { holders, .. } => Some(holders),
+        _ => None,
+    };
+    let holders = wait_for("a save", || nodes[0].read_events().into_iter().rev().find_map(find_holders));
+    let is_holder = |node: &NodeEntry| holders.iter().any(|holder| holder.to_string() == node.identity);
+    nodes.sort_by_key(|node| (status["coordinator"] != node.identity, !is_holder(node)));
+    nodes
+}
+
+/// Takes two of every stage's five replicas away, then a third in one stage after another. Nobody is evicted.
+fn check_majority_rule(disconnect: impl Fn(&NodeEntry), reconnect: impl Fn(&NodeEntry)) {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --replicas 5"));
+    local.wait_for_step(3);
+    let stages = [0, 1].map(|stage_index| rank_replicas(&workspace, stage_index));
+    let observer = &stages[0][4].data_dir;
+    stages.iter().flat_map(|nodes| &nodes[..2]).for_each(&disconnect);
+    workspace.wait_for_progress(observer);
+
+    for (nodes, expected_reason) in [(&stages[1], "stage 1 has 2 of 5 replicas"), (&stages[0], "no coordinator")] {
+        disconnect(&nodes[2]);
+        workspace.wait_for_status(observer, |status| status["wait_reasons"].to_string().contains(expected_reason));
+        // The replica that returns has missed everything since the first outage.
+        reconnect(&nodes[0]);
+        workspace.wait_for_progress(observer);
+    }
+    workspace.check_history();
+}
+
+#[test]
+fn rotates_with_a_paused_minority_and_waits_without_a_majority() {
+    check_majority_rule(|node| send_signal(node.pid, Signal::STOP), |node| send_signal(node.pid, Signal::CONT));
+}
+
+#[test]
+fn rotates_with_a_partitioned_minority_and_waits_without_a_majority() {
+    check_majority_rule(|node| set_partition(node, 1), |node| set_partition(node, 0));
+}
+
+/// Starts a copy of `node` in the directory `name`, on a new port.
+fn start_copy(workspace: &Workspace, node: &NodeEntry, name: &str) -> crate::harness::Process {
+    copy_directory(Path::new(&node.data_dir), &workspace.get_path(name));
+    workspace.spawn_process(&format!("node --data-dir {name} --listen 127.0.0.1:0"))
+}
+
+#[test]
+fn fences_the_older_process_of_a_cloned_identity() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(ENDLESS_RUN);
+    local.wait_for_step(3);
+    let mut clones = Vec::new();
+    // At stage 0 the clone is that of the coordinator, so it is also a second voter.
+    for stage_index in [1, 0] {
+        let (node, name) = (&rank_replicas(&workspace, stage_index)[0], format!("clone-{stage_index}"));
+        clones.push(start_copy(&workspace, node, &name));
+        wait_until("the older process to exit", || !is_running(node.pid));
+        assert!(std::fs::read_to_string(format!("{}/stderr.txt", node.data_dir)).unwrap().contains("a newer process"));
+        let status = workspace.wait_for_available_replica(&name);
+        assert_eq!(status["stages"][stage_index]["replica_count"], 3);
+        workspace.wait_for_progress(&name);
+    }
+    workspace.check_history();
+}
+
+#[test]
+fn follows_nodes_to_new_addresses() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(3);
+    // In the end, no address of the genesis or of an invitation is valid.
+    let mut processes = Vec::new();
+    for (index, node) in workspace.read_nodes().iter().enumerate() {
+        node.kill_process();
+        processes.push(start_copy(&workspace, node, &format!("moved-{index}")));
+        workspace.wait_for_available_replica(&format!("moved-{index}"));
+    }
+    workspace.wait_for_progress("moved-0");
+    workspace.check_history();
+}
+
+#[test]
+fn hands_over_when_the_coordinator_and_a_lead_leave() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --replicas 4"));
+    local.wait_for_step(3);
+    let stages = [0, 1].map(|stage_index| rank_replicas(&workspace, stage_index));
+    let observer = &stages[0][3].data_dir;
+    for (stage_index, nodes) in stages.iter().enumerate() {
+        send_signal(nodes[0].pid, Signal::TERM);
+        wait_until("the node to exit", || !is_running(nodes[0].pid));
+        workspace.wait_for_status(observer, |status| status["stages"][stage_index]["replica_count"] == 3);
+    }
+    // Two of four would be no majority.
+    stages.iter().for_each(|nodes| nodes[1].kill_process());
+    workspace.wait_for_progress(observer);
+    workspace.check_history();
+}
+
+#[test]
+fn moves_the_work_of_a_straggler_to_its_peers() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(3);
+    let node = &workspace.read_stage_nodes(1)[0];
+    node.kill_process();
+    let directory = NodeDirectory(node.data_dir.clone().into());
+    let mut settings = NodeSettings::read(&directory).unwrap();
+    settings.supervision.as_mut().unwrap().compute_slowdown = 3000.0;
+    settings.write(&directory).unwrap();
+    let _process = workspace.restart_node(node);
+    workspace.wait_for_available_replica(&node.data_dir);
+
+    let has_no_work = |member: &Value| member["identity"] == node.identity && member["microbatch_count"] == 0;
+    workspace.wait_for_status("cluster", |status| {
+        status["stages"][1]["members"].as_array().unwrap().iter().any(has_no_work)
+    });
+    workspace.wait_for_progress("cluster");
+    workspace.check_history();
+}

@@ -1,0 +1,73 @@
+//! Lossless compression of a chunk on the wire.
+//!
+//! A snapshot is mostly f32 and bf16 values, whose sign-and-exponent byte has about three bits of entropy. Splitting a
+//! chunk into byte planes gives those bytes an entropy coder of their own.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zstd::zstd_safe::CParameter;
+
+use super::blob::CHUNK_SIZE;
+
+const PLANE_COUNT: usize = size_of::<f32>();
+/// Shorter matches in noise cost more than the literals that they replace.
+const MIN_MATCH_LENGTH: u32 = 7;
+
+/// Plane `i` holds the bytes whose offset is `i` modulo the plane count, as a Zstandard frame.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompressedChunk([Bytes; PLANE_COUNT]);
+
+impl CompressedChunk {
+    pub fn compress(chunk: &[u8]) -> Self {
+        let compress_plane = |plane_index| {
+            let plane: Vec<u8> = chunk.iter().skip(plane_index).step_by(PLANE_COUNT).copied().collect();
+            let mut compressor = zstd::bulk::Compressor::new(1)?;
+            compressor.set_parameter(CParameter::MinMatch(MIN_MATCH_LENGTH))?;
+            compressor.compress(&plane)
+        };
+        Self(std::array::from_fn(|index| compress_plane(index).expect("the parameters are valid").into()))
+    }
+
+    /// Returns `None` unless the planes form a chunk of at most `CHUNK_SIZE` bytes.
+    pub(super) fn decompress(&self) -> Option<Bytes> {
+        let planes = self.0.iter().map(|frame| zstd::bulk::decompress(frame, CHUNK_SIZE / PLANE_COUNT).ok());
+        let planes: Vec<_> = planes.collect::<Option<_>>()?;
+        let mut chunk = vec![0; planes.iter().map(Vec::len).sum()];
+        for (plane_index, plane) in planes.iter().enumerate() {
+            let slots = chunk.iter_mut().skip(plane_index).step_by(PLANE_COUNT);
+            if slots.len() != plane.len() {
+                return None;
+            }
+            slots.zip(plane).for_each(|(slot, byte)| *slot = *byte);
+        }
+        Some(chunk.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use shapeshift_model::{ModelConfig, Seed, StageState};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn restore_any_chunk(chunk: Vec<u8>) {
+            prop_assert_eq!(CompressedChunk::compress(&chunk).decompress(), Some(chunk.into()));
+        }
+    }
+
+    #[test]
+    fn shrink_weights() {
+        let snapshot =
+            StageState::initialize(&ModelConfig::default(), 31, &Seed::from_bytes([1; 32])).to_safetensors(0, 0);
+        let byte_count: usize = CompressedChunk::compress(&snapshot[..CHUNK_SIZE]).0.iter().map(Bytes::len).sum();
+        assert!(byte_count < CHUNK_SIZE * 86 / 100, "{byte_count} of {CHUNK_SIZE} bytes");
+    }
+
+    #[test]
+    fn refuse_an_oversized_chunk() {
+        assert_eq!(CompressedChunk::compress(&vec![0; CHUNK_SIZE + 1]).decompress(), None);
+    }
+}

@@ -1,0 +1,140 @@
+//! Feeds running nodes arbitrary messages from valid members, and arbitrary records from their own disks.
+//!
+//! The promises do not cover members that lie, so the checkers' verdicts are ignored. What counts is that no node
+//! panics or allocates without bound.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rayon::prelude::*;
+use shapeshift_protocol::admission::AdmissionMessage;
+use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
+use shapeshift_protocol::ledger::{Command, FeedMessage};
+use shapeshift_protocol::{Ledger, Message, StoredContents};
+
+use crate::machine::MachineIndex;
+use crate::mutation::{draw_value, mutate_bytes, mutate_value};
+use crate::world::World;
+use crate::{Options, Statistics};
+
+/// Long enough for formation and a few steps.
+const WARM_UP_DURATION: Duration = Duration::from_secs(5);
+const MUTATION_DURATION: Duration = Duration::from_secs(15);
+const REACTION_DURATION: Duration = Duration::from_secs(2);
+
+/// Which inputs a run makes invalid.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct InvalidInput {
+    message_probability: f64,
+    /// A false ledger soon stops the run, so most runs leave the ledger alone and reach the other messages.
+    alters_ledger: bool,
+}
+
+/// Runs `seeds` with their faults, while members send mutated and random messages besides the genuine ones. Returns
+/// the number of invalid messages, and the seeds that panicked.
+pub fn simulate_invalid_input(seeds: Range<u64>, options: Options) -> (u64, Vec<u64>) {
+    let simulate = |seed| std::panic::catch_unwind(|| simulate_invalid_seed(seed, options)).map_err(|_| seed);
+    let results: Vec<_> = seeds.into_par_iter().map(simulate).collect();
+    let message_count = results.iter().flatten().map(|statistics| statistics.invalid_message_count).sum();
+    (message_count, results.into_iter().filter_map(Result::err).collect())
+}
+
+fn simulate_invalid_seed(seed: u64, options: Options) -> Statistics {
+    let mut world = World::new(seed, options);
+    let message_probability = if world.rng.random() { 0.01 } else { 0.2 };
+    let start_time = WARM_UP_DURATION.mul_f64(world.rng.random());
+    world.run_until(start_time);
+    world.invalid_input = Some(InvalidInput { message_probability, alters_ledger: seed.is_multiple_of(3) });
+    world.run_until(start_time + MUTATION_DURATION);
+    world.statistics
+}
+
+/// Delivers `message` from every node of a training cluster to every other one, and lets them react.
+pub fn broadcast_message(message: &Message) {
+    let mut world = World::new(0, Options::default());
+    world.run_until(WARM_UP_DURATION);
+    let machine_count = world.machines.len();
+    for (sender, recipient) in
+        (0..machine_count * machine_count).map(|pair| (pair / machine_count, pair % machine_count))
+    {
+        if sender != recipient {
+            world.deliver_message(sender, recipient, message.clone());
+        }
+    }
+    world.run_until(WARM_UP_DURATION + REACTION_DURATION);
+}
+
+impl World {
+    fn deliver_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: Message) {
+        self.statistics.invalid_message_count += 1;
+        self.trace(recipient, format_args!("INVALID from machine {sender}: {message:?}"));
+        self.schedule_message(sender, recipient, Duration::ZERO, &message);
+    }
+
+    /// Sometimes sends an invalid message, which overtakes the genuine `message`.
+    pub(crate) fn send_invalid_message(
+        &mut self,
+        mut sender: MachineIndex,
+        mut recipient: MachineIndex,
+        message: &Message,
+    ) {
+        let Some(input) = self.invalid_input else { return };
+        if !self.rng.random_bool(input.message_probability) {
+            return;
+        }
+        let is_ledger =
+            |message: &Message| matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_)));
+        let invalid_message = match self.rng.random_range(0..10) {
+            0 => draw_value(&mut self.rng),
+            1 => {
+                [sender, recipient] = [(); 2].map(|()| self.rng.random_range(0..self.machines.len()));
+                Some(message.clone())
+            }
+            2 if input.alters_ledger => self.mutate_ledger(sender),
+            _ => self.mutate_message(message),
+        };
+        if let Some(message) = invalid_message.filter(|message| input.alters_ledger || !is_ledger(message)) {
+            self.deliver_message(sender, recipient, message);
+        }
+    }
+
+    fn mutate_message(&mut self, message: &Message) -> Option<Message> {
+        let rng = &mut self.rng;
+        match message.clone() {
+            Message::Feed(FeedMessage::Entries(mut entries)) if rng.random_bool(0.8) => {
+                let entry = entries.first_mut()?;
+                let mut commands: Vec<Command> = decode_versioned(&entry.bytes).ok()?;
+                commands.extend(draw_value(rng).filter(|_| rng.random_bool(0.3)));
+                entry.bytes = encode_versioned(&mutate_value(rng, &commands)?).into();
+                Some(Message::Feed(FeedMessage::Entries(entries)))
+            }
+            Message::Admission(AdmissionMessage::Ledger(bytes)) => {
+                let ledger = mutate_value(rng, &Ledger::from_bytes(&bytes).ok()?)?;
+                Some(AdmissionMessage::Ledger(ledger.to_bytes().into()).into())
+            }
+            message => mutate_value(rng, &message),
+        }
+    }
+
+    fn mutate_ledger(&mut self, sender: MachineIndex) -> Option<Message> {
+        let mut ledger = mutate_value(&mut self.rng, self.machines[sender].process.as_ref()?.node.get_ledger()?)?;
+        ledger.index = ledger.index.saturating_add(1);
+        Some(Message::Feed(FeedMessage::Snapshot(ledger.to_bytes().into())))
+    }
+
+    /// Alters a file or a log record behind its checksum.
+    pub(crate) fn mutate_contents(&mut self, mut contents: StoredContents) -> StoredContents {
+        let records = contents.files.values_mut().chain(contents.logs.values_mut().flatten());
+        if self.invalid_input.is_some()
+            && let Some(record) = records.choose(&mut self.rng)
+        {
+            let mut bytes = record.to_vec();
+            mutate_bytes(&mut self.rng, &mut bytes);
+            *record = Bytes::from(bytes);
+        }
+        contents
+    }
+}
