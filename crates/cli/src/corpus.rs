@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shapeshift_data::{
     DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, prepare_dataset_with_progress,
@@ -84,13 +84,13 @@ impl CorpusOptions {
         let manifest = self.prepare_dataset(output_directory)?;
         config.model.vocabulary_size = config.model.vocabulary_size.max(manifest.vocabulary_size);
         config.validate()?;
-        let dataset = Dataset::open(output_directory)?;
-        let sequence_length = config.model.sequence_length;
-        dataset
-            .read_training_sequences(&[0; 32], 0..1, sequence_length)
-            .and_then(|_| dataset.read_validation_sequences(1, sequence_length))
-            .with_context(|| format!("{} is too small for sequence_length {sequence_length}", self.describe_paths()))?;
-        Ok(dataset)
+        let (token_count, sequence_length) = (manifest.get_training_token_count(), config.model.sequence_length);
+        ensure!(
+            token_count > sequence_length as u64,
+            "{} has {token_count} training tokens, too few for model.sequence_length = {sequence_length}",
+            self.describe_paths()
+        );
+        Ok(Dataset::open(output_directory)?)
     }
 }
 

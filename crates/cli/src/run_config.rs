@@ -48,7 +48,6 @@ impl RunOptions {
             config.placement.formation_sizes.clear();
         }
         config.validate()?;
-        config.placement.validate(config.model.stage_count)?;
         Ok(config)
     }
 }

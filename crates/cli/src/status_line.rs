@@ -42,7 +42,7 @@ pub fn format_status_line(status: &Status) -> String {
     parts.push(status.activity.clone());
     parts.extend(status.download.as_ref().map(format_download));
     if status.is_initialized {
-        parts.push(format!("step {}/{}, epoch {}", status.saved_step, status.total_steps, status.epoch));
+        parts.push(format!("saved step {}", status.saved_step));
     }
     parts.extend(status.training_loss.map(|loss| format!("loss {loss:.3}")));
     parts.extend(summarize_wait_reasons(status).filter(|reason| *reason != status.activity));

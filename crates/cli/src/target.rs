@@ -58,7 +58,7 @@ pub fn read_newest_stopped_node(directory: &Path) -> anyhow::Result<Option<(Node
     let is_node = is_node_directory(directory);
     for node_directory in list_node_directories(directory)?.into_iter().map(NodeDirectory) {
         let node = match StoppedNode::read(&node_directory) {
-            Err(error) if is_node => return Err(anyhow::Error::from(error).context("the node does not answer")),
+            Err(error) if is_node => return Err(error.into()),
             node => node.ok().flatten(),
         };
         if let Some(node) =

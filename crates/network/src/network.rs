@@ -145,6 +145,11 @@ impl Network {
         self.shared.peers.get_link_statistics()
     }
 
+    /// Returns [`Traffic::uplink_bits_per_second`] without visiting every connection.
+    pub fn get_uplink_bits_per_second(&self) -> Option<u64> {
+        self.shared.scheduler.get_uplink_bits_per_second()
+    }
+
     /// Returns the traffic totals and the estimated uplink rate.
     pub fn get_traffic(&self) -> Traffic {
         let load = |counters: &[AtomicU64; 4]| counters.each_ref().map(|counter| counter.load(Ordering::Relaxed));

@@ -30,6 +30,9 @@ pub(crate) struct StageZero {
 
 impl StageZero {
     pub fn start(driver: &Driver, genesis: Arc<Genesis>) -> Result<Self, NodeError> {
+        // Hashing and tokenizing use the global pool, which would otherwise start a thread for every core.
+        let thread_count = driver.settings.limits.thread_count.map_or(0, usize::from);
+        let _ = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global();
         let consensus = Arc::new(start_consensus(driver, genesis.clone())?);
         let (dataset_messages, incoming) = mpsc::channel(DATASET_QUEUE_CAPACITY);
         let (peers, peer_receiver) = watch::channel(BTreeSet::new());

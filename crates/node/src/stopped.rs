@@ -2,10 +2,10 @@
 
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
-use shapeshift_protocol::ledger::{Ledger, read_stored_ledger};
+use shapeshift_protocol::ledger::{LEDGER_LOG_NAME, Ledger, read_stored_ledger};
 use shapeshift_protocol::restore_stored_version;
 use shapeshift_protocol::version::Position;
-use shapeshift_storage::{OsFileSystem, read_contents};
+use shapeshift_storage::{OsFileSystem, read_contents, read_log};
 
 use crate::directory::NodeDirectory;
 use crate::disk::convert_contents;
@@ -16,20 +16,17 @@ pub struct StoppedNode {
     /// The node's copy of the ledger. The run may have advanced since.
     pub ledger: Ledger,
     directory: NodeDirectory,
-    contents: StoredContents,
 }
 
 impl StoppedNode {
-    /// Reads `directory` without changing it. Returns `None` if the node has not joined a run.
+    /// Reads the ledger without taking a lock, so that a node can start meanwhile. Returns `None` if the node has not
+    /// joined a run.
     pub fn read(directory: &NodeDirectory) -> Result<Option<Self>, NodeError> {
-        let path = directory.get_state_path();
-        if !path.is_dir() {
-            return Ok(None);
-        }
-        let contents = convert_contents(read_contents(&OsFileSystem::open(&path)?)?);
-        let ledger = read_stored_ledger(&contents)
+        let path = directory.get_state_path().join(LEDGER_LOG_NAME);
+        let logs = [(LEDGER_LOG_NAME.to_owned(), read_log(&path)?)].into();
+        let ledger = read_stored_ledger(&StoredContents { logs, ..StoredContents::default() })
             .map_err(|error| NodeError::InvalidFile { path, reason: error.to_string() })?;
-        Ok(ledger.map(|ledger| Self { ledger, directory: directory.clone(), contents }))
+        Ok(ledger.map(|ledger| Self { ledger, directory: directory.clone() }))
     }
 
     /// Returns the stage that the ledger assigned to `identity`.
@@ -42,9 +39,11 @@ impl StoppedNode {
         let missing = || NodeError::NoSavedStage(self.directory.0.clone());
         let stage_index = self.get_stage_index(identity).ok_or_else(missing)?;
         let version = self.ledger.get_saved_version(stage_index).ok_or_else(missing)?;
-        let state = restore_stored_version(&self.contents, self.ledger.get_config(), stage_index, version).map_err(
-            |error| NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() },
-        )?;
+        let contents = convert_contents(read_contents(&OsFileSystem::open(self.directory.get_state_path())?)?);
+        let state =
+            restore_stored_version(&contents, self.ledger.get_config(), stage_index, version).map_err(|error| {
+                NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() }
+            })?;
         Ok((version.position, state.to_safetensors(version.position.step, version.position.epoch)))
     }
 }

@@ -108,7 +108,7 @@ impl Transport {
             };
             (PublicKey(peer), state)
         });
-        let uplink_bytes_per_second = self.network.get_traffic().uplink_bits_per_second.map(|rate| rate / 8);
+        let uplink_bytes_per_second = self.network.get_uplink_bits_per_second().map(|rate| rate / 8);
         (Input::Links { peers: peers.collect(), uplink_bytes_per_second }, incompatibility)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
@@ -54,6 +55,19 @@ pub fn read_contents(file_system: &impl FileSystem) -> Result<Contents, StorageE
     scan_directory(file_system).map(|(contents, _)| contents)
 }
 
+/// Reads the valid records of the log at `path` without locking its directory. A missing log has none.
+pub fn read_log(path: &Path) -> Result<Vec<Bytes>, StorageError> {
+    let bytes = match std::fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result.map_err(|source| StorageError::Io { operation: "read", path: path.to_owned(), source })?,
+    };
+    Ok(decode_log(&bytes.into()).map_err(|error| describe_version_error(path.to_owned(), error))?.records)
+}
+
+fn describe_version_error(path: PathBuf, UnsupportedVersion(version): UnsupportedVersion) -> StorageError {
+    StorageError::UnsupportedVersion { path, version, expected_version: FORMAT_VERSION }
+}
+
 fn describe_error(
     file_system: &impl FileSystem,
     operation: &'static str,
@@ -75,11 +89,8 @@ fn scan_directory(file_system: &impl FileSystem) -> Result<(Contents, BTreeMap<S
             contents.files.insert(name, bytes);
             continue;
         }
-        let log = decode_log(&bytes).map_err(|UnsupportedVersion(version)| StorageError::UnsupportedVersion {
-            path: file_system.get_directory().join(&name),
-            version,
-            expected_version: FORMAT_VERSION,
-        })?;
+        let log = decode_log(&bytes)
+            .map_err(|error| describe_version_error(file_system.get_directory().join(&name), error))?;
         let mut state = LogState { valid_byte_count: log.valid_byte_count, ..LogState::default() };
         if log.valid_byte_count < bytes.len() {
             state.repair = Repair::Truncate;

@@ -21,10 +21,10 @@ use crate::status_line::summarize_wait_reasons;
 use crate::target::rank_role;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// How often the observed node, and a node without a known process, is asked for its status.
+/// The poll interval of the observed node, of a node without a status, and of stage 0 while no coordinator is known.
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Every other node is polled at most once a second, and less often so that the total stays below this rate.
-const MAX_POLLS_PER_SECOND: f64 = 100.0;
+const MAX_POLLS_PER_SECOND: f64 = 50.0;
 /// A status of the run that is older than this gives way to any other node's.
 const STALE_STATUS_AGE: Duration = Duration::from_secs(2);
 /// `nodes.json` first appears once every stage is known, or after this time.
@@ -212,8 +212,9 @@ impl Supervisor {
         }
         let is_observer = self.observer.is_some_and(|(index, _)| index == node_index);
         let slow_interval = Duration::from_secs_f64((self.nodes.len() as f64 / MAX_POLLS_PER_SECOND).max(1.0));
+        let has_coordinator = self.run_status.as_ref().is_some_and(|status| status.is_coordinator);
         let node = &mut self.nodes[node_index];
-        let is_fast = is_observer || node.status.is_none() || node.stage_index == Some(0);
+        let is_fast = is_observer || node.status.is_none() || (node.stage_index == Some(0) && !has_coordinator);
         node.next_poll_time = Some(now + if is_fast { FAST_POLL_INTERVAL } else { slow_interval });
     }
 

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use shapeshift_node::control::ControlClient;
 use shapeshift_node::{NodeDirectory, NodeError, StoppedNode};
 
+use crate::data_directory::lock_directory;
 use crate::founder::read_key;
 use crate::progress::print_line;
 use crate::report::write_output_file;
@@ -27,6 +28,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(is_node_directory(&directory.0), "--data-dir {} is not a node's directory", directory.0.display());
     let (position, bytes) = match block_on(async { Ok(ControlClient::export_stage(&directory.0).await) })? {
         Err(NodeError::NotRunning { .. }) => {
+            let _lock = lock_directory(&directory.0)?;
             let node = StoppedNode::read(&directory)?.ok_or_else(|| NodeError::NoSavedStage(directory.0.clone()))?;
             node.export_stage(&read_key(&directory.get_key_path())?.get_public_key())?
         }

@@ -81,6 +81,7 @@ async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> any
     }
     let default_limit = supervisor.cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT);
     if !supervisor.supervise_training(arguments.time_limit.or(default_limit)).await? {
+        supervisor.display.finish_bar();
         supervisor.display.show_message("Ending training at the time limit; a larger --steps continues it");
         execute_action(supervisor, FounderAction::EndTraining).await?;
         supervisor.supervise_training(None).await?;

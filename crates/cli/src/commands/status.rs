@@ -52,7 +52,7 @@ fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
         let stage_index = node.get_stage_index(&read_key(&node_directory.get_key_path())?.get_public_key());
         newest = Status { stage_index, ..Status::from_ledger(&node.ledger) };
     }
-    let reason = format!("no node is running in {}; this is the last stored state", directory.display());
+    let reason = format!("no node answers in {}; this is the last stored state", directory.display());
     Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], ..newest })
 }
 
@@ -65,7 +65,7 @@ fn print_status(status: &Status, is_node: bool) {
     let Status { saved_step, total_steps, saved_tokens, epoch, rotation_count, .. } = status;
     print_line(&format!("Saved:  step {saved_step} of {total_steps}, {saved_tokens} tokens{loss}{pause}"));
     let rotation = status.pending_epoch.map(|epoch| format!(", rotating to epoch {epoch}")).unwrap_or_default();
-    print_line(&format!("Epoch:  {epoch}, after {rotation_count} rotations{rotation}"));
+    print_line(&format!("Epoch:  {epoch} (rotations: {rotation_count}){rotation}"));
     status.wait_reasons.iter().for_each(|reason| print_line(&format!("Waits:  {reason}")));
     status.warnings.iter().for_each(|warning| print_line(&format!("Notice: {warning}")));
     if !status.stages.is_empty() {

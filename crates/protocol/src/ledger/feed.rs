@@ -17,7 +17,8 @@ use crate::io::{StorageRequest, StoredContents};
 use crate::message::Message;
 
 /// A snapshot of the ledger, followed by entries.
-const LOG_NAME: &str = "ledger.log";
+/// The log that holds a node's copy of the ledger.
+pub const LEDGER_LOG_NAME: &str = "ledger.log";
 const MAX_STORED_ENTRY_COUNT: usize = 256;
 /// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
 const MAX_STORAGE_BACKLOG: u64 = 64;
@@ -47,7 +48,7 @@ pub enum FeedMessage {
 /// Reads the ledger from a node's directory. It may be outdated.
 pub fn read_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, DecodeError> {
     let mut ledger: Option<Ledger> = None;
-    for record in contents.logs.get(LOG_NAME).into_iter().flatten() {
+    for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
         match (decode_versioned(record)?, &mut ledger) {
             (StoredRecord::Snapshot(bytes), _) => ledger = Some(Ledger::from_bytes(&bytes)?),
             (StoredRecord::Entry(entry), Some(ledger)) if entry.previous_index == ledger.index => {
@@ -112,7 +113,7 @@ impl LedgerFeed {
             // A sync must not delay the writes that a commit waits for.
             let sync = sync && environment.get_storage_backlog() == 0;
             let record = encode_versioned(&StoredRecord::Entry(entry.clone())).into();
-            environment.store(StorageRequest::AppendLog { name: LOG_NAME.to_owned(), record, sync });
+            environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync });
         }
         Some(results)
     }
@@ -132,7 +133,7 @@ impl LedgerFeed {
 
     fn store_snapshot(&mut self, environment: &mut Environment) {
         self.stored_entry_count = 0;
-        environment.store_record(LOG_NAME, &StoredRecord::Snapshot(self.ledger.to_bytes().into()));
+        environment.store_record(LEDGER_LOG_NAME, &StoredRecord::Snapshot(self.ledger.to_bytes().into()));
     }
 
     /// Pulls from `peer` if its ledger is ahead and no request is outstanding.

@@ -105,8 +105,7 @@ impl Share {
     /// Orders like `microbatch_count / -ln(uniform)`, which picks a share in proportion to its size.
     fn get_rendezvous_score(&self, microbatch_index: usize) -> (u64, u64) {
         let key = (microbatch_index as u64) << 32 | u64::from(self.member_id.0);
-        let hash = blake3::hash(&key.to_le_bytes());
-        let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        let hash = crate::serving::mix_bits(key);
         let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
         ((f64::from(self.microbatch_count) / libm::fabs(libm::log(uniform))).to_bits(), hash)
     }

@@ -39,6 +39,7 @@ use self::message::StreamId;
 pub use self::message::{Failure, ServingMessage};
 pub use self::ngram::NgramModel;
 use self::probe::RemoteProbes;
+pub(crate) use self::sampler::mix_bits;
 pub use self::sampler::{SampledToken, Sampling, compute_log_probability};
 use self::worker::Worker;
 use crate::context::Context;
