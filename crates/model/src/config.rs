@@ -15,7 +15,7 @@ const MAX_BLOCK_COUNT: usize = 1 << 12;
 #[serde(rename_all = "lowercase")]
 pub enum TrainingPrecision {
     /// The same gradient bits on every CPU, for reproducing a run across machines. It is not the default because it is
-    /// about a third slower, doubles the tapes, and gives the same loss (journal/bf16-training.md).
+    /// a third slower and doubles the tapes, for a loss that is at most 0.5% lower (journal/bf16-training.md).
     F32,
     /// bf16 dot products on CPUs with AVX-512 BF16, and f32 on the others.
     #[default]
