@@ -2,6 +2,7 @@
 
 mod disks;
 mod epoch_mismatch;
+mod founders;
 mod harness;
 mod lifecycle;
 mod options;

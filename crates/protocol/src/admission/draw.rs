@@ -91,6 +91,17 @@ impl Ledger {
         }
     }
 
+    /// While a run forms, an absent member keeps its slot until every slot has been assigned once. Otherwise its
+    /// return would leave one stage too large and another waiting for a volunteer that was never invited.
+    fn get_draw_sizes(&self) -> Vec<usize> {
+        let mut assigned_sizes = vec![0; self.get_stage_count()];
+        self.members.values().for_each(|member| assigned_sizes[member.stage_index] += 1);
+        let placement = &self.get_config().placement;
+        let has_free_slot =
+            assigned_sizes.iter().enumerate().any(|(index, size)| *size < placement.get_formation_size(index));
+        if self.saved.is_none() && has_free_slot { assigned_sizes } else { self.get_stage_sizes() }
+    }
+
     fn check_draw(&self, round: u64, is_expected: bool) -> Result<(), AdmissionRefusal> {
         let current_round = self.admission.draw.round;
         if round == current_round && is_expected {
@@ -111,7 +122,7 @@ impl Ledger {
         self.admission.draw.contributions.entry(voter).or_insert(contribution);
         if self.admission.draw.contributions.len() >= get_majority_size(self.admission.get_voters().len()) {
             let inputs =
-                DrawInputs { candidate_count, stage_sizes: self.get_stage_sizes(), is_forming: self.saved.is_none() };
+                DrawInputs { candidate_count, stage_sizes: self.get_draw_sizes(), is_forming: self.saved.is_none() };
             self.admission.draw.inputs = Some(inputs);
         }
         Ok(())

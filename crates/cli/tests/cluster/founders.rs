@@ -1,0 +1,129 @@
+//! The founders' commands, with one key per invocation as on separate machines.
+
+use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Process, Workspace, send_signal, snapshot_directory};
+
+fn generate_key(workspace: &Workspace, name: &str) -> String {
+    workspace.run_successfully(&format!("keygen --output {name}.key")).trim().to_owned()
+}
+
+/// Founder 0 runs `command`, and founder 1 adds the second signature.
+fn sign_by_majority(workspace: &Workspace, command: &str) -> String {
+    let token = workspace.run_successfully(&format!("{command} --genesis genesis.json --key founder-0.key"));
+    workspace.run_successfully(&format!("sign --genesis genesis.json --key founder-1.key {token}"))
+}
+
+fn spawn_vetted_node(workspace: &Workspace, name: &str, options: &str) -> Process {
+    let token = sign_by_majority(workspace, &format!("invite --vetted {} {options}", generate_key(workspace, name)));
+    workspace.spawn_process(&format!("node --data-dir {name} --key {name}.key --listen 127.0.0.1:0 --invite {token}"))
+}
+
+fn get_saved_step(status: &Value) -> u64 {
+    status["saved_step"].as_u64().unwrap()
+}
+
+#[test]
+fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
+    let workspace = Workspace::new();
+    workspace.run_successfully("prepare --output dataset");
+    let founders = (0..3).map(|index| format!("--founder {} ", generate_key(&workspace, &format!("founder-{index}"))));
+    let voters = [0, 1, 2].map(|index| {
+        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        (generate_key(&workspace, &format!("voter-{index}")), address)
+    });
+    let voter_options = voters.iter().map(|(key, address)| format!("--voter {key}@{address} "));
+    let options: String = founders.chain(voter_options).collect();
+    let run_options = "--config config.toml --dataset dataset --replicas 2 --steps 1000000";
+    let summary = workspace.run_successfully(&format!("init {run_options} {options}"));
+    assert!(summary.contains("2 vetted volunteers and 2 other volunteers"), "{summary}");
+    workspace.assert_failure(&format!("init {run_options} {options}"), "genesis.json exists");
+
+    let spawn_voter = |index: usize| {
+        let options = format!("--genesis genesis.json --dataset dataset --listen {}", voters[index].1);
+        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
+    };
+    let lost_voters = [spawn_voter(0), spawn_voter(1)];
+    let mut nodes = vec![spawn_voter(2)];
+    let tokens = workspace.run_successfully("invite --genesis genesis.json --key founder-2.key --count 2");
+    for (index, token) in tokens.lines().enumerate() {
+        nodes.push(
+            workspace.spawn_process(&format!("node --data-dir open-{index} --listen 127.0.0.1:0 --invite {token}")),
+        );
+    }
+    workspace
+        .wait_for_status("open-0", |status| status["warnings"].to_string().contains("stage 2 needs vetted volunteers"));
+    nodes.extend(["vetted-0", "vetted-1"].map(|name| spawn_vetted_node(&workspace, name, "")));
+    workspace.wait_for_status("open-0", |status| get_saved_step(status) >= 3);
+
+    let pause = workspace.run_successfully("propose pause --genesis genesis.json --key founder-0.key");
+    workspace.assert_failure(&format!("submit --data-dir open-0 {pause}"), "1 valid signatures, but 2 are required");
+    workspace.assert_failure(&format!("sign --genesis genesis.json --key voter-0.key {pause}"), "is not a founder");
+    let pause = sign_by_majority(&workspace, "propose pause");
+    workspace.run_successfully(&format!("submit --data-dir open-0 {pause}"));
+    workspace.assert_failure(&format!("submit --data-dir open-0 {pause}"), "already executed");
+    let saved_step = get_saved_step(&workspace.query_json("status", "open-0").unwrap());
+    workspace.wait_for_status("voter-2", |status| status["held_position"]["step"] == saved_step);
+
+    drop(lost_voters);
+    let (survivor, address) = &voters[2];
+    let recovery = sign_by_majority(&workspace, &format!("propose recover --voter {survivor}"));
+    workspace.run_successfully(&format!("submit --data-dir voter-2 {recovery}"));
+    let contact = format!("--contact {survivor}@{address}");
+    nodes.extend(["voter-3", "voter-4"].map(|name| spawn_vetted_node(&workspace, name, &contact)));
+    let status = workspace.wait_for_status("open-0", |status| status["stages"][0]["available_replica_count"] == 3);
+    assert_eq!(get_saved_step(&status), saved_step);
+    workspace.run_successfully(&format!("submit --data-dir open-1 {}", sign_by_majority(&workspace, "propose resume")));
+    workspace.wait_for_status("open-0", |status| get_saved_step(status) >= saved_step + 3);
+
+    // A lost voter that comes back follows the new generation.
+    nodes.push(spawn_voter(0));
+    workspace.wait_for_status("open-0", |status| status["stages"][0]["available_replica_count"] == 4);
+
+    for (path, _) in snapshot_directory(&workspace.get_path("voter-3")) {
+        let mode = path.metadata().map_or(0, |metadata| metadata.permissions().mode());
+        assert_eq!(mode & 0o077, 0, "{} is accessible to other users", path.display());
+    }
+}
+
+#[test]
+fn revoked_spent_and_removed_identities_are_refused_and_recorded() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--steps 1000000 --link 100mbit,40ms");
+    local.wait_for_step(1);
+    let tokens = workspace.run_successfully("invite --data-dir cluster --count 2");
+    let (revoked, token) = tokens.split_once('\n').unwrap();
+    workspace.run_successfully(&format!("propose revoke {revoked} --data-dir cluster"));
+    workspace.assert_failure(&format!("node --data-dir revoked --invite {revoked}"), "was revoked");
+    workspace.assert_failure(&format!("node --data-dir truncated --invite {}", &token[..100]), "truncated");
+
+    let identity = generate_key(&workspace, "volunteer");
+    let mut node = workspace.spawn_process(&format!("node --data-dir volunteer --key volunteer.key --invite {token}"));
+    workspace.wait_for_status("cluster", |status| status["stages"][1]["available_replica_count"] == 4);
+    workspace.assert_failure(&format!("node --data-dir second --invite {token}"), "already used");
+
+    workspace.run_successfully(&format!("propose remove {identity} --data-dir cluster"));
+    assert!(!node.wait_for_exit().success());
+    assert!(node.read_output().contains("removed from the run"));
+    workspace.assert_failure("node --data-dir volunteer", "removed from the run");
+    let record = workspace.query_json(&format!("exposure --identity {identity}"), "cluster").unwrap();
+    assert_eq!((&record[0]["stage_index"], &record[0]["standing"]), (&1.into(), &"removed".into()));
+    assert_eq!(workspace.run_successfully("exposure --data-dir cluster").lines().count(), 1 + 10);
+    send_signal(local.get_id(), Signal::INT);
+    local.wait_for_exit();
+}
+
+#[test]
+fn key_files_are_private_and_never_replaced() {
+    let workspace = Workspace::new();
+    let public_key = generate_key(&workspace, "founder");
+    assert_eq!(workspace.run_successfully("keygen --show founder.key").trim(), public_key);
+    workspace.assert_failure("keygen --output founder.key", "exists");
+    std::fs::set_permissions(workspace.get_path("founder.key"), PermissionsExt::from_mode(0o644)).unwrap();
+    workspace.assert_failure("keygen --show founder.key", "chmod 600");
+    workspace.assert_failure("keygen --show config.toml", "is not a key file");
+}
