@@ -4,7 +4,7 @@
 //! lead, so after a failure all replicas broadcast once and then follow the best. Two leads at once are harmless: a
 //! lead only relays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::failure_detector::FailureDetector;
@@ -19,6 +19,7 @@ use crate::message::Message;
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// A new lead gives members this long to find it before it reports them as silent.
 const TAKEOVER_GRACE: Duration = Duration::from_millis(2000);
+const FIRST_LEAD_CANDIDATE_COUNT: usize = 3;
 const PEER_RETENTION: Duration = Duration::from_secs(60);
 
 struct Peer {
@@ -38,6 +39,7 @@ pub(crate) struct StageGroup {
     own_report: MemberReport,
     heartbeat_time: Option<Instant>,
     poll_time: Instant,
+    start_time: Instant,
 }
 
 impl StageGroup {
@@ -51,6 +53,7 @@ impl StageGroup {
             own_report: MemberReport::default(),
             heartbeat_time: None,
             poll_time: now,
+            start_time: now,
         }
     }
 
@@ -146,6 +149,12 @@ impl StageGroup {
         let ranks = ranks.chain([(self.demotion_count, context.member_id)]);
         // Before a stage has replicas, its members lead, so that they can register.
         let lead_id = ranks.min_by_key(|rank| (!context.ledger.is_replica(rank.1), *rank)).map(|rank| rank.1);
+        // A new learner first looks for its lead. If every joiner led, the coordinator would feed each the ledger.
+        let is_searching = lead_id == Some(context.member_id)
+            && context.now - self.start_time < TAKEOVER_GRACE
+            && !context.ledger.is_replica(context.member_id)
+            && find_lead_candidates(context).first() != Some(&context.member_id);
+        let lead_id = lead_id.filter(|_| !is_searching);
         if lead_id == self.lead_id {
             return;
         }
@@ -161,11 +170,10 @@ impl StageGroup {
 
     fn send_heartbeats(&mut self, context: &mut Context) {
         self.heartbeat_time = Some(context.now);
-        let mut recipients = context.ledger.replicas[context.stage_index].clone();
-        match self.lead_id {
-            Some(lead_id) if !self.is_lead() => recipients = [lead_id].into(),
-            _ => recipients.extend(self.get_followers(context)),
-        }
+        let mut recipients: BTreeSet<_> = match self.lead_id {
+            Some(lead_id) if !self.is_lead() => [lead_id].into(),
+            _ => find_lead_candidates(context).into_iter().chain(self.get_followers(context)).collect(),
+        };
         recipients.remove(&context.member_id);
         let heartbeat = Heartbeat {
             ledger_index: context.ledger.index,
@@ -190,6 +198,16 @@ impl StageGroup {
         let silent_members = context.ledger.replicas[context.stage_index].iter().copied().filter(is_silent).collect();
         StageView { reports, silent_members }
     }
+}
+
+/// The stage's replicas, or before it has any, its first members.
+fn find_lead_candidates(context: &Context) -> BTreeSet<MemberId> {
+    let replicas = &context.ledger.replicas[context.stage_index];
+    if !replicas.is_empty() {
+        return replicas.clone();
+    }
+    let members = context.ledger.members.iter().filter(|(_, member)| member.stage_index == context.stage_index);
+    members.map(|(member_id, _)| *member_id).take(FIRST_LEAD_CANDIDATE_COUNT).collect()
 }
 
 /// Whether `current` says something that the coordinator may be waiting for.
