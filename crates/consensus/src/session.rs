@@ -261,6 +261,10 @@ impl<F: FileSystem> Session<'_, F> {
 
     /// Returns whether a quorum has acknowledged this leader within two election timeouts of running time.
     fn check_quorum_contact(&mut self, metrics: &Metrics) -> bool {
+        // A sole voter, as after a founders' recovery, is its own quorum and receives no acknowledgements.
+        if metrics.membership_config.voter_ids().eq([self.own_id]) {
+            return true;
+        }
         let Some(time) = metrics.last_quorum_acked.map(|time| time.into_inner()) else { return false };
         let acknowledgement = self.quorum_acknowledgement.filter(|(known_time, _)| *known_time == time);
         let (_, tick_number) = *self.quorum_acknowledgement.insert(acknowledgement.unwrap_or((time, self.tick_count)));

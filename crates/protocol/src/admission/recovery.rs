@@ -129,12 +129,8 @@ impl Survey {
         let is_valid = is_responsible
             && proposal.verify_signatures(&context.ledger.genesis).is_ok()
             && context.ledger.check_proposal(&proposal, context.environment.get_unix_time().as_secs()).is_ok();
-        is_valid.then(|| Self {
-            proposal,
-            start_time: context.now,
-            request_time: None,
-            ledger_indices: BTreeMap::new(),
-        })
+        let ledger_indices = [(context.member_id, context.ledger.index)].into();
+        is_valid.then(|| Self { proposal, start_time: context.now, request_time: None, ledger_indices })
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
