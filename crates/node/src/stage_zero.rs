@@ -7,7 +7,7 @@ use shapeshift_consensus::Consensus;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::Input;
-use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::ledger::{Ledger, MemberId};
 use shapeshift_protocol::status::DownloadProgress;
 use tokio::sync::{mpsc, watch};
 
@@ -25,6 +25,7 @@ pub(crate) struct StageZero {
     consensus_route: watch::Sender<Weak<Consensus>>,
     generation_number: u64,
     peers: watch::Sender<BTreeSet<PublicKey>>,
+    dataset_peers: watch::Sender<BTreeSet<PublicKey>>,
     dataset_progress: watch::Receiver<Option<DownloadProgress>>,
 }
 
@@ -36,10 +37,10 @@ impl StageZero {
         let consensus = Arc::new(start_consensus(driver, genesis.clone())?);
         let (dataset_messages, incoming) = mpsc::channel(DATASET_QUEUE_CAPACITY);
         let (peers, peer_receiver) = watch::channel(BTreeSet::new());
+        let dataset_peers = watch::Sender::default();
         let (progress, dataset_progress) = watch::channel(None);
         let consensus_route = watch::Sender::new(Arc::downgrade(&consensus));
-        let routes =
-            StageZeroRoutes { peers: peer_receiver.clone(), consensus: consensus_route.subscribe(), dataset_messages };
+        let routes = StageZeroRoutes { peers: peer_receiver, consensus: consensus_route.subscribe(), dataset_messages };
         let _ = driver.transport.stage_zero_routes.set(routes);
 
         let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
@@ -48,7 +49,7 @@ impl StageZero {
             directory: given_directory.clone().unwrap_or_else(|| driver.directory.get_dataset_path()),
             digest,
             channel: FileChannel {
-                peers: peer_receiver,
+                peers: dataset_peers.subscribe(),
                 incoming,
                 send_message: Box::new(move |peer, message| transport.send_dataset_message(peer, &message)),
             },
@@ -69,7 +70,7 @@ impl StageZero {
             }
         });
         let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);
-        let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_progress };
+        let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_peers, dataset_progress };
         driver.node.get_ledger().inspect(|ledger| stage_zero.update_peers(ledger, driver.identity));
         Ok(stage_zero)
     }
@@ -89,8 +90,17 @@ impl StageZero {
     /// Records the other members of stage 0, which alone may send consensus messages or receive the dataset.
     pub fn update_peers(&self, ledger: &Ledger, identity: PublicKey) {
         let members =
-            ledger.members.iter().filter(|(id, member)| member.stage_index == 0 && !ledger.admission.is_removed(**id));
-        self.peers.send_replace(members.map(|(_, member)| member.public_key).filter(|key| *key != identity).collect());
+            ledger.members.iter().filter(|(_, member)| member.stage_index == 0 && member.public_key != identity);
+        let select_peers = |is_selected: &dyn Fn(MemberId) -> bool| {
+            members
+                .clone()
+                .filter(|(member_id, _)| is_selected(**member_id))
+                .map(|(_, member)| member.public_key)
+                .collect()
+        };
+        self.peers.send_replace(select_peers(&|member_id| !ledger.admission.is_removed(member_id)));
+        // Most members that a long run has had are gone, and asking one for a file costs a timeout.
+        self.dataset_peers.send_replace(select_peers(&|member_id| ledger.admission.is_active(member_id)));
     }
 
     pub fn get_dataset_progress(&self) -> Option<DownloadProgress> {

@@ -75,7 +75,7 @@ fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
     workspace.run_successfully(&format!("submit --data-dir voter-2 {recovery}"));
     let contact = format!("--contact {survivor}@{address}");
     nodes.extend(["voter-3", "voter-4"].map(|name| spawn_vetted_node(&workspace, name, &contact)));
-    let status = workspace.wait_for_status("open-0", |status| status["stages"][0]["available_replica_count"] == 3);
+    let status = workspace.wait_for_status("voter-2", |status| status["stages"][0]["available_replica_count"] == 3);
     assert_eq!(get_saved_step(&status), saved_step);
     workspace.run_successfully(&format!("submit --data-dir open-1 {}", sign_by_majority(&workspace, "propose resume")));
     workspace.wait_for_status("open-0", |status| get_saved_step(status) >= saved_step + 3);

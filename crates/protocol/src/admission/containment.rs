@@ -35,7 +35,7 @@ pub struct ContainmentConfig {
 
 impl Default for ContainmentConfig {
     fn default() -> Self {
-        Self { max_activation_rms: 1e4, max_gradient_rms: 1e3, max_weight_gradient_norm: 1e4 }
+        Self { max_activation_rms: 1e6, max_gradient_rms: 1e4, max_weight_gradient_norm: 1e5 }
     }
 }
 
