@@ -130,7 +130,7 @@ impl Survey {
             && proposal.verify_signatures(&context.ledger.genesis).is_ok()
             && context.ledger.check_proposal(&proposal, context.environment.get_unix_time().as_secs()).is_ok();
         let ledger_indices = [(context.member_id, context.ledger.index)].into();
-        is_valid.then(|| Self { proposal, start_time: context.now, request_time: None, ledger_indices })
+        is_valid.then_some(Self { proposal, start_time: context.now, request_time: None, ledger_indices })
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
