@@ -39,9 +39,10 @@ def collect_phase_times(directory: Path) -> PhaseTimes:
             if stage_index is None or event["event"] not in ("step_phase", "step_started", "saved"):
                 continue
             if not event.get("is_rotation"):
-                phases, key = times[event["position"]["step"]], (stage_index, event.get("phase", event["event"]))
+                phases, time = times[event["position"]["step"]], float(event["time"])
+                key = (int(stage_index), str(event.get("phase", event["event"])))
                 choose = min if event["event"] == "saved" else max
-                phases[key] = choose(phases.get(key, event["time"]), event["time"])
+                phases[key] = choose(phases.get(key, time), time)
     return times
 
 

@@ -3,6 +3,21 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+# The dashboard is tested in Chromium, the API with curl, and NAT traversal in network namespaces.
+export PATH=$PATH:/usr/sbin
+missing_packages=()
+for tool in chromium:chromium curl:curl ip:iproute2 nft:nftables; do
+    command -v "${tool%:*}" >/dev/null || missing_packages+=("${tool#*:}")
+done
+if ((${#missing_packages[@]} > 0)); then
+    if ((EUID != 0)) || ! command -v apt-get >/dev/null; then
+        echo "The tests need these packages: ${missing_packages[*]}" >&2
+        exit 1
+    fi
+    apt-get update --quiet
+    DEBIAN_FRONTEND=noninteractive apt-get install --quiet --yes --no-install-recommends "${missing_packages[@]}"
+fi
+
 python=$(scripts/python-environment.sh)
 cargo test --workspace
 SHAPESHIFT_BINARY="${CARGO_TARGET_DIR:-$PWD/target}/debug/shapeshift" "$python" -m pytest

@@ -66,6 +66,9 @@ pub(super) struct LinkClass {
     jitter: Duration,
     #[serde(with = "humantime_serde")]
     buffer: Option<Duration>,
+    /// See [`LinkConditions::coalescing_delay`].
+    #[serde(with = "humantime_serde")]
+    coalescing_delay: Duration,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -171,6 +174,7 @@ impl Scenario {
             region: region_index as u8,
             round_trip_times: indices.clone().map(build_row).collect(),
             jitter: class.jitter,
+            coalescing_delay: class.coalescing_delay,
             loss_probability: class.loss,
             ..defaults
         }
