@@ -46,7 +46,7 @@ function renderState(state, reasons) {
 }
 
 function describeState(overview) {
-  if (overview.stages.length === 0) return "Starting";
+  if (!overview.is_initialized) return "Forming";
   if (overview.wait_reasons.length > 0) return "Waiting";
   if (overview.is_paused) return "Paused";
   return overview.saved_step < overview.total_steps ? "Training" : "Serving";

@@ -42,7 +42,7 @@ pub(crate) struct History {
     training_loss: Curve,
     validation_loss: Curve,
     throughput: Curve,
-    /// The current rate. It falls toward zero while no step is saved.
+    /// The current rate. It falls to zero while no step is saved.
     pub(crate) tokens_per_second: f64,
     /// The time since the current epoch was first observed.
     pub(crate) epoch_age_seconds: f64,
@@ -58,7 +58,7 @@ pub(crate) struct History {
 impl History {
     /// Records `overview`, observed `now` seconds after an arbitrary start.
     pub(crate) fn record_overview(&mut self, now: f64, overview: &Overview) {
-        if overview.stages.is_empty() {
+        if !overview.is_initialized {
             return;
         }
         if self.epoch_start.0 != overview.epoch {
@@ -94,14 +94,13 @@ impl History {
         let duration = Some(last_time - first_time).filter(|duration| *duration > 0.0)?;
         let save_interval = duration / (self.recent_saves.len() - 1) as f64;
         let overdue_time = (now - last_time - save_interval).max(0.0);
-        Some(last_tokens.saturating_sub(first_tokens) as f64 / (duration + overdue_time))
+        Some(last_tokens.saturating_sub(first_tokens) as f64 / duration * (1.0 - overdue_time / duration).max(0.0))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::overview::StageOverview;
 
     #[test]
     fn curve_is_bounded_and_spans_the_whole_run_evenly() {
@@ -118,13 +117,12 @@ mod tests {
     #[test]
     fn throughput_is_steady_between_slow_steps_and_falls_in_a_stall() {
         let mut history = History::default();
-        let stages = vec![StageOverview { is_guarded: true, quorum_size: 2, members: Vec::new() }];
         let mut observe_rate = |second: u64, saved_step: u64| {
             let overview = Overview {
                 saved_step,
                 saved_tokens: saved_step * 6000,
                 total_steps: 99,
-                stages: stages.clone(),
+                is_initialized: true,
                 ..Default::default()
             };
             history.record_overview(second as f64, &overview);
@@ -133,6 +131,6 @@ mod tests {
         for second in 50..300 {
             assert_eq!(observe_rate(second, 10 + second / 60), if second < 120 { 0.0 } else { 100.0 });
         }
-        assert_eq!(observe_rate(840, 14), 10.0);
+        assert_eq!((observe_rate(330, 14), observe_rate(400, 14)), (50.0, 0.0));
     }
 }

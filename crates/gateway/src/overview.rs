@@ -11,6 +11,8 @@ pub struct Overview {
     pub wait_reasons: Vec<String>,
     /// What the founders should act on although the run makes progress.
     pub warnings: Vec<String>,
+    /// Whether the run has formed and saved its initial weights.
+    pub is_initialized: bool,
     /// The last saved step.
     pub saved_step: u64,
     /// The tokens of all saved steps.

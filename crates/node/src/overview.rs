@@ -29,6 +29,7 @@ pub(crate) fn create_overview(NodeStatus { status, metrics, .. }: NodeStatus, le
     let loads: Vec<_> = plan.iter().flat_map(|plan| &plan.stages).map(|stage| stage.load).collect();
     let joiners = ledger.get_join_queue().into_iter();
     Overview {
+        is_initialized: status.is_initialized,
         saved_step: status.saved_step,
         saved_tokens: status.saved_tokens,
         total_steps: status.total_steps,
@@ -77,14 +78,15 @@ fn describe_stage(stage: &StageStatus, status: &Status, ledger: &Ledger) -> Stag
     }
 }
 
-/// Names a stage that cannot save, or else the one with the largest planned load.
+/// Names the most depleted stage that cannot save, or else the one with the largest planned load.
 fn find_bottleneck(stages: &[StageOverview], loads: &[StageLoad]) -> Option<Bottleneck> {
-    for (stage_index, stage) in stages.iter().enumerate() {
+    let blocked_stages = stages.iter().enumerate().filter_map(|(stage_index, stage)| {
         let available_count = stage.members.iter().filter(|member| member.state == MemberState::Available).count();
-        if available_count < stage.quorum_size {
-            let reason = format!("which has {available_count} of the {} replicas that a save needs", stage.quorum_size);
-            return Some(Bottleneck { stage_index, reason });
-        }
+        (available_count < stage.quorum_size).then_some((available_count, stage_index, stage.quorum_size))
+    });
+    if let Some((available_count, stage_index, quorum_size)) = blocked_stages.min() {
+        let reason = format!("which has {available_count} of the {quorum_size} replicas that a save needs");
+        return Some(Bottleneck { stage_index, reason });
     }
     let (stage_index, load) = loads.iter().enumerate().max_by_key(|(_, load)| load.milliseconds)?;
     let resource = if load.is_compute_bound { "compute" } else { "uplink" };
@@ -128,6 +130,6 @@ mod tests {
         };
         assert_eq!(find_index([3, 3, 3], &[]), None);
         assert_eq!(find_index([3, 2, 3], &[5, 9, 5]), Some(1));
-        assert_eq!(find_index([3, 2, 1], &[5, 9, 5]), Some(2));
+        assert_eq!(find_index([1, 2, 0], &[5, 9, 5]), Some(2));
     }
 }

@@ -70,7 +70,7 @@ fn create_overview() -> Overview {
         microbatch_count: 0,
     };
     let stages = vec![StageOverview { is_guarded: true, quorum_size: 2, members: vec![member] }];
-    Overview { saved_step: 7, training_loss: Some(1.5), stages, ..Default::default() }
+    Overview { is_initialized: true, saved_step: 7, training_loss: Some(1.5), stages, ..Default::default() }
 }
 
 /// A gateway on a loopback port.
