@@ -10,7 +10,7 @@ use shapeshift_model::StageState;
 
 use crate::admission::{AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
-use crate::control::{ControlMessage, Coordinator, CoordinatorHint, DelayMonitor, StageGroup};
+use crate::control::{BrokenLinks, ControlMessage, Coordinator, CoordinatorHint, DelayMonitor, StageGroup};
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
@@ -23,9 +23,6 @@ use crate::version::Version;
 
 /// A leaving node exits after this long even if its stage cannot replace it.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Messages must be undeliverable for this long before the link is reported as broken.
-const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_REPORTED_LINK_COUNT: usize = 8;
 /// How long a due rotation may take before `status` calls it overdue.
 const ROTATION_TOLERANCE: Duration = Duration::from_secs(30);
 
@@ -57,6 +54,7 @@ pub(crate) struct Participant {
     replica: Replica,
     serving: Serving,
     group: StageGroup,
+    broken_links: BrokenLinks,
     coordinator: Option<Coordinator>,
     is_registered: bool,
     registration: Option<Registration>,
@@ -90,6 +88,7 @@ impl Participant {
             process,
             group: StageGroup::new(environment.now),
             serving: Serving::default(),
+            broken_links: BrokenLinks::default(),
             coordinator: None,
             is_registered: false,
             registration: None,
@@ -372,7 +371,7 @@ impl Participant {
         report.registration.clone_from(&self.registration);
         report.health.is_current &= self.admission.has_access(context.ledger, context.member_id);
         report.health.is_leaving = self.leave_deadline.is_some();
-        report.unreachable_members = find_unreachable_members(context);
+        report.unreachable_members = self.broken_links.find_unreachable_members(context);
         self.group.set_own_report(context, report);
         let proposals = std::mem::take(&mut context.environment.proposals);
         match (&mut self.coordinator, self.group.coordinator) {
@@ -448,10 +447,4 @@ fn refresh_registration(context: &Context, registration: &mut Option<Registratio
     } else if registration.as_ref().is_none_or(|next| !next.is_next(ledger) || next.addresses != *addresses) {
         *registration = Some(Registration::new(ledger, member_id, incarnation, addresses, secret_key));
     }
-}
-
-fn find_unreachable_members(context: &Context) -> Vec<MemberId> {
-    let links = context.environment.links.iter().filter(|(_, link)| link.unreachable_duration > BROKEN_LINK_TIMEOUT);
-    let members = links.filter_map(|(peer, _)| context.ledger.find_member_id(peer));
-    members.filter(|member_id| context.ledger.is_available(*member_id)).take(MAX_REPORTED_LINK_COUNT).collect()
 }

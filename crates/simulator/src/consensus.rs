@@ -140,9 +140,10 @@ impl World {
     fn commit_entry(&mut self, bytes: Bytes) {
         let previous_index = self.consensus.ledger.index;
         let entry = Entry { previous_index, index: previous_index + self.rng.random_range(1..=2), bytes };
+        let total_steps = self.consensus.ledger.total_steps;
         let results = self.consensus.ledger.apply_entry(entry.index, &entry.bytes);
         self.consensus.log.push(entry);
-        self.check_entry(&results);
+        self.check_entry(&results, total_steps);
     }
 
     fn update_follower(&mut self, follower: MachineIndex, leader: MachineIndex) {

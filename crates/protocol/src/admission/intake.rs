@@ -38,7 +38,11 @@ impl Intake {
 
     pub fn handle_join_request(&mut self, context: &mut Context, contact: Contact, redemption: &Redemption) {
         let peer = contact.public_key;
-        if context.stage_index != 0 || !context.is_registered() {
+        // A returning voter may be needed to elect a coordinator, so any ledger that names it must do.
+        let is_member = context.ledger.find_member_id(&peer).is_some_and(|member_id| {
+            context.ledger.admission.get_invitation(member_id).is_none_or(|recorded| recorded == redemption.terms)
+        });
+        if !is_member && (context.stage_index != 0 || !context.is_registered()) {
             return Self::send_introduction(context, peer);
         }
         let answer = self.admit_applicant(context, contact, redemption).unwrap_or_else(|error| {

@@ -226,7 +226,15 @@ impl Membership {
     /// Takes one end of a broken link out of the plan, since both ends look healthy to their leads.
     fn quarantine_broken_links(&mut self, ledger: &Ledger, now: Instant) {
         self.quarantine_deadlines.retain(|_, deadline| now < *deadline);
-        let is_working = |id: &MemberId| ledger.is_available(*id) && !self.quarantine_deadlines.contains_key(id);
+        if self.get_reports(now).all(|(_, received)| received.report.broken_links.is_empty()) {
+            return;
+        }
+        // A peer that no lead hears has crashed, which is not the link's fault.
+        let heard = self.get_reports(now).flat_map(|(_, received)| &received.report.members);
+        let heard: BTreeSet<_> = heard.map(|member| member.member_id).collect();
+        let is_working = |id: &MemberId| {
+            heard.contains(id) && ledger.is_available(*id) && !self.quarantine_deadlines.contains_key(id)
+        };
         let links = self.get_reports(now).flat_map(|(_, received)| &received.report.broken_links);
         let mut counts = BTreeMap::<MemberId, usize>::new();
         for (reporter, peer) in links.filter(|(reporter, peer)| is_working(reporter) && is_working(peer)) {

@@ -1,5 +1,6 @@
 //! The two-level control plane: members report to their stage lead, and leads report to the coordinator.
 
+mod broken_links;
 mod certificates;
 mod coordinator;
 mod delay_monitor;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::stage_group::StageGroup;

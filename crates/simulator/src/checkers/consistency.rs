@@ -26,11 +26,11 @@ pub(super) fn compute_max_difference(first: &[f32], second: &[f32]) -> f32 {
 }
 
 impl World {
-    pub(super) fn check_consistency(&mut self, position: Position, stages: &[Arc<StageState>]) {
+    pub(super) fn check_consistency(&mut self, position: Position, total_steps: u64, stages: &[Arc<StageState>]) {
         let Some((parent_position, parents)) = self.checkers.saved_models.last_key_value() else { return };
         let result = if (position.step, position.epoch) == (parent_position.step + 1, parent_position.epoch) {
             self.statistics.saved_step_count += 1;
-            self.check_update(position.step, parents, stages)
+            self.check_update(position.step, total_steps, parents, stages)
         } else if position.step == parent_position.step && position.epoch > parent_position.epoch {
             self.statistics.rotation_count += 1;
             self.check_fold(parents, stages)
@@ -42,13 +42,18 @@ impl World {
         }
     }
 
-    fn check_update(&self, step: u64, parents: &[Arc<StageState>], stages: &[Arc<StageState>]) -> Result<(), String> {
+    fn check_update(
+        &self,
+        step: u64,
+        total_steps: u64,
+        parents: &[Arc<StageState>],
+        stages: &[Arc<StageState>],
+    ) -> Result<(), String> {
         let config = &self.scenario.genesis.config;
         let step_size = config.get_sequences_per_step() as u64;
         let (data_seed, sequences) = (parents[0].get_data_seed(), (step - 1) * step_size..step * step_size);
         let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
         let batch = batch.map_err(|error| error.to_string())?;
-        let total_steps = self.consensus.ledger.total_steps;
         let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
             .map_err(|error| error.to_string())?;
         reference.train_step(&batch.inputs, &batch.targets).map_err(|error| error.to_string())?;

@@ -64,15 +64,16 @@ impl World {
         self.check_progress();
     }
 
-    /// Called at the moment an entry commits, before any node knows of it.
-    pub(crate) fn check_entry(&mut self, results: &[(Command, Result<(), Refusal>)]) {
+    /// Called at the moment an entry commits, before any node knows of it. `total_steps` is the value before the
+    /// entry, under which a step that it saves was computed; a later command of the entry may extend the run.
+    pub(crate) fn check_entry(&mut self, results: &[(Command, Result<(), Refusal>)], total_steps: u64) {
         for (command, result) in results {
             self.trace(0, format_args!("COMMIT {} {command:?}: {result:?}", self.consensus.ledger.index));
             match command {
                 Command::Abort { .. } if result.is_ok() => self.statistics.abort_count += 1,
                 Command::Save(save) if result.is_ok() => {
                     if let Some(stages) = self.check_durability(save) {
-                        self.check_consistency(save.position, &stages);
+                        self.check_consistency(save.position, total_steps, &stages);
                         self.checkers.saved_models.insert(save.position, stages);
                     }
                 }

@@ -1,0 +1,29 @@
+//! Finds peers that the ledger calls available but this node cannot reach.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::context::Context;
+use crate::ledger::MemberId;
+
+/// Longer than it takes to notice a crash, so that a crash is not mistaken for a broken link.
+const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REPORTED_LINK_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct BrokenLinks {
+    /// Since when each process, by member and incarnation, has been both available and unreachable.
+    start_times: BTreeMap<(MemberId, u64), Instant>,
+}
+
+impl BrokenLinks {
+    pub fn find_unreachable_members(&mut self, context: &Context) -> Vec<MemberId> {
+        let Context { ledger, now, .. } = *context;
+        let links = context.environment.links.iter().filter(|(_, link)| !link.unreachable_duration.is_zero());
+        let members = links.filter_map(|(peer, _)| ledger.find_member_id(peer)).filter(|id| ledger.is_available(*id));
+        let processes = members.map(|member_id| (member_id, ledger.members[&member_id].incarnation));
+        self.start_times = processes.map(|key| (key, self.start_times.get(&key).copied().unwrap_or(now))).collect();
+        let broken = self.start_times.iter().filter(|(_, start_time)| now - **start_time > BROKEN_LINK_TIMEOUT);
+        broken.map(|((member_id, _), _)| *member_id).take(MAX_REPORTED_LINK_COUNT).collect()
+    }
+}
