@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use shapeshift_protocol::io::{Input, Job, JobLane, JobPriority};
@@ -24,7 +24,7 @@ pub(crate) struct ComputePool {
 }
 
 impl ComputePool {
-    /// Each job may use `thread_count` threads, and is stretched to `slowdown` times its duration.
+    /// Each job may use `thread_count` threads, and is stretched to `slowdown` times its CPU time.
     pub fn new(thread_count: NonZeroUsize, slowdown: f64, handle: NodeHandle) -> Self {
         Self { lanes: BTreeMap::new(), thread_count, slowdown, handle }
     }
@@ -52,9 +52,12 @@ impl ComputePool {
                 .inspect_err(|error| tracing::warn!(%error, thread_count, "cannot start compute threads"));
             while let Some(job) = worker_queue.wait_for_job() {
                 let start_time = Instant::now();
+                let start_cpu_time = (slowdown > 1.0).then(get_thread_cpu_time);
                 let mut result = job.run();
-                if slowdown > 1.0 {
-                    std::thread::sleep(start_time.elapsed().mul_f64(slowdown - 1.0));
+                // Stretching the wall time would also multiply the time that the thread waited for a core.
+                if let Some(start_cpu_time) = start_cpu_time {
+                    let duration = get_thread_cpu_time().saturating_sub(start_cpu_time).mul_f64(slowdown);
+                    std::thread::sleep(duration.saturating_sub(start_time.elapsed()));
                 }
                 result.duration = start_time.elapsed();
                 handle.send_input(Input::JobFinished(result));
@@ -68,6 +71,10 @@ impl Drop for ComputePool {
     fn drop(&mut self) {
         self.lanes.values().for_each(|queue| queue.close());
     }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// On Linux the nice value belongs to the thread, and threads that it starts inherit it.

@@ -120,9 +120,9 @@ impl UplinkEstimator {
         self.capacity
     }
 
-    /// Returns the median of the retained samples in bytes per second.
+    /// Returns the upper quartile of the retained samples in bytes per second. A busy CPU only lowers samples.
     pub fn get_measured_rate(&self) -> Option<f64> {
-        self.history.get_rate(0.5)
+        self.history.get_rate(0.75)
     }
 
     /// Returns the rate at which the node should send, in bytes per second.
@@ -188,7 +188,7 @@ impl UplinkEstimator {
         // Without congestion, a low sample is most likely a descheduled process, so it has a limited effect.
         let rate = if is_congested { sample.rate } else { sample.rate.max(MIN_UNCONGESTED_FRACTION * self.capacity) };
         let sustained_rate = self.history.add_sample(now, sample.route, rate);
-        let upper_quartile = self.history.get_rate(0.75).unwrap_or(INITIAL_RATE);
+        let upper_quartile = self.get_measured_rate().unwrap_or(INITIAL_RATE);
         let has_spare_capacity = sample.rate > 0.96 * sample.send_rate.max(upper_quartile)
             && sample.delay_seconds < DELAY_THRESHOLD.as_secs_f64();
         self.spare_sample_count = if has_spare_capacity { self.spare_sample_count.saturating_add(1) } else { 0 };

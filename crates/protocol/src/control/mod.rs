@@ -85,8 +85,8 @@ pub struct Health {
 /// Measurements for the planner.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Performance {
-    /// Compute time of the forward and backward pass.
-    pub seconds_per_token: Option<f32>,
+    /// Compute time of one microbatch's forward and backward pass.
+    pub microbatch_seconds: Option<f32>,
     pub uplink_bytes_per_second: Option<f32>,
     /// Milliseconds to some replicas of the next stage.
     pub round_trips: Vec<(MemberId, u16)>,

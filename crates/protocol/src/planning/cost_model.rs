@@ -10,7 +10,15 @@ use crate::ledger::{Ledger, MemberId, Plan, StageLoad};
 /// Assumed while no member has a measurement: the mission's home link, and a negligible compute time.
 const DEFAULT_UPLINK_BYTES_PER_SECOND: f64 = 12.5e6;
 const DEFAULT_ROUND_TRIP_SECONDS: f64 = 0.08;
-const DEFAULT_SECONDS_PER_TOKEN: f64 = 1e-6;
+const DEFAULT_COMPUTE_SECONDS: f64 = 1e-4;
+/// A measurement within this factor of the median counts as the median, so that noise moves no work.
+const COMPUTE_DEAD_BAND: f64 = 1.6;
+const UPLINK_DEAD_BAND: f64 = 2.0;
+const ROUND_TRIP_DEAD_BAND: f64 = 1.3;
+/// Shorter round trips are mostly scheduling delay, so they count as equal.
+const MIN_ROUND_TRIP_SECONDS: f64 = 0.015;
+/// The quantile of the measured round trips that is assumed for a link without a measurement.
+const UNKNOWN_ROUND_TRIP_QUANTILE: f64 = 0.85;
 /// The forward pass and the input gradient are on the critical path; the weight gradient is deferred.
 const CRITICAL_COMPUTE_FRACTION: f64 = 2.0 / 3.0;
 
@@ -65,30 +73,38 @@ fn check_measurement(value: Option<f32>) -> Option<f64> {
     value.map(f64::from).filter(|value| (1e-12..1e12).contains(value))
 }
 
-fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
+fn find_quantile(values: impl Iterator<Item = f64>, quantile: f64) -> Option<f64> {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied()
+    values.get((values.len() as f64 * quantile) as usize).copied()
+}
+
+/// Returns `typical` unless `measured` differs from it by more than `factor`.
+fn apply_dead_band(measured: Option<f64>, typical: f64, factor: f64) -> f64 {
+    measured.filter(|value| !(typical / factor..=typical * factor).contains(value)).unwrap_or(typical)
 }
 
 impl CostModel {
     /// Covers the available replicas. One without a measurement is assumed to be typical, so that it gets work and is
-    /// measured; a link without one is assumed to be as long as the longest.
+    /// measured; a link without one is assumed to be long.
     pub fn new(ledger: &Ledger, performances: &BTreeMap<MemberId, &Performance>) -> Self {
         let config = ledger.get_config();
         let members: Vec<Vec<_>> =
             (0..ledger.get_stage_count()).map(|index| ledger.get_available_replicas(index).collect()).collect();
         let get_uplink = |member_id: &MemberId| check_measurement(performances.get(member_id)?.uplink_bytes_per_second);
-        let get_compute = |member_id: &MemberId| check_measurement(performances.get(member_id)?.seconds_per_token);
-        let typical_uplink =
-            find_median(members.iter().flatten().filter_map(get_uplink)).unwrap_or(DEFAULT_UPLINK_BYTES_PER_SECOND);
-        let round_trips = performances.values().flat_map(|performance| &performance.round_trips);
-        let longest_round_trip = round_trips.map(|(_, milliseconds)| *milliseconds).max();
+        let get_compute = |member_id: &MemberId| check_measurement(performances.get(member_id)?.microbatch_seconds);
+        let typical_uplink = find_quantile(members.iter().flatten().filter_map(get_uplink), 0.5)
+            .unwrap_or(DEFAULT_UPLINK_BYTES_PER_SECOND);
+        let to_seconds =
+            |&(_, milliseconds): &(MemberId, u16)| (f64::from(milliseconds) / 1000.0).max(MIN_ROUND_TRIP_SECONDS);
+        let round_trips = performances.values().flat_map(|performance| &performance.round_trips).map(to_seconds);
+        let [typical_round_trip, long_round_trip] = [0.5, UNKNOWN_ROUND_TRIP_QUANTILE]
+            .map(|quantile| find_quantile(round_trips.clone(), quantile).unwrap_or(DEFAULT_ROUND_TRIP_SECONDS));
         let get_round_trip = |member_id: &MemberId, peer: &MemberId| {
             let measured =
                 performances.get(member_id).and_then(|known| known.round_trips.iter().find(|(id, _)| id == peer));
-            let milliseconds = measured.map(|(_, milliseconds)| *milliseconds).or(longest_round_trip);
-            milliseconds.map_or(DEFAULT_ROUND_TRIP_SECONDS, |milliseconds| f64::from(milliseconds) / 1000.0)
+            let seconds = measured.map_or(long_round_trip, to_seconds);
+            apply_dead_band(Some(seconds), typical_round_trip, ROUND_TRIP_DEAD_BAND)
         };
 
         let token_count = config.training.microbatch_sequences * config.model.sequence_length;
@@ -102,12 +118,12 @@ impl CostModel {
             let codec = GradientCodec::new(&config.model, stage_index, &config.codec);
             let gradient_bytes = codec.get_byte_count(0..codec.get_block_count()) as f64;
             let typical_compute =
-                find_median(stage_members.iter().filter_map(get_compute)).unwrap_or(DEFAULT_SECONDS_PER_TOKEN);
+                find_quantile(stage_members.iter().filter_map(get_compute), 0.5).unwrap_or(DEFAULT_COMPUTE_SECONDS);
             let replicas = stage_members.iter().map(|member_id| {
-                let uplink = get_uplink(member_id).unwrap_or(typical_uplink);
+                let uplink = apply_dead_band(get_uplink(member_id), typical_uplink, UPLINK_DEAD_BAND);
                 ReplicaCost {
                     member_id: *member_id,
-                    compute_seconds: get_compute(member_id).unwrap_or(typical_compute) * token_count as f64,
+                    compute_seconds: apply_dead_band(get_compute(member_id), typical_compute, COMPUTE_DEAD_BAND),
                     uplink_seconds: tensor_bytes / uplink,
                     gradient_seconds: gradient_bytes / uplink,
                     round_trip_seconds: next_members.iter().map(|peer| get_round_trip(member_id, peer)).collect(),

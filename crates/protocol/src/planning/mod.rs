@@ -7,6 +7,7 @@ mod cost_model;
 mod link_survey;
 mod routes;
 mod shards;
+mod speed_estimate;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use rand::Rng;
 
 use self::cost_model::{Assignment, CostModel};
 pub(crate) use self::link_survey::LinkSurvey;
+pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use crate::config::Routing;
 use crate::control::Performance;
 use crate::ledger::{Ledger, MemberId, Plan, Share, StagePlan};

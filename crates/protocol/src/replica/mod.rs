@@ -216,7 +216,7 @@ impl Replica {
                 is_leaving: false,
             },
             performance: Performance {
-                seconds_per_token: self.trainer.get_seconds_per_token(),
+                microbatch_seconds: self.trainer.speed.get_microbatch_duration().map(|time| time.as_secs_f32()),
                 uplink_bytes_per_second: context.environment.uplink_bytes_per_second.map(|rate| rate as f32),
                 round_trips: self.link_survey.get_round_trips(context),
                 job_delay_milliseconds: oldest_job_time.map_or(0, |time| (context.now - time).as_millis() as u32),

@@ -14,14 +14,13 @@ use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
 use super::step_message::{StepMessage, StepTag};
 use crate::context::Context;
 use crate::ledger::{MemberId, Transition};
+use crate::planning::{PassKind, SpeedEstimate};
 use crate::version::Version;
 
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
 const MAX_DEFERRED_COUNT: usize = 4096;
 /// A message is rejected if the ledger that it claims does not arrive in this time.
 const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// The weight of the past in the speed estimate, per microbatch.
-const SPEED_DECAY: f64 = 0.995;
 
 #[derive(Default)]
 pub(super) struct Trainer {
@@ -31,16 +30,10 @@ pub(super) struct Trainer {
     deferred_messages: VecDeque<(Instant, MemberId, StepMessage)>,
     deferred_byte_count: usize,
     successor_waiters: Vec<(MemberId, Version)>,
-    /// Decayed sums of compute seconds and of tokens.
-    compute_totals: (f64, f64),
+    pub speed: SpeedEstimate,
 }
 
 impl Trainer {
-    pub fn get_seconds_per_token(&self) -> Option<f32> {
-        let (seconds, token_count) = self.compute_totals;
-        (token_count > 0.0).then(|| (seconds / token_count) as f32)
-    }
-
     pub fn get_last_shard_time(&self) -> Option<Instant> {
         self.steps.values().next()?.last_shard_time
     }
@@ -149,13 +142,12 @@ impl Trainer {
 
     pub fn handle_job_result(&mut self, context: &mut Context, result: StepJobResult, duration: Duration) {
         if let StepJobOutput::Pipeline(_, output) = &result.output {
-            self.compute_totals.0 += duration.as_secs_f64();
-            if matches!(output, PipelineJobOutput::Accumulated { .. }) {
-                let config = context.ledger.get_config();
-                let token_count = (config.training.microbatch_sequences * config.model.sequence_length) as f64;
-                let (seconds, tokens) = self.compute_totals;
-                self.compute_totals = (seconds * SPEED_DECAY, (tokens + token_count) * SPEED_DECAY);
-            }
+            let kind = match output {
+                PipelineJobOutput::Forward(_) => PassKind::Forward,
+                PipelineJobOutput::Backward(_) => PassKind::Backward,
+                PipelineJobOutput::Accumulated { .. } => PassKind::Accumulation,
+            };
+            self.speed.record_duration(kind, duration);
         }
         if let Some(work) = self.steps.values_mut().find(|work| work.scope.work_id == result.work_id) {
             work.handle_job_output(context, result.output);

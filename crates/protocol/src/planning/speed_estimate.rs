@@ -1,0 +1,67 @@
+//! Estimates a replica's compute speed from the durations of its jobs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const MAX_SAMPLE_COUNT: usize = 64;
+/// The first jobs of a process pay for page faults and for packing the weights.
+const MIN_SAMPLE_COUNT: usize = 3;
+
+/// The jobs that one microbatch needs. The last stage has no separate forward job.
+#[derive(Clone, Copy)]
+pub(crate) enum PassKind {
+    Forward,
+    Backward,
+    Accumulation,
+}
+
+/// The lower quartile of recent durations, for each kind of job. Preemption and cold caches only add time, so a mean
+/// would make equal replicas differ by a factor of ten on a busy machine.
+#[derive(Default)]
+pub(crate) struct SpeedEstimate {
+    samples: [VecDeque<Duration>; 3],
+}
+
+impl SpeedEstimate {
+    pub fn record_duration(&mut self, kind: PassKind, duration: Duration) {
+        let samples = &mut self.samples[kind as usize];
+        if samples.len() == MAX_SAMPLE_COUNT {
+            samples.pop_front();
+        }
+        samples.push_back(duration);
+    }
+
+    /// The compute time of one microbatch, once enough of them have finished.
+    pub fn get_microbatch_duration(&self) -> Option<Duration> {
+        let get_lower_quartile = |samples: &VecDeque<Duration>| {
+            let mut sorted: Vec<_> = samples.iter().copied().collect();
+            sorted.sort_unstable();
+            sorted.get(sorted.len() / 4).copied().unwrap_or_default()
+        };
+        let has_enough_samples = self.samples[PassKind::Accumulation as usize].len() >= MIN_SAMPLE_COUNT;
+        has_enough_samples.then(|| self.samples.iter().map(get_lower_quartile).sum())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record_microbatches(estimate: &mut SpeedEstimate, milliseconds: impl IntoIterator<Item = u64>) {
+        for duration in milliseconds.into_iter().map(Duration::from_millis) {
+            estimate.record_duration(PassKind::Backward, duration);
+            estimate.record_duration(PassKind::Accumulation, duration);
+        }
+    }
+
+    #[test]
+    fn ignore_outliers_but_follow_a_lasting_slowdown() {
+        let mut estimate = SpeedEstimate::default();
+        record_microbatches(&mut estimate, [90]);
+        assert_eq!(estimate.get_microbatch_duration(), None);
+        record_microbatches(&mut estimate, [1, 40].into_iter().cycle().take(MAX_SAMPLE_COUNT));
+        assert_eq!(estimate.get_microbatch_duration(), Some(Duration::from_millis(2)));
+        record_microbatches(&mut estimate, [8; MAX_SAMPLE_COUNT]);
+        assert_eq!(estimate.get_microbatch_duration(), Some(Duration::from_millis(16)));
+    }
+}
