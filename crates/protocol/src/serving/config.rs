@@ -15,7 +15,7 @@ const MAX_MESSAGE_ROW_COUNT: usize = 128;
 const TREE_BYTES: usize = 32 << 10;
 /// Activations of all the draft trees of one gateway: half a second of a 100 Mbit/s uplink in each traversal.
 const TOTAL_TREE_BYTES: usize = 6 << 20;
-/// A wide model keeps this many draft tokens although they exceed `TREE_BYTES`.
+/// The first drafts are accepted so often that they are kept even for a wide model or a congested pipeline.
 const MIN_DRAFT_TOKEN_COUNT: usize = 3;
 
 /// Limits of inference.
@@ -52,12 +52,14 @@ impl Default for ServingConfig {
 }
 
 impl ServingConfig {
-    /// Returns the size of a draft tree while `request_count` answers are in progress at the gateway.
-    pub(super) fn get_draft_token_count(&self, model: &ModelConfig, request_count: usize) -> usize {
+    /// Returns the size of a draft tree while `request_count` answers are in progress at the gateway, which uses
+    /// the fraction `draft_scale` of its budget.
+    pub(super) fn get_draft_token_count(&self, model: &ModelConfig, request_count: usize, draft_scale: f64) -> usize {
         let row_bytes = get_row_bytes(model);
         let latency_limit = (TREE_BYTES / row_bytes).saturating_sub(1).max(MIN_DRAFT_TOKEN_COUNT);
-        let bandwidth_limit = (TOTAL_TREE_BYTES / row_bytes / request_count.max(1)).saturating_sub(1);
-        latency_limit.min(bandwidth_limit).min(self.max_draft_tokens.into())
+        let row_count = TOTAL_TREE_BYTES / row_bytes / request_count.max(1);
+        let scaled_row_count = ((row_count as f64 * draft_scale) as usize).max(MIN_DRAFT_TOKEN_COUNT + 1);
+        latency_limit.min(row_count.min(scaled_row_count).saturating_sub(1)).min(self.max_draft_tokens.into())
     }
 }
 

@@ -1,13 +1,13 @@
 //! The role of a stage-0 node that accepts requests: admission, scheduling of chunks, failover and responses.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use super::api::{GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use super::config::{get_cache_bytes, get_row_bytes};
 use super::lease::LeaseHolder;
 use super::ledger::{Purpose, Validation};
 use super::message::{ChunkResult, Failure, ServingMessage, StreamId};
+use super::pacing::Pacing;
 use super::request::{Billing, Phase, Request};
 use super::task::{InvalidResult, Task};
 use super::worker::Worker;
@@ -22,10 +22,6 @@ use crate::version::Position;
 const PROMPT_WINDOW_BYTES: usize = 8 << 20;
 /// A member may hold this multiple of the capacity that remains free: three quarters of the gateway when it is alone.
 const MEMBER_SHARE_FACTOR: usize = 3;
-/// A result is overdue after this long plus a multiple of the slowest recent traversal.
-const RESULT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The assumed duration of one hop before a traversal was measured.
-const INITIAL_HOP_DURATION: Duration = Duration::from_millis(100);
 /// A request that has returned nothing yet takes a new version after this many consecutive failures of a stream.
 const MAX_FAILURES_PER_VERSION: u32 = 3;
 
@@ -38,8 +34,8 @@ pub(super) struct Gateway {
     closed_streams: Vec<StreamId>,
     stream_count: u64,
     lease: LeaseHolder,
-    /// A peak of traversal durations that decays with every result.
-    traversal_duration: Option<Duration>,
+    pacing: Pacing,
+    pub failover_count: u64,
 }
 
 impl Gateway {
@@ -211,8 +207,7 @@ impl Gateway {
             request.route =
                 result.route.into_iter().take(context.ledger.get_stage_count() - 1).chain([sender]).collect();
         }
-        let decayed_duration = self.traversal_duration.map_or(Duration::ZERO, |duration| duration - duration / 256);
-        self.traversal_duration = Some(decayed_duration.max(context.now - chunk.send_time));
+        self.pacing.record_traversal(context.now - chunk.send_time, context.now);
         let response =
             match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
             {
@@ -264,6 +259,7 @@ impl Gateway {
         self.close_stream(request_id, stream_index);
         let Some(request) = self.requests.get_mut(&request_id) else { return };
         request.last_failure = Some(failure);
+        self.failover_count += 1;
         let stream = &mut request.task.streams[stream_index];
         stream.schedule_retry(context.now);
         let is_version_stale =
@@ -287,8 +283,7 @@ impl Gateway {
     /// Fails overdue streams and ends the requests that make no progress.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.lease.expire_leases(context);
-        let initial_duration = INITIAL_HOP_DURATION * context.ledger.get_stage_count() as u32;
-        let result_timeout = RESULT_TIMEOUT + 2 * self.traversal_duration.unwrap_or(initial_duration);
+        let result_timeout = self.pacing.get_result_timeout(context.ledger.get_stage_count());
         let is_overdue = |(request_id, stream_index): &(u64, usize)| {
             let stream = &self.requests[request_id].task.streams[*stream_index];
             let attempt = stream.attempt.as_ref()?;
@@ -342,7 +337,8 @@ impl Gateway {
                 }
             }
         }
-        let draft_limit = config.serving.get_draft_token_count(&config.model, answer_count);
+        let draft_limit =
+            config.serving.get_draft_token_count(&config.model, answer_count, self.pacing.get_draft_scale());
         for location in decoding_streams {
             self.send_chunk(context, worker, location, draft_limit);
         }

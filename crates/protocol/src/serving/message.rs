@@ -18,9 +18,9 @@ pub struct StreamId {
 pub enum ServingMessage {
     /// To the next stage.
     Batch(Batch),
-    /// Answers a batch on arrival. `load_microseconds` estimates the delay that a new stream would meet.
+    /// Confirms the arrival of batches. `load_microseconds` estimates the delay that a new stream would meet.
     Receipt {
-        batch_number: u64,
+        batch_numbers: Vec<u64>,
         refusals: Vec<(StreamId, Failure)>,
         load_microseconds: u32,
     },

@@ -13,6 +13,7 @@ mod lease;
 mod ledger;
 mod message;
 mod ngram;
+mod pacing;
 mod probe;
 mod request;
 mod router;
@@ -57,6 +58,8 @@ pub struct ServingStatus {
     pub validation: Option<Validation>,
     /// Requests in progress at this gateway.
     pub request_count: usize,
+    /// How often this gateway has rebuilt a sequence's caches on a new route.
+    pub failover_count: u64,
     /// Sequences with a key-value cache on this node.
     pub stream_count: usize,
     /// The memory set aside for those caches.
@@ -89,9 +92,9 @@ impl Serving {
             ServingMessage::Close(streams) if is_from_previous_stage => {
                 self.worker.handle_close(context, sender, streams)
             }
-            ServingMessage::Receipt { batch_number, refusals, load_microseconds } => {
+            ServingMessage::Receipt { batch_numbers, refusals, load_microseconds } => {
                 let load = Duration::from_micros(load_microseconds.into());
-                self.worker.router.handle_receipt(context, sender, batch_number, refusals, load);
+                self.worker.router.handle_receipt(context, sender, &batch_numbers, refusals, load);
             }
             ServingMessage::Targets { stream_number, targets } => {
                 self.worker.handle_targets(context, StreamId { gateway: sender, number: stream_number }, targets);
@@ -150,6 +153,7 @@ impl Serving {
             pinned_versions: ledger.get_pinned_versions(0).map(|version| version.position).collect(),
             validation: ledger.validation,
             request_count: self.gateway.get_request_count(),
+            failover_count: self.gateway.failover_count,
             stream_count,
             cache_bytes,
         }

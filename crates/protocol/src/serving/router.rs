@@ -104,7 +104,7 @@ impl Router {
         &mut self,
         context: &mut Context,
         peer: MemberId,
-        batch_number: u64,
+        batch_numbers: &[u64],
         refusals: Vec<(StreamId, Failure)>,
         load: Duration,
     ) {
@@ -113,10 +113,15 @@ impl Router {
         if !refusals.is_empty() {
             state.refusal_time = Some(context.now);
         }
-        let Some(batch) = self.unanswered_batches.get(&batch_number).filter(|batch| batch.peer == peer) else { return };
-        let position = batch.position;
-        self.reroute_streams(context, peer, position, refusals);
-        self.unanswered_batches.remove(&batch_number);
+        // Refusals are sent at once, so they belong to the last batch.
+        if let Some(batch) = batch_numbers.last().and_then(|number| self.unanswered_batches.get(number)) {
+            self.reroute_streams(context, peer, batch.position, refusals);
+        }
+        for number in batch_numbers {
+            if self.unanswered_batches.get(number).is_some_and(|batch| batch.peer == peer) {
+                self.unanswered_batches.remove(number);
+            }
+        }
     }
 
     /// Treats the streams of overdue batches as refused.

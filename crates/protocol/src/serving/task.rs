@@ -68,7 +68,7 @@ impl Task {
             )));
         }
         check_vocabulary(prompt.iter(), config)?;
-        let run_limit = config.serving.get_draft_token_count(&config.model, 1) as u8;
+        let run_limit = config.serving.get_draft_token_count(&config.model, 1, 1.0) as u8;
         let draft_limit = request.max_draft_tokens.map_or(run_limit, |limit| limit.min(run_limit));
         let capacity = token_count + usize::from(draft_limit);
         let (cache_bytes, max_bytes) = (get_cache_bytes(&config.model, capacity), config.serving.cache_bytes);

@@ -20,6 +20,9 @@ use crate::version::{Position, Version};
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// How long a batch waits for the ledger entry that pins its version.
 const LEDGER_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Receipts for established streams only detect failures, so they are combined over this long.
+const RECEIPT_DELAY: Duration = Duration::from_millis(200);
+const MAX_RECEIPT_BATCH_COUNT: usize = 256;
 /// A stream without chunks for this long is dropped, in case its `Close` was lost.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(90);
 /// Bookkeeping that is charged to each stream besides its cache, so that a stage without blocks is bounded too.
@@ -35,6 +38,8 @@ pub(super) struct Worker {
     queue: VecDeque<BatchItem>,
     queued_bytes: usize,
     early_batches: Vec<(MemberId, Batch, Instant)>,
+    /// By sender, the numbers of the batches that await a receipt, and when the first of them arrived.
+    delayed_receipts: BTreeMap<MemberId, (Vec<u64>, Instant)>,
     is_computing: bool,
     /// The smoothed time from a chunk's arrival to its departure.
     service_duration: Duration,
@@ -78,6 +83,10 @@ impl Worker {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.router.handle_tick(context);
+        let due_receipts = self.delayed_receipts.iter().filter(|(_, (_, time))| context.now - *time >= RECEIPT_DELAY);
+        for recipient in due_receipts.map(|(sender, _)| *sender).collect::<Vec<_>>() {
+            self.send_receipt(context, recipient, Vec::new());
+        }
         let is_abandoned = |(id, stream): &(&StreamId, &StreamState)| {
             let ledger = context.ledger;
             context.now - stream.activity_time > IDLE_STREAM_TIMEOUT
@@ -141,6 +150,7 @@ impl Worker {
             return self.early_batches.push((sender, batch, arrival_time));
         }
         let mut refusals = Vec::new();
+        let opens_stream = batch.chunks.iter().any(|chunk| chunk.index == 0);
         for mut chunk in batch.chunks {
             let stream = chunk.stream;
             if chunk.index == 0 {
@@ -153,13 +163,18 @@ impl Worker {
                 refusals.push((stream, failure));
             }
         }
+        let (batch_numbers, _) = self.delayed_receipts.entry(sender).or_insert((Vec::new(), context.now));
+        batch_numbers.push(batch.number);
+        if opens_stream || !refusals.is_empty() || batch_numbers.len() >= MAX_RECEIPT_BATCH_COUNT {
+            self.send_receipt(context, sender, refusals);
+        }
+    }
+
+    fn send_receipt(&mut self, context: &mut Context, recipient: MemberId, refusals: Vec<(StreamId, Failure)>) {
+        let Some((batch_numbers, _)) = self.delayed_receipts.remove(&recipient) else { return };
         let load = self.service_duration + STREAM_LOAD * self.streams.len() as u32;
         let load_microseconds = u32::try_from(load.as_micros()).unwrap_or(u32::MAX);
-        send_message(
-            context,
-            sender,
-            ServingMessage::Receipt { batch_number: batch.number, refusals, load_microseconds },
-        );
+        send_message(context, recipient, ServingMessage::Receipt { batch_numbers, refusals, load_microseconds });
     }
 
     /// The one place where a chunk is checked against its version and its stream.

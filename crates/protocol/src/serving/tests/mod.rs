@@ -69,7 +69,7 @@ impl Cluster {
         self.run_for(Duration::from_secs(1));
         for node in &self.nodes {
             let status = node.serving.get_status(&self.ledger.serving);
-            assert_eq!(ServingStatus { validation: None, ..status }, ServingStatus::default());
+            assert_eq!(ServingStatus { validation: None, failover_count: 0, ..status }, ServingStatus::default());
             assert_eq!(node.environment.rejected_message_count, 0);
         }
     }
