@@ -57,7 +57,7 @@ pub struct ConsensusConfig {
 }
 
 impl ConsensusConfig {
-    /// Returns the defaults, which suit round trips of up to about 500 ms.
+    /// Returns the defaults, which suit round trips of up to about 900 ms.
     pub fn new(peer_id: PeerId, generation: Generation) -> Self {
         Self {
             peer_id,
@@ -86,10 +86,16 @@ impl ConsensusConfig {
         self.election_timeout * 2 / 3
     }
 
+    /// Returns how long a follower refuses to vote after a message, and a leader accepts commands after a quorum's
+    /// acknowledgement was requested.
+    pub(crate) fn get_lease_duration(&self) -> Duration {
+        self.election_timeout * 5 / 6
+    }
+
     pub(crate) fn build_raft_config(&self) -> openraft::Config {
         let timeout_milliseconds = self.election_timeout.as_millis() as u64;
         // openraft uses `election_timeout_max` as the lease during which a follower refuses to vote.
-        let lease_milliseconds = timeout_milliseconds * 5 / 6;
+        let lease_milliseconds = self.get_lease_duration().as_millis() as u64;
         openraft::Config {
             heartbeat_interval: timeout_milliseconds / 6,
             heartbeat_min_interval: Some(timeout_milliseconds / 6),

@@ -59,6 +59,8 @@ struct Session<'a, F> {
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
     /// At most one membership change.
     membership_changes: JoinSet<()>,
+    /// Commands that wait for the leader's lease to be renewed.
+    proposals: Vec<Bytes>,
     tick_count: u64,
     /// The leader's latest quorum acknowledgement and the tick at which it was seen.
     quorum_acknowledgement: Option<(openraft::TokioInstant, u64)>,
@@ -120,6 +122,7 @@ async fn run_raft<F: FileSystem>(
         is_campaign_cancelled,
         replies: FuturesUnordered::new(),
         membership_changes: JoinSet::new(),
+        proposals: Vec::new(),
         tick_count: 0,
         quorum_acknowledgement: None,
     };
@@ -133,6 +136,10 @@ impl<F: FileSystem> Session<'_, F> {
         ticks.reset();
         let mut metrics = self.raft.metrics();
         loop {
+            if !self.proposals.is_empty() {
+                let has_lease = self.has_lease(&metrics.borrow_watched());
+                self.submit_proposals(has_lease).await?;
+            }
             tokio::select! {
                 biased;
                 Some(reply) = self.replies.next() => self.send_reply(reply),
@@ -147,7 +154,7 @@ impl<F: FileSystem> Session<'_, F> {
                     self.report_leader(&current_metrics);
                 }
                 Some(input) = self.member.inputs.recv() => match self.member.handle_input(input)? {
-                    Some(Incoming::Proposal(command)) => self.propose_command(command).await?,
+                    Some(Incoming::Proposal(command)) => self.queue_proposal(command),
                     Some(Incoming::Request { sender, request_id, request }) => self.handle_request(sender, request_id, request),
                     Some(Incoming::Inquiry(peer, inquiry)) => {
                         self.log_store.read_state(|state| self.member.answer_inquiry(peer, inquiry, state));
@@ -158,17 +165,43 @@ impl<F: FileSystem> Session<'_, F> {
         }
     }
 
-    async fn propose_command(&mut self, command: Bytes) -> Result<(), ConsensusError> {
+    fn is_leader(&self) -> bool {
+        self.member.status.borrow().leader == Some(self.own_id.peer)
+    }
+
+    fn queue_proposal(&mut self, command: Bytes) {
         let uncommitted_count = self
             .log_store
             .read_state(|state| get_index(state.get_last_log_id()).saturating_sub(get_index(state.committed)));
-        if self.member.status.borrow().leader != Some(self.own_id.peer)
-            || uncommitted_count >= MAX_UNCOMMITTED_ENTRY_COUNT
-        {
+        if self.is_leader() && uncommitted_count + (self.proposals.len() as u64) < MAX_UNCOMMITTED_ENTRY_COUNT {
+            self.proposals.push(command);
+        } else {
             tracing::debug!(uncommitted_count, "dropped a proposal: this member does not lead or is overloaded");
-            return Ok(());
         }
-        self.raft.client_write_ff(Command(command), None).await.map_err(ConsensusError::from_runtime_error)
+    }
+
+    /// A sole voter, as after a founders' recovery, is its own quorum and receives no acknowledgements.
+    fn is_sole_voter(&self, metrics: &Metrics) -> bool {
+        metrics.membership_config.voter_ids().eq([self.own_id])
+    }
+
+    /// Leaves a tenth of the lease for the command's way to openraft.
+    fn has_lease(&self, metrics: &Metrics) -> bool {
+        let max_age = self.member.config.get_lease_duration() * 9 / 10;
+        self.is_sole_voter(metrics) || metrics.last_quorum_acked.is_some_and(|time| Instant::elapsed(&*time) < max_age)
+    }
+
+    /// openraft discards a command while the lease is expired. With one heartbeat in flight, that is part of every
+    /// cycle once the round trip exceeds half of the lease, so commands wait for the next acknowledgement.
+    async fn submit_proposals(&mut self, has_lease: bool) -> Result<(), ConsensusError> {
+        if !self.is_leader() {
+            self.proposals.clear();
+        } else if has_lease {
+            for command in std::mem::take(&mut self.proposals) {
+                self.raft.client_write_ff(Command(command), None).await.map_err(ConsensusError::from_runtime_error)?;
+            }
+        }
+        Ok(())
     }
 
     fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
@@ -261,8 +294,7 @@ impl<F: FileSystem> Session<'_, F> {
 
     /// Returns whether a quorum has acknowledged this leader within two election timeouts of running time.
     fn check_quorum_contact(&mut self, metrics: &Metrics) -> bool {
-        // A sole voter, as after a founders' recovery, is its own quorum and receives no acknowledgements.
-        if metrics.membership_config.voter_ids().eq([self.own_id]) {
+        if self.is_sole_voter(metrics) {
             return true;
         }
         let Some(time) = metrics.last_quorum_acked.map(|time| time.into_inner()) else { return false };
@@ -288,10 +320,7 @@ impl<F: FileSystem> Session<'_, F> {
         self.membership_changes.try_join_next();
         let membership = metrics.membership_config.membership();
         let is_settled = metrics.membership_config.log_id() == metrics.committed_membership_config.log_id();
-        if !self.membership_changes.is_empty()
-            || !is_settled
-            || self.member.status.borrow().leader != Some(self.own_id.peer)
-        {
+        if !self.membership_changes.is_empty() || !is_settled || !self.is_leader() {
             return;
         }
         let mut desired_peers = self.member.settings.borrow().desired_voters.clone();

@@ -27,6 +27,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// iroh dials only the path of an existing connection. An unresponsive connection to a peer that has other addresses
 /// or a relay is therefore closed after this long.
 const ALTERNATIVE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
+const SUPERSESSION_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Peer {
@@ -40,6 +41,7 @@ struct Peer {
     is_dialing: bool,
     unreachable_since: Option<Instant>,
     incompatibility: Option<Incompatibility>,
+    supersession_time: Option<Instant>,
 }
 
 impl Peer {
@@ -222,7 +224,7 @@ impl PeerTable {
         peer.unreachable_since = None;
         // The process that started last wins. An older process that reconnects is not closed again.
         let is_superseded = |other: &Session| other.remote_start_time.get().is_some_and(|time| *time < start_time);
-        peer.sessions.iter().filter(|other| is_superseded(other)).for_each(|other| other.close("superseded"));
+        peer.sessions.iter().filter(|other| is_superseded(other)).for_each(|other| other.close_as_superseded());
         let current = peer.sessions[0].clone();
         current.update_responsiveness(Instant::now());
         if index == 0 {
@@ -236,6 +238,12 @@ impl PeerTable {
             peer.select_session(index);
         } else if is_preferred && is_same_process && !current.has_written() {
             peer.select_session(index);
+        }
+    }
+
+    pub fn record_supersession(&self, id: PeerId) {
+        if let Some(peer) = self.state.lock().peers.get_mut(&id) {
+            peer.supersession_time = Some(Instant::now());
         }
     }
 
@@ -309,6 +317,7 @@ impl PeerTable {
                 unreachable_duration: peer.unreachable_since.map_or(Duration::ZERO, |time| time.elapsed()),
                 is_relayed: path_state.is_some_and(|(_, is_relayed)| is_relayed),
                 incompatibility: peer.incompatibility.clone(),
+                is_superseded: peer.supersession_time.is_some_and(|time| time.elapsed() < SUPERSESSION_RETENTION),
             }
         };
         state.active_peers.iter().filter_map(|id| Some((*id, describe_link(state.peers.get(id)?)))).collect()

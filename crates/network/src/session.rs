@@ -22,6 +22,8 @@ use crate::{
 const NORMAL_CLOSE_CODE: VarInt = VarInt::from_u32(0);
 /// The reason of a close with this code is the sender's hello message.
 const INCOMPATIBLE_CLOSE_CODE: VarInt = VarInt::from_u32(1);
+/// A process with the receiver's key and a later start time has connected to the sender.
+const SUPERSEDED_CLOSE_CODE: VarInt = VarInt::from_u32(2);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
 /// A session is unresponsive after this long plus two round trips without a packet in reply.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -73,6 +75,10 @@ impl Session {
 
     pub fn close(&self, reason: &str) {
         self.connection.close(NORMAL_CLOSE_CODE, reason.as_bytes());
+    }
+
+    pub fn close_as_superseded(&self) {
+        self.connection.close(SUPERSEDED_CLOSE_CODE, b"superseded");
     }
 
     pub fn wake_writer(&self, priority: Priority) {
@@ -165,6 +171,10 @@ impl Session {
                 Hello::decode(&close.reason).and_then(|hello| shared.hello.find_incompatibility(&hello))
         {
             shared.peers.record_incompatibility(self.peer, incompatibility);
+        }
+        if matches!(self.connection.close_reason(), Some(ConnectionError::ApplicationClosed(close)) if close.error_code == SUPERSEDED_CLOSE_CODE)
+        {
+            shared.peers.record_supersession(self.peer);
         }
         shared.peers.remove_session(&shared, &self);
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, async { while readers.join_next().await.is_some() {} }).await;

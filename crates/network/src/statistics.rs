@@ -17,6 +17,8 @@ pub struct LinkStatistics {
     pub is_relayed: bool,
     /// Why the last connection was refused, if it was.
     pub incompatibility: Option<Incompatibility>,
+    /// Whether the peer has said in the last minute that it now sends to a newer process with this node's key.
+    pub is_superseded: bool,
 }
 
 /// Totals since [`crate::Network::bind`]. Arrays are indexed by `priority as usize`.

@@ -105,6 +105,7 @@ impl Transport {
                 queued_tensor_bytes: link.queued_tensor_bytes as usize,
                 unreachable_duration: link.unreachable_duration,
                 is_relayed: link.is_relayed,
+                is_superseded: link.is_superseded,
             };
             (PublicKey(peer), state)
         });

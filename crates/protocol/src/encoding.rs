@@ -14,6 +14,15 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("the {0} is inconsistent")]
     Inconsistent(&'static str),
+    #[error("{byte_count} bytes exceed the limit of {max_byte_count}")]
+    Oversized { byte_count: usize, max_byte_count: usize },
+}
+
+impl DecodeError {
+    pub(crate) fn check_size(bytes: &[u8], max_byte_count: usize) -> Result<(), Self> {
+        let byte_count = bytes.len();
+        if byte_count <= max_byte_count { Ok(()) } else { Err(Self::Oversized { byte_count, max_byte_count }) }
+    }
 }
 
 pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

@@ -102,6 +102,8 @@ pub struct LinkState {
     /// For how long messages to the peer have been undeliverable.
     pub unreachable_duration: Duration,
     pub is_relayed: bool,
+    /// The peer says that it now sends to a newer process with this node's identity.
+    pub is_superseded: bool,
 }
 
 /// An output of the consensus module, which runs on the members of stage 0.

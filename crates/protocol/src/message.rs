@@ -14,6 +14,8 @@ use crate::serving::ServingMessage;
 
 /// Nodes with different protocol versions do not connect.
 pub const PROTOCOL_VERSION: u32 = 1;
+const CONTROL_VARIANT_INDEX: u32 = 0;
+const TRANSFER_VARIANT_INDEX: u32 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -32,7 +34,15 @@ impl Message {
         postcard::to_extend(self, Vec::with_capacity(byte_count)).expect("messages are serializable").into()
     }
 
+    /// Refuses an oversized message before it allocates. Decoded lists can be far larger than their encoding, so the
+    /// variants that carry no tensor or ledger have a lower limit than the transport's.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let max_byte_count = match postcard::from_bytes::<u32>(bytes)? {
+            CONTROL_VARIANT_INDEX => 2 << 20,
+            TRANSFER_VARIANT_INDEX => 8 << 20,
+            _ => usize::MAX,
+        };
+        DecodeError::check_size(bytes, max_byte_count)?;
         Ok(postcard::from_bytes(bytes)?)
     }
 
@@ -65,6 +75,24 @@ impl Message {
             Self::Serving(ServingMessage::Results { .. }) => Some(Audience::FirstStage),
             Self::Serving(_) => None,
             Self::Control(_) | Self::Feed(_) | Self::Admission(_) | Self::Seed(SeedMessage::Request { .. }) => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Command;
+    use crate::version::{Digest, Position, Version};
+
+    #[test]
+    fn refuse_oversized_lists() {
+        let version = Version { position: Position { step: 0, epoch: 0 }, digest: Digest([0; 32]) };
+        for message in [
+            Message::Control(ControlMessage::Proposals(vec![Command::Abort { attempt: u64::MAX }; 200_000])),
+            Message::Transfer(TransferMessage::Snapshot { version, chunk_digests: vec![version.digest; 1 << 18] }),
+        ] {
+            assert!(matches!(Message::decode(&message.encode()), Err(DecodeError::Oversized { .. })));
         }
     }
 }

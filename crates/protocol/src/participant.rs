@@ -10,7 +10,9 @@ use shapeshift_model::StageState;
 
 use crate::admission::{AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
-use crate::control::{BrokenLinks, ControlMessage, Coordinator, CoordinatorHint, DelayMonitor, StageGroup};
+use crate::control::{
+    BrokenLinks, CloneDetector, ControlMessage, Coordinator, CoordinatorHint, DelayMonitor, StageGroup,
+};
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
@@ -65,6 +67,7 @@ pub(crate) struct Participant {
     /// The number of committed rotations, and when this process saw it change.
     last_rotation: (Option<u64>, Instant),
     delay_monitor: DelayMonitor,
+    clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
     has_exited: bool,
 }
@@ -97,6 +100,7 @@ impl Participant {
             witnessed_term: 0,
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
+            clone_detector: CloneDetector::default(),
             leave_deadline: None,
             has_exited: false,
         };
@@ -129,11 +133,11 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         match input {
             Input::Tick => {
-                self.delay_monitor.handle_tick(
-                    context,
-                    self.last_rotation.1,
-                    self.group.has_coordinator_contact(context.now),
-                );
+                let has_contact = self.group.has_coordinator_contact(context.now);
+                if self.clone_detector.check_supersession(context, has_contact) {
+                    return self.exit(environment, ExitReason::Fenced);
+                }
+                self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());

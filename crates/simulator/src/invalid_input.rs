@@ -21,16 +21,18 @@ use crate::world::World;
 use crate::{Options, Statistics};
 
 /// Long enough for formation and a few steps.
-const WARM_UP_DURATION: Duration = Duration::from_secs(5);
+pub(crate) const WARM_UP_DURATION: Duration = Duration::from_secs(5);
 const MUTATION_DURATION: Duration = Duration::from_secs(15);
+const VARIANT_COUNT: u64 = 7;
 const REACTION_DURATION: Duration = Duration::from_secs(2);
 
 /// Which inputs a run makes invalid.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct InvalidInput {
     message_probability: f64,
-    /// A false ledger soon stops the run, so most runs leave the ledger alone and reach the other messages.
-    alters_ledger: bool,
+    /// The variant index of the altered messages. One lie about the ledger or the coordinator can stop a run, which
+    /// would then never reach the other variants.
+    variant_index: u8,
 }
 
 /// Runs `seeds` with their faults, while members send mutated and random messages besides the genuine ones. Returns
@@ -44,10 +46,10 @@ pub fn simulate_invalid_input(seeds: Range<u64>, options: Options) -> (u64, Vec<
 
 fn simulate_invalid_seed(seed: u64, options: Options) -> Statistics {
     let mut world = World::new(seed, options);
-    let message_probability = if world.rng.random() { 0.01 } else { 0.2 };
+    let message_probability = if world.rng.random() { 0.03 } else { 0.5 };
     let start_time = WARM_UP_DURATION.mul_f64(world.rng.random());
     world.run_until(start_time);
-    world.invalid_input = Some(InvalidInput { message_probability, alters_ledger: seed.is_multiple_of(3) });
+    world.invalid_input = Some(InvalidInput { message_probability, variant_index: (seed % VARIANT_COUNT) as u8 });
     world.run_until(start_time + MUTATION_DURATION);
     world.statistics
 }
@@ -82,21 +84,21 @@ impl World {
         message: &Message,
     ) {
         let Some(input) = self.invalid_input else { return };
+        let is_selected = |message: &Message| message.encode()[0] == input.variant_index;
         if !self.rng.random_bool(input.message_probability) {
             return;
         }
-        let is_ledger =
-            |message: &Message| matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_)));
         let invalid_message = match self.rng.random_range(0..10) {
-            0 => draw_value(&mut self.rng),
+            0 => draw_value(&mut self.rng, input.variant_index),
+            _ if !is_selected(message) => None,
             1 => {
                 [sender, recipient] = [(); 2].map(|()| self.rng.random_range(0..self.machines.len()));
                 Some(message.clone())
             }
-            2 if input.alters_ledger => self.mutate_ledger(sender),
+            2 | 3 if matches!(message, Message::Feed(_)) => self.mutate_ledger(sender),
             _ => self.mutate_message(message),
         };
-        if let Some(message) = invalid_message.filter(|message| input.alters_ledger || !is_ledger(message)) {
+        if let Some(message) = invalid_message.filter(|_| sender != recipient) {
             self.deliver_message(sender, recipient, message);
         }
     }
@@ -107,7 +109,8 @@ impl World {
             Message::Feed(FeedMessage::Entries(mut entries)) if rng.random_bool(0.8) => {
                 let entry = entries.first_mut()?;
                 let mut commands: Vec<Command> = decode_versioned(&entry.bytes).ok()?;
-                commands.extend(draw_value(rng).filter(|_| rng.random_bool(0.3)));
+                let variant_index = rng.random_range(0..32);
+                commands.extend(draw_value(rng, variant_index));
                 entry.bytes = encode_versioned(&mutate_value(rng, &commands)?).into();
                 Some(Message::Feed(FeedMessage::Entries(entries)))
             }

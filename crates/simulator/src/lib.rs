@@ -9,6 +9,7 @@
 
 mod checkers;
 mod consensus;
+mod decoders;
 mod faults;
 mod invalid_input;
 mod machine;
@@ -23,6 +24,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 pub use self::checkers::{Promise, Violation};
+pub use self::decoders::{draw_mutated_sample, run_decoders};
 pub use self::invalid_input::{broadcast_message, simulate_invalid_input};
 pub use self::planted_bug::PlantedBug;
 use self::world::World;

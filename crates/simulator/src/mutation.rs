@@ -79,11 +79,13 @@ pub(crate) fn mutate_bytes(rng: &mut impl Rng, bytes: &mut Vec<u8>) {
     }
 }
 
-/// Draws a value of any variant. Small bytes are valid tags, lengths and flags, so they often decode.
-pub(crate) fn draw_value<T: DeserializeOwned>(rng: &mut impl Rng) -> Option<T> {
+/// Draws any value of one enum variant. Small bytes are valid tags, lengths and flags, so they often decode.
+pub(crate) fn draw_value<T: DeserializeOwned>(rng: &mut impl Rng, variant_index: u8) -> Option<T> {
     (0..MAX_TRY_COUNT).find_map(|_| {
-        let draw_byte = |index| if index < 3 || rng.random_bool(0.03) { 20 } else { 2 };
-        let limits: Vec<u8> = (0..512).map(draw_byte).collect();
-        postcard::from_bytes(&limits.into_iter().map(|limit| rng.random_range(0..limit)).collect::<Vec<_>>()).ok()
+        let draw_byte = |index| {
+            let limit = if index < 2 || rng.random_bool(0.03) { 20 } else { 2 };
+            rng.random_range(0..limit)
+        };
+        postcard::from_bytes(&[variant_index].into_iter().chain((0..512).map(draw_byte)).collect::<Vec<_>>()).ok()
     })
 }

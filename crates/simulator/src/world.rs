@@ -344,6 +344,13 @@ impl World {
         }
     }
 
+    pub fn list_messages_in_transit(&self) -> impl Iterator<Item = &Bytes> {
+        self.timers.values().filter_map(|timer| match timer {
+            Timer::Process { timer: ProcessTimer::Message { bytes, .. }, .. } => Some(bytes),
+            _ => None,
+        })
+    }
+
     pub fn schedule_message(
         &mut self,
         sender: MachineIndex,

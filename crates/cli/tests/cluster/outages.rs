@@ -127,20 +127,17 @@ fn hands_over_when_the_coordinator_and_a_lead_leave() {
 #[test]
 fn moves_the_work_of_a_straggler_to_its_peers() {
     let workspace = Workspace::new();
-    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
-    local.wait_for_step(3);
-    let node = &workspace.read_stage_nodes(1)[0];
-    node.kill_process();
-    let directory = NodeDirectory(node.data_dir.clone().into());
-    let mut settings = NodeSettings::read(&directory).unwrap();
-    settings.supervision.as_mut().unwrap().compute_slowdown = 3000.0;
-    settings.write(&directory).unwrap();
-    let _process = workspace.restart_node(node);
-    workspace.wait_for_available_replica(&node.data_dir);
-
+    workspace.write_file("scenario.toml", "compute = [{ weight = 5 }, { slowdown = 1000 }]");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --scenario scenario.toml"));
+    local.wait_for_step(1);
+    let is_slow = |node: &NodeEntry| {
+        let settings = NodeSettings::read(&NodeDirectory(node.data_dir.clone().into())).unwrap();
+        settings.supervision.unwrap().compute_slowdown > 1.0
+    };
+    let node = workspace.read_nodes().into_iter().find(is_slow).unwrap();
     let has_no_work = |member: &Value| member["identity"] == node.identity && member["microbatch_count"] == 0;
     workspace.wait_for_status("cluster", |status| {
-        status["stages"][1]["members"].as_array().unwrap().iter().any(has_no_work)
+        status["stages"][node.stage_index.unwrap()]["members"].as_array().unwrap().iter().any(has_no_work)
     });
     workspace.wait_for_progress("cluster");
     workspace.check_history();

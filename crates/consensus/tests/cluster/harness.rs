@@ -111,6 +111,10 @@ pub struct World {
     /// Nodes exchange messages only if their partition numbers are equal.
     pub partitions: Vec<usize>,
     pub loss_probability: f64,
+    /// Added to the delay of every message.
+    pub extra_delay: Duration,
+    /// While this is `Some`, it collects every message with its link.
+    pub recorded_messages: Option<Vec<((usize, usize), Bytes)>>,
     pub sent_byte_counts: Vec<usize>,
     pub rng: StdRng,
     process_numbers: Vec<u64>,
@@ -161,6 +165,8 @@ impl Cluster {
             observations: vec![Observation::default(); node_count],
             partitions: vec![0; node_count],
             loss_probability: 0.0,
+            extra_delay: Duration::ZERO,
+            recorded_messages: None,
             sent_byte_counts: vec![0; node_count],
             rng: StdRng::seed_from_u64(seed),
             process_numbers: vec![0; node_count],
@@ -244,13 +250,19 @@ impl Cluster {
             };
             let link = (node, usize::from(peer[0] - 1));
             world.sent_byte_counts[node] += bytes.len();
+            world.recorded_messages.iter_mut().for_each(|messages| messages.push((link, bytes.clone())));
             if world.partitions[node] == world.partitions[link.1] && !world.rng.random_bool(world.loss_probability) {
                 let queue = world.links.entry(link).or_insert_with(|| {
                     let (sender, receiver) = mpsc::unbounded_channel();
                     runtime.spawn(run_link(shared_world.clone(), link, receiver));
                     sender
                 });
-                queue.send((Instant::now() + Duration::from_millis(world.rng.random_range(40..=60)), bytes)).ok();
+                queue
+                    .send((
+                        Instant::now() + world.extra_delay + Duration::from_millis(world.rng.random_range(40..=60)),
+                        bytes,
+                    ))
+                    .ok();
             }
         }
     }

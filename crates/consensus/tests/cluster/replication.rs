@@ -22,6 +22,40 @@ async fn commit_in_one_round_trip() {
     assert_eq!(cluster.lock_world().checker.leaders.len(), 1);
 }
 
+/// At these round trips the leader's lease expires before every heartbeat is acknowledged.
+#[tokio::test(start_paused = true)]
+async fn commit_every_proposal_at_long_round_trips() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    for extra_delay in [250, 400].map(Duration::from_millis) {
+        cluster.lock_world().extra_delay = extra_delay;
+        for _ in 0..20 {
+            let [leader_latency, _] = cluster.measure_commit().await;
+            assert!(leader_latency <= Duration::from_secs(2), "{leader_latency:?}");
+        }
+    }
+}
+
+/// Cuts genuine messages at every offset, with and without a huge length prefix at the cut.
+#[tokio::test(start_paused = true)]
+async fn survive_truncated_messages() {
+    let mut cluster = Cluster::new(3, 3, 0);
+    cluster.lock_world().recorded_messages = Some(Vec::new());
+    cluster = cluster.start_cluster().await;
+    cluster.run_load(Duration::from_secs(1)).await;
+    let messages = cluster.lock_world().recorded_messages.take().unwrap();
+    assert!(messages.len() > 20);
+    for ((sender, recipient), bytes) in messages {
+        for length in 0..bytes.len() {
+            let huge_length = [&bytes[..length], &[0xff; 8], &[0x7f]].concat();
+            for message in [bytes.slice(..length), huge_length.into()] {
+                cluster.get_handle(recipient).unwrap().handle_message(get_peer_id(sender), message);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+    cluster.wait_for_commit(0..3).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn replace_killed_leader_among_64_voters() {
     let mut cluster = Cluster::new(64, 64, 0).start_cluster().await;

@@ -86,7 +86,7 @@ impl PlacementConfig {
     pub fn is_guarded(&self, stage_index: usize, stage_count: usize) -> bool {
         !self.disable_defenses
             && (stage_index < self.get_leading_guarded_count(stage_count)
-                || (self.guard_last_stage && stage_index + 1 == stage_count))
+                || (self.guard_last_stage && stage_index == stage_count - 1))
     }
 
     /// Returns the number of replicas that `stage_index` needs before training starts.

@@ -2,6 +2,7 @@
 
 mod broken_links;
 mod certificates;
+mod clone_detector;
 mod coordinator;
 mod delay_monitor;
 mod failure_detector;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::broken_links::BrokenLinks;
+pub(crate) use self::clone_detector::CloneDetector;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::stage_group::StageGroup;

@@ -7,9 +7,12 @@ use super::{
     Transition,
 };
 use crate::admission::Standing;
-use crate::encoding::decode_versioned;
+use crate::encoding::{DecodeError, decode_versioned};
 use crate::identity::PublicKey;
 use crate::version::Position;
+
+/// Consensus commits nothing that is larger.
+const MAX_ENTRY_BYTES: usize = 1 << 20;
 
 impl Ledger {
     /// Applies the commands of a committed entry and returns each with its result.
@@ -17,7 +20,8 @@ impl Ledger {
     /// An entry that cannot be decoded changes only the index, identically on every node.
     pub fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Vec<(Command, Result<(), Refusal>)> {
         self.index = index;
-        let commands: Vec<Command> = decode_versioned(bytes).unwrap_or_default();
+        let commands: Vec<Command> =
+            DecodeError::check_size(bytes, MAX_ENTRY_BYTES).and_then(|()| decode_versioned(bytes)).unwrap_or_default();
         let apply = |command: Command| {
             let result = self.apply_command(&command);
             (command, result)
