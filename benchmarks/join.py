@@ -43,6 +43,10 @@ def measure_join(cluster: RunningCluster, name: str, is_disturbed: bool) -> None
     directory = cluster.output_directory / name
     prepare_joiner(cluster, directory)
     sources = [node for node in cluster.read_nodes() if node["stage_index"] == STAGE_INDEX]
+    # Starting in the middle of a step puts a save and a rotation into the download.
+    step_count = len(cluster.read_steps())
+    cluster.wait_until(lambda: len(cluster.read_steps()) > step_count)
+    time.sleep(cluster.read_steps()[-1]["interval_seconds"] / 2)
     start_time, wire_bytes = time.time(), 0
     process = cluster.spawn_process("node", "--data-dir", directory)
     if is_disturbed:
@@ -78,8 +82,6 @@ def main() -> None:
     arguments = create_parser(__doc__).parse_args()
     files = ROOT / "benchmarks/configs/wide.toml", ROOT / "scenarios/join.toml"
     with start_cluster(arguments.output_directory, *files, "--stages", 3, "--steps", 1000) as cluster:
-        # The optimizer state exists from the first step on.
-        cluster.wait_until(cluster.read_steps)
         measure_join(cluster, "undisturbed", is_disturbed=False)
         measure_join(cluster, "disturbed", is_disturbed=True)
         print("save intervals:", [round(step["interval_seconds"], 1) for step in cluster.read_steps()])

@@ -94,7 +94,9 @@ impl LedgerFeed {
         entry: &Entry,
         sync: bool,
     ) -> Option<Vec<(Command, Result<(), Refusal>)>> {
-        if entry.previous_index != self.ledger.index || entry.index <= self.ledger.index {
+        if entry.previous_index != self.ledger.index
+            || !(self.ledger.index + 1..super::MAX_COUNTER).contains(&entry.index)
+        {
             return None;
         }
         let results = self.ledger.apply_entry(entry.index, &entry.bytes);

@@ -28,6 +28,9 @@ use crate::metering::Metering;
 use crate::serving::ServingLedger;
 use crate::version::{Digest, Position, Version};
 
+/// No run counts this far, so a snapshot or an entry that does is invalid.
+const MAX_COUNTER: u64 = 1 << 56;
+
 /// A compact name for an admitted identity. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MemberId(pub u32);
@@ -171,10 +174,19 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Whether every per-stage list and every reference to a member is valid, so that indexing cannot panic.
+    /// Whether every per-stage list and every reference to a member is valid and every counter is in range, so that
+    /// neither indexing nor counting can panic.
     fn is_well_formed(&self) -> bool {
         let stage_count = self.get_stage_count();
+        let Position { step, epoch } = self.get_saved_position().unwrap_or(Position { step: 0, epoch: 0 });
+        let mut counters = [self.index, self.attempt, self.next_epoch, self.rotation_count, step, epoch]
+            .into_iter()
+            .chain(self.members.values().map(|member| member.registration_count))
+            .chain(self.rotation.iter().flat_map(|rotation| [rotation.epoch, rotation.after_step]));
         self.get_config().validate().is_ok()
+            && counters.all(|counter| counter < MAX_COUNTER)
+            && self.next_member_id < u32::MAX / 2
+            && self.get_config().training.batch_tokens.checked_mul(2 * step as usize).is_some()
             && self.replicas.len() == stage_count
             && self.members.values().all(|member| member.stage_index < stage_count)
             && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))

@@ -71,6 +71,8 @@ pub(super) struct CatchUp {
     sourceless_round_count: u32,
     /// Each stays here until the chain holds its result.
     operations: VecDeque<(VersionRecord, Option<FetchedOperation>)>,
+    /// The downloaded snapshot that is being decoded. The link meanwhile fetches its successor.
+    loading_version: Option<Version>,
     behind_since: Option<Instant>,
     fetching_since: Option<Instant>,
     snapshot_count: u32,
@@ -115,15 +117,17 @@ impl CatchUp {
 
     /// The newest version that this replica holds or can compute.
     fn get_frontier(&self, chain: &Chain) -> Option<Version> {
-        self.operations.back().map(|(record, _)| record.version).or(chain.get_tip_version())
+        self.operations.back().map(|(record, _)| record.version).or(chain.get_tip_version()).or(self.loading_version)
     }
 
     /// Whether the frontier is about to change by other means, or enough operations are waiting.
     fn is_saturated(&self, chain: &Chain) -> bool {
-        self.operations.len() >= MAX_FETCHED_OPERATION_COUNT || (chain.is_deriving() && self.operations.is_empty())
+        let is_frontier_changing = chain.is_deriving() && self.operations.is_empty() && self.loading_version.is_none();
+        self.operations.len() >= MAX_FETCHED_OPERATION_COUNT || is_frontier_changing
     }
 
     pub fn advance(&mut self, context: &mut Context, chain: &mut Chain, last_shard_time: Option<Instant>) {
+        self.loading_version.take_if(|_| !chain.is_deriving());
         self.advance_download(context, chain);
         self.apply_next_operation(context, chain);
         let saved = context.ledger.get_saved_version(context.stage_index);
@@ -353,7 +357,7 @@ impl CatchUp {
                 self.operations.push_back((record, Some(FetchedOperation::Update { learning_rate_scale, chunks })));
             }
             Target::Snapshot(version) => {
-                self.round = None;
+                (self.round, self.loading_version) = (None, Some(version));
                 let (genesis, stage_index) = (context.ledger.genesis.clone(), context.stage_index);
                 chain.load_base(context, version, move || {
                     let bytes = chunks.concat();
