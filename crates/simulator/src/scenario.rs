@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use shapeshift_data::Dataset;
-use shapeshift_model::{CodecConfig, ModelConfig};
+use shapeshift_model::{CodecConfig, ModelConfig, TrainingPrecision};
 use shapeshift_protocol::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
@@ -45,9 +45,10 @@ impl Scenario {
             head_count: 2,
             sequence_length: SEQUENCE_LENGTH,
             vocabulary_size: VOCABULARY_SIZE as usize,
+            training_precision: TrainingPrecision::F32,
             ..ModelConfig::default()
         };
-        // Without quantization, a checker can compare every update with the exact one.
+        // Without quantization or bf16 rounding, a checker can compare every update with the exact one.
         let mut config = RunConfig { model, codec: CodecConfig::UNCOMPRESSED, ..RunConfig::default() };
         config.training.batch_tokens = SEQUENCE_LENGTH * rng.random_range(2..=7);
         config.training.microbatch_sequences = rng.random_range(1..=2);

@@ -151,11 +151,56 @@ impl Ledger {
         Ok(())
     }
 
-    /// Returns the identities by which the last set of the voter chain differs from stage 0's replica set.
-    pub(super) fn get_voter_set_difference(&self) -> Vec<PublicKey> {
-        let replicas: BTreeSet<_> =
-            self.replicas[0].iter().map(|member_id| self.members[member_id].public_key).collect();
+    /// Returns the identities by which `replicas` differs from the last set of the voter chain.
+    pub(super) fn get_toggled_voters(&self, replicas: &BTreeSet<MemberId>) -> Vec<PublicKey> {
+        let replicas: BTreeSet<_> = replicas.iter().map(|member_id| self.members[member_id].public_key).collect();
         replicas.symmetric_difference(&self.admission.get_voters().iter().copied().collect()).copied().collect()
+    }
+
+    /// Returns the change that the voters are to sign: the proposed replica set of stage 0, or else the present one.
+    pub(crate) fn get_voter_set_difference(&self) -> Vec<PublicKey> {
+        self.get_toggled_voters(self.get_proposed_voters().unwrap_or(&self.replicas[0]))
+    }
+
+    fn get_proposed_voters(&self) -> Option<&BTreeSet<MemberId>> {
+        let (base, proposed) = self.admission.proposed_voters.as_ref()?;
+        (*base == self.replicas[0]).then_some(proposed)
+    }
+
+    fn has_voter_signatures(&self, replicas: &BTreeSet<MemberId>) -> bool {
+        let (toggled, (signed, signatures)) = (self.get_toggled_voters(replicas), &self.admission.pending_change);
+        let majority_size = get_majority_size(self.admission.voter_set.voters.len());
+        toggled.is_empty() || (toggled == *signed && signatures.get_count() >= majority_size)
+    }
+
+    /// Whether `replicas` has been proposed for stage 0 and the voters have not signed it yet.
+    pub(crate) fn awaits_voter_signatures(&self, replicas: &BTreeSet<MemberId>) -> bool {
+        self.get_proposed_voters() == Some(replicas) && !self.has_voter_signatures(replicas)
+    }
+
+    /// Extends the voter chain to `replicas` if the voters have signed that, and asks them to otherwise. Returns
+    /// whether stage 0 may take the set.
+    ///
+    /// The two sets change at once. If the chain lagged, a minority of the replicas could be a majority of its last
+    /// set, and their loss would end all certification. Only a run that is still forming lets it lag.
+    pub(crate) fn authorize_voters(&mut self, replicas: &BTreeSet<MemberId>) -> bool {
+        if self.next_epoch == 0 {
+            return true;
+        }
+        let is_signed = self.has_voter_signatures(replicas);
+        self.admission.proposed_voters = (!is_signed).then(|| (self.replicas[0].clone(), replicas.clone()));
+        if is_signed && !self.get_toggled_voters(replicas).is_empty() {
+            self.extend_voter_chain();
+        }
+        is_signed
+    }
+
+    fn extend_voter_chain(&mut self) {
+        let admission = &mut self.admission;
+        let (toggled, signatures) = std::mem::take(&mut admission.pending_change);
+        admission.voter_set = admission.voter_set.derive_next(&toggled);
+        admission.voter_set_changes.push(VoterSetChange { toggled, authority: ChangeAuthority::Voters(signatures) });
+        admission.draw.handle_voter_set_change();
     }
 
     fn add_voter_set_signature(&mut self, voter: PublicKey, signature: Signature) -> Result<(), AdmissionRefusal> {
@@ -172,13 +217,8 @@ impl Ledger {
             admission.pending_change = (toggled, SignatureSet::default());
         }
         admission.pending_change.1.insert(&admission.voter_set.voters, voter, signature);
-        if admission.pending_change.1.get_count() >= get_majority_size(admission.voter_set.voters.len()) {
-            let (toggled, signatures) = std::mem::take(&mut admission.pending_change);
-            admission
-                .voter_set_changes
-                .push(VoterSetChange { toggled, authority: ChangeAuthority::Voters(signatures) });
-            admission.voter_set = next_set;
-            admission.draw.handle_voter_set_change();
+        if self.get_proposed_voters().is_none() && self.has_voter_signatures(&self.replicas[0]) {
+            self.extend_voter_chain();
         }
         Ok(())
     }

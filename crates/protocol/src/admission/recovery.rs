@@ -95,13 +95,13 @@ impl Ledger {
             self.set_availability(*lost, false);
             self.deactivate_member(*lost, Standing::Inactive);
         }
-        let toggled = self.get_voter_set_difference();
+        let toggled = self.get_toggled_voters(&self.replicas[0]);
         let admission = &mut self.admission;
         admission.voter_set = admission.voter_set.derive_next(&toggled);
         admission
             .voter_set_changes
             .push(VoterSetChange { toggled, authority: ChangeAuthority::Founders(proposal.clone()) });
-        admission.pending_change = Default::default();
+        (admission.pending_change, admission.proposed_voters) = Default::default();
         admission.draw = Draw::new(admission.draw.round + SKIPPED_NUMBER_COUNT);
         Ok(())
     }

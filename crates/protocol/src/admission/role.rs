@@ -328,20 +328,22 @@ impl Voter {
         self.sign_voter_set(context);
     }
 
-    /// Signs the voter set that equals stage 0's replica set, once every new voter has shown a certificate for stage 0.
+    /// Signs stage 0's next replica set, once every new voter has shown a certificate for stage 0.
     fn sign_voter_set(&mut self, context: &mut Context) {
         let ledger = context.ledger;
         let voter_set = &ledger.admission.voter_set;
         // While a run forms, a small voter set keeps the certification of hundreds of members cheap.
         let is_available = |voter: &PublicKey| ledger.find_member_id(voter).is_some_and(|id| ledger.is_available(id));
-        let is_deferred = ledger.saved.is_none() && voter_set.voters.iter().all(is_available);
+        let is_deferred = ledger.next_epoch == 0 && !ledger.is_formed() && voter_set.voters.iter().all(is_available);
         if is_deferred || !voter_set.contains(&context.environment.public_key) || !context.is_registered() {
             return;
         }
         let toggled = ledger.get_voter_set_difference();
         let is_signed =
             |(signed, time): &(Vec<PublicKey>, Instant)| *signed == toggled && context.now - *time < RETRY_INTERVAL;
-        if toggled.is_empty() || self.signed_change.as_ref().is_some_and(is_signed) {
+        let (collected, signatures) = &ledger.admission.pending_change;
+        let is_complete = *collected == toggled && signatures.get_count() > voter_set.voters.len() / 2;
+        if toggled.is_empty() || is_complete || self.signed_change.as_ref().is_some_and(is_signed) {
             return;
         }
         let next_set = voter_set.derive_next(&toggled);

@@ -85,11 +85,17 @@ pub struct AdmissionState {
     /// The last set of the voter chain. It follows stage 0's replica set.
     pub(super) voter_set: VoterSet,
     pub(super) voter_set_changes: Vec<VoterSetChange>,
+    /// A replica set of stage 0, and the one that is to replace it once the voters have signed that.
+    pub(super) proposed_voters: Option<(BTreeSet<MemberId>, BTreeSet<MemberId>)>,
     /// The identities that the next change toggles, and the signatures collected for it.
     pub(super) pending_change: (Vec<PublicKey>, SignatureSet),
 }
 
 impl AdmissionState {
+    pub(crate) fn get_proposed_voter_ids(&self) -> impl Iterator<Item = &MemberId> {
+        self.proposed_voters.iter().flat_map(|(_, proposed)| proposed)
+    }
+
     /// The state in which the genesis voters, which take the first member IDs, are active.
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let exposure = vec![ExposureInterval { first_epoch: 0, last_epoch: None }];
@@ -107,6 +113,7 @@ impl AdmissionState {
             removals: BTreeMap::new(),
             voter_set: VoterSet::from_genesis(genesis),
             voter_set_changes: Vec::new(),
+            proposed_voters: None,
             pending_change: Default::default(),
         }
     }

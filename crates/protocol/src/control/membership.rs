@@ -134,6 +134,7 @@ impl Membership {
         let members: Vec<_> = report.members.iter().filter(|member| is_described(member.member_id)).collect();
         let mut replicas = &ledger.replicas[stage_index];
         let changed_replicas = self.choose_replicas(ledger, now, stage_index, report, &members);
+        let changed_replicas = changed_replicas.filter(|(replicas, _)| !ledger.awaits_voter_signatures(replicas));
         if let Some((new_replicas, holders)) = &changed_replicas {
             replicas = new_replicas;
             commands.push(Command::SetReplicas {

@@ -90,11 +90,8 @@ impl Schedule {
             return None;
         }
         if ledger.saved.is_none() {
-            let is_formed = |stage_index| {
-                let formation_size = ledger.get_config().placement.get_formation_size(stage_index);
-                ledger.get_available_replicas(stage_index).count() >= formation_size
-            };
-            return (0..ledger.get_stage_count()).all(is_formed).then(|| begin(0));
+            let has_voter_chain = ledger.next_epoch > 0 || ledger.get_voter_set_difference().is_empty();
+            return (ledger.is_formed() && has_voter_chain).then(|| begin(0));
         }
         let waits_for_step = ledger.is_training() && !self.is_recovering;
         let advance = self.step_duration.filter(|_| waits_for_step).unwrap_or_default() * 3 / 2;

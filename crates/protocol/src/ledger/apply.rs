@@ -147,6 +147,9 @@ impl Ledger {
             return Err(Refusal::WrongPosition { expected: self.get_saved_position(), received: position });
         }
         let holders = self.check_holders(stage_index, replicas, holders, ledger_index, replicas.len() / 2 + 1)?;
+        if stage_index == 0 && !self.authorize_voters(replicas) {
+            return Ok(());
+        }
         if let Some(saved) = &mut self.saved {
             saved.stages[stage_index].holders = holders;
         }

@@ -22,6 +22,7 @@ pub enum Command {
         is_available: bool,
     },
     /// Replaces a stage's replica set. `holders` held `position` durably when the ledger was at `ledger_index`.
+    /// At stage 0 it first collects the voters' signatures, and takes effect when it is repeated after that.
     SetReplicas {
         stage_index: usize,
         replicas: BTreeSet<MemberId>,

@@ -190,6 +190,7 @@ impl Ledger {
             && self.replicas.len() == stage_count
             && self.members.values().all(|member| member.stage_index < stage_count)
             && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))
+            && self.admission.get_proposed_voter_ids().all(|member_id| self.members.contains_key(member_id))
             && self.saved.as_ref().is_none_or(|saved| saved.stages.len() == stage_count)
             && self.rotation.as_ref().is_none_or(|rotation| rotation.seed_commitments.len() == stage_count)
             && self.plans.iter().all(|plan| plan.is_complete(self.get_config()))
@@ -229,6 +230,13 @@ impl Ledger {
 
     pub fn has_available_quorum(&self, stage_index: usize) -> bool {
         self.get_available_replicas(stage_index).count() >= self.get_quorum_size(stage_index)
+    }
+
+    /// Whether every stage has the replicas that the run needs to start.
+    pub fn is_formed(&self) -> bool {
+        let placement = &self.get_config().placement;
+        (0..self.get_stage_count())
+            .all(|index| self.get_available_replicas(index).count() >= placement.get_formation_size(index))
     }
 
     pub fn get_saved_position(&self) -> Option<Position> {

@@ -7,9 +7,11 @@ use rand::Rng;
 use super::run::{DEFAULT_EXPIRY, TestRun};
 use crate::admission::command::DrawVote;
 use crate::admission::draw::{Candidate, compute_commitment};
+use crate::admission::signatures::SignatureSet;
 use crate::admission::{AdmissionCommand, InvitationTerms, Standing};
 use crate::encoding::encode_versioned;
 use crate::genesis::Contact;
+use crate::identity::SecretKey;
 use crate::ledger::{Command, MemberId, Save, StageSave};
 use crate::version::{Digest, Position};
 use crate::{Ledger, PublicKey, RunConfig};
@@ -70,7 +72,8 @@ impl LedgerDriver {
         {
             stages[member.stage_index].insert(*member_id);
         }
-        let mut commands = Vec::new();
+        self.sign_voter_set(&stages[0]);
+        let (ledger, mut commands) = (&self.ledger, Vec::new());
         for (stage_index, replicas) in stages.into_iter().enumerate() {
             let promoted: Vec<_> =
                 replicas.iter().copied().filter(|member_id| !ledger.is_available(*member_id)).collect();
@@ -86,6 +89,17 @@ impl LedgerDriver {
         }
         commands.extend(leavers.iter().map(|member_id| AdmissionCommand::ExpireLearner(*member_id).into()));
         self.commit_commands(commands);
+    }
+
+    /// Records that every voter has signed `replicas` as stage 0. The driver's identities have no secret keys.
+    fn sign_voter_set(&mut self, replicas: &BTreeSet<MemberId>) {
+        let admission = &self.ledger.admission;
+        let mut signatures = SignatureSet::default();
+        for voter in &admission.voter_set.voters {
+            // The ledger counts collected signatures without checking them again, so any signature will do.
+            signatures.insert(&admission.voter_set.voters, *voter, SecretKey::from_bytes([0; 32]).sign("test", &()));
+        }
+        self.ledger.admission.pending_change = (self.ledger.get_toggled_voters(replicas), signatures);
     }
 
     pub fn commit_rotation(&mut self) {
