@@ -1,0 +1,34 @@
+# What the simulator runs, and what it found
+
+## Problem
+
+F1 and its relatives poison training silently, and only in rare interleavings. Real clusters of processes try a few
+schedules a minute.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A fake model that tracks epochs and microbatch sets | Not built. The protocol would be generic over the model, and the checker would trust the fake's bookkeeping |
+| The real model at width 8 | Chosen. About 0.25 core-seconds a seed, with serving. Each saved update is compared with the exact one, so a wrong epoch and a lost or repeated microbatch need no separate checks |
+| openraft inside the simulation | Not built. It replays only with `tokio_unstable`. A model of consensus is used; the real one has its own 1,300 fault schedules |
+
+## Findings
+
+| Seeds run | Failures | Cause | Fix |
+| --- | --- | --- | --- |
+| 56 | 2 | After a full disk, `ledger.log` could begin with an entry instead of a snapshot, and the node could not start | Tagged records |
+| 600 | 18 | One flipped bit in the certificate or invitation file locked a node out for good | Both are checksummed logs |
+| 600 | 1 | A member evicted during formation was replaced in its own stage, and another stage stayed short | None: the run needs another volunteer, so the simulator now sends them |
+| 51,200 | 4 | A voter without a stored ledger needed a coordinator to get one, while the election needed that voter | Any ledger that names the member will do |
+| 51,200 | 1 | The set that signs certificates lagged stage 0's replica set. Two of six replicas died, they were two of the three signers, and no certificate could be issued again | Both sets change in one entry |
+| 51,200 | 16 | The checker's fault: an entry saved a step and then extended the run, and the checker used the new learning rate | The checker uses the step count from before the entry |
+
+Reading traces also showed that a lead without a certificate could not send its seed, and was the only proposer. Other
+replicas now take turns after 2 s.
+
+When bf16 passes became the default, one seed in 400 missed the exact update by 2.8% against a tolerance of 2%. The
+simulated model now sets f32, as it sets uncompressed links, and the tolerance is unchanged. That bf16 rounding was the
+cause is an inference from the failure's absence in later runs.
+
+No seed has shown a lost save, a mixed epoch or a wrong answer.
