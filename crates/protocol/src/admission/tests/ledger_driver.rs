@@ -72,6 +72,7 @@ impl LedgerDriver {
         {
             stages[member.stage_index].insert(*member_id);
         }
+        let genesis_voters = ledger.admission.voter_set.clone();
         self.sign_voter_set(&stages[0]);
         let (ledger, mut commands) = (&self.ledger, Vec::new());
         for (stage_index, replicas) in stages.into_iter().enumerate() {
@@ -89,6 +90,8 @@ impl LedgerDriver {
         }
         commands.extend(leavers.iter().map(|member_id| AdmissionCommand::ExpireLearner(*member_id).into()));
         self.commit_commands(commands);
+        // Later draws need votes, and only the genesis voters have secret keys.
+        self.ledger.admission.voter_set = genesis_voters;
     }
 
     /// Records that every voter has signed `replicas` as stage 0. The driver's identities have no secret keys.
