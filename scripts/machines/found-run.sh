@@ -20,7 +20,7 @@ for ((index = 3; index < vetted_count; index++)); do
   "$shapeshift" keygen --output "$run_directory/keys/$index"
 done >"$run_directory/vetted-keys"
 
-"$shapeshift" prepare --corpus "$corpus" --output "$run_directory/dataset"
+"$shapeshift" prepare --corpus "$corpus" --keep-blank-lines --output "$run_directory/dataset"
 "$shapeshift" init "${init_options[@]}" --dataset "$run_directory/dataset" --output "$run_directory/genesis.json" "$@"
 
 # Line N + 1 is the invitation of node N. The three first voters need none.

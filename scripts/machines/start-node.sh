@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
-# Runs one node of a run that found-run.sh created. It also restarts a node, with or without its data.
+# Runs one node of a run that found-run.sh created. It also restarts a node, with or without its data. Environment:
+#   INITIAL_SEED        the equivalent of `local --seed`, for comparisons with `reference`
+#   HISTORY_DIRECTORY   keeps the event history outside DATA_DIRECTORY, so that it survives a wiped disk
 set -euo pipefail
 if (($# < 4)); then
   echo "usage: $0 RUN_DIRECTORY NODE_NUMBER DATA_DIRECTORY IP:PORT [NODE_OPTION...]" >&2
@@ -7,6 +9,16 @@ if (($# < 4)); then
 fi
 run_directory=$1 node_number=$2 data_directory=$3 address=$4
 shift 4
+
+if [[ ! -d $data_directory ]]; then
+  mkdir -m 700 "$data_directory"
+  echo "{\"format_version\": 1, \"settings\": {\"supervision\": {\"seed\": ${INITIAL_SEED:-null}}}}" \
+    >"$data_directory/node.json"
+  if [[ -n ${HISTORY_DIRECTORY:-} ]]; then
+    mkdir -p "$HISTORY_DIRECTORY/$node_number"
+    ln -s "$(realpath "$HISTORY_DIRECTORY")/$node_number/events.jsonl" "$data_directory/"
+  fi
+fi
 
 options=(--data-dir "$data_directory" --listen "$address" --advertise "$address" --dataset "$run_directory/dataset")
 key_file=$run_directory/keys/$node_number
