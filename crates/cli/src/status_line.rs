@@ -45,7 +45,9 @@ pub fn format_status_line(status: &Status) -> String {
         parts.push(format!("saved step {}", status.saved_step));
     }
     parts.extend(status.training_loss.map(|loss| format!("loss {loss:.3}")));
-    parts.extend(summarize_wait_reasons(status).filter(|reason| *reason != status.activity));
+    if status.wait_reasons.first().is_some_and(|reason| !status.activity.contains(reason)) {
+        parts.extend(summarize_wait_reasons(status));
+    }
     parts.join(" | ")
 }
 
@@ -67,6 +69,14 @@ fn format_download(download: &DownloadProgress) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn names_a_wait_reason_once() {
+        let wait_reasons = vec!["no coordinator".to_owned()];
+        let status = Status { activity: "waiting: no coordinator".into(), wait_reasons, ..Status::default() };
+        assert_eq!(format_status_line(&status), "waiting: no coordinator");
+        assert_eq!(format_status_line(&Status { activity: "idle".into(), ..status }), "idle | no coordinator");
+    }
 
     #[test]
     fn shows_download_progress_and_estimate() {

@@ -237,11 +237,8 @@ impl Replica {
             status.wait_reasons.push(reason.to_owned());
         }
         let Status { saved_step, total_steps, epoch, .. } = *status;
-        status.activity = if let Some(progress) = status.download.as_ref().filter(|_| status.is_registered) {
-            let get_megabytes = |bytes: u64| bytes as f64 / 1e6;
-            let (received, total) = (get_megabytes(progress.received_bytes), get_megabytes(progress.total_bytes));
-            let estimate = progress.remaining_seconds.map(|seconds| format!(", about {seconds:.0} s left"));
-            format!("downloading the stage: {received:.1} of {total:.1} MB{}", estimate.unwrap_or_default())
+        status.activity = if status.is_registered && status.download.is_some() {
+            "downloading the stage".to_owned()
         } else if status.is_registered && self.persistence.is_restoring() {
             "reading the stage from disk".to_owned()
         } else if let Some(reason) = status.wait_reasons.first() {
