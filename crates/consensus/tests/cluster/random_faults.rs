@@ -12,7 +12,7 @@ use shapeshift_storage::MemoryFileSystem;
 
 use crate::harness::{Cluster, get_peer_id};
 
-const NODE_COUNT: usize = 7;
+const CLUSTER_SIZE: usize = 7;
 const FAULT_COUNT: usize = 60;
 const DEFAULT_INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,21 +31,21 @@ struct FaultSchedule {
 impl FaultSchedule {
     fn apply_random_fault(&mut self) {
         let (cluster, rng) = (&mut self.cluster, &mut self.rng);
-        let node = cluster.find_leader().filter(|_| rng.random_bool(0.4)).unwrap_or(rng.random_range(0..NODE_COUNT));
+        let node = cluster.find_leader().filter(|_| rng.random_bool(0.4)).unwrap_or(rng.random_range(0..CLUSTER_SIZE));
         for (backups, disk) in self.backups.iter_mut().zip(&cluster.disks) {
             backups.push(disk.duplicate_disk());
         }
         match rng.random_range(0..16) {
             0 | 1 => cluster.crash_nodes([node]),
             2 => {
-                cluster.crash_nodes(0..NODE_COUNT);
-                cluster.start_nodes((0..NODE_COUNT).filter(|_| rng.random_bool(0.8)));
+                cluster.crash_nodes(0..CLUSTER_SIZE);
+                cluster.start_nodes((0..CLUSTER_SIZE).filter(|_| rng.random_bool(0.8)));
             }
             3 => cluster.disks[node].set_operation_limit(Some(rng.random_range(0..20))),
             4 => {
                 cluster.disks[node].set_capacity(Some(cluster.disks[node].get_byte_count() + rng.random_range(0..300)))
             }
-            5 => cluster.lock_world().partitions = (0..NODE_COUNT).map(|_| rng.random_range(0..2)).collect(),
+            5 => cluster.lock_world().partitions = (0..CLUSTER_SIZE).map(|_| rng.random_range(0..2)).collect(),
             6 => cluster.lock_world().partitions[node] = 2,
             7 => cluster.lock_world().loss_probability = rng.random_range(0.0..0.2),
             8 => self.change_voters(),
@@ -56,7 +56,7 @@ impl FaultSchedule {
 
     fn change_voters(&mut self) {
         let voter_count = self.rng.random_range(3..=5);
-        self.voters = (0..NODE_COUNT).choose_multiple(&mut self.rng, voter_count);
+        self.voters = (0..CLUSTER_SIZE).choose_multiple(&mut self.rng, voter_count);
         self.voters.extend(self.damaged_node.map(|(node, _)| node));
         self.cluster.set_voters(self.voters.clone());
     }
@@ -83,8 +83,8 @@ impl FaultSchedule {
             if let Some(leader) = cluster.find_leader() {
                 cluster.lock_world().partitions[leader] = 3;
             }
-            cluster.crash_nodes(0..NODE_COUNT);
-            cluster.start_nodes(0..NODE_COUNT);
+            cluster.crash_nodes(0..CLUSTER_SIZE);
+            cluster.start_nodes(0..CLUSTER_SIZE);
         }
         cluster.start_nodes([node]);
     }
@@ -96,21 +96,21 @@ impl FaultSchedule {
             disk.set_capacity(None);
             disk.set_operation_limit(None);
         }
-        self.cluster.start_nodes(0..NODE_COUNT);
+        self.cluster.start_nodes(0..CLUSTER_SIZE);
     }
 }
 
 async fn run_schedule(seed: u64) -> usize {
     let voter_count = 3 + seed as usize % 3;
     let mut schedule = FaultSchedule {
-        cluster: Cluster::new(NODE_COUNT, voter_count, seed),
+        cluster: Cluster::new(CLUSTER_SIZE, voter_count, seed),
         rng: StdRng::seed_from_u64(seed),
         voters: (0..voter_count).collect(),
-        backups: vec![Vec::new(); NODE_COUNT],
+        backups: vec![Vec::new(); CLUSTER_SIZE],
         damaged_node: None,
         data_loss_count: 0,
     };
-    schedule.cluster.start_nodes(0..NODE_COUNT);
+    schedule.cluster.start_nodes(0..CLUSTER_SIZE);
     for _ in 0..FAULT_COUNT {
         let max_milliseconds = *[200, 3000, 10_000].choose(&mut schedule.rng).unwrap();
         schedule.cluster.run_load(Duration::from_millis(schedule.rng.random_range(0..max_milliseconds))).await;

@@ -180,11 +180,11 @@ pub async fn run_restart(links: &LinkOptions) -> anyhow::Result<()> {
 }
 
 pub async fn run_idle(links: &LinkOptions) -> anyhow::Result<()> {
-    const NODE_COUNT: usize = 31;
+    const CLUSTER_SIZE: usize = 31;
     const SECONDS: u64 = 15;
     let pairs: Vec<_> =
-        (0..NODE_COUNT).flat_map(|sender| (0..sender).map(move |receiver| (sender, receiver))).collect();
-    let _cluster = Cluster::start(links, NODE_COUNT, &pairs).await?;
+        (0..CLUSTER_SIZE).flat_map(|sender| (0..sender).map(move |receiver| (sender, receiver))).collect();
+    let _cluster = Cluster::start(links, CLUSTER_SIZE, &pairs).await?;
     let start_cpu_seconds = read_cpu_seconds()?;
     time::sleep(Duration::from_secs(SECONDS)).await;
     let core_fraction = (read_cpu_seconds()? - start_cpu_seconds) / SECONDS as f64;
@@ -192,9 +192,9 @@ pub async fn run_idle(links: &LinkOptions) -> anyhow::Result<()> {
     let kilobytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.split_whitespace().next());
     println!(
         "per node with 30 connections: {:.1} ms to connect, {:.3}% of a core, {:.1} MB",
-        1e3 * start_cpu_seconds / NODE_COUNT as f64,
-        100.0 * core_fraction / NODE_COUNT as f64,
-        kilobytes.context("RssAnon is missing")?.parse::<f64>()? / 1e3 / NODE_COUNT as f64
+        1e3 * start_cpu_seconds / CLUSTER_SIZE as f64,
+        100.0 * core_fraction / CLUSTER_SIZE as f64,
+        kilobytes.context("RssAnon is missing")?.parse::<f64>()? / 1e3 / CLUSTER_SIZE as f64
     );
     Ok(())
 }

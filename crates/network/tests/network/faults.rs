@@ -8,7 +8,7 @@ use shapeshift_network::{LinkConditions, PeerId, Priority};
 
 use crate::support::*;
 
-const NODE_COUNT: u8 = 5;
+const CLUSTER_SIZE: u8 = 5;
 
 fn build_payload(sequence_number: u64) -> Bytes {
     sequence_number.to_le_bytes().repeat([1, 1, 3, 200, 2000][sequence_number as usize % 5]).into()
@@ -36,7 +36,7 @@ impl Deliveries {
 async fn messages_stay_intact_and_all_links_recover() {
     let mut random = SmallRng::seed_from_u64(1);
     let mut nodes = Vec::new();
-    for key in 0..NODE_COUNT {
+    for key in 0..CLUSTER_SIZE {
         nodes.push(Node::start(build_emulated_config(key, build_link())).await);
     }
     let mut deliveries = Deliveries::default();
