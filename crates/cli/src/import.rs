@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
+use shapeshift_audit::Pipeline;
 use shapeshift_import::ImportedModel;
 use shapeshift_model::{ModelConfig, Seed, StageState};
 use shapeshift_node::{create_private_directory, get_stage_file_name, write_private_file};
@@ -67,4 +68,13 @@ pub fn import_model(
     }
     write_private_file(&output_directory.join(CONFIG_FILE_NAME), toml::to_string(&config)?.as_bytes())?;
     Ok(config)
+}
+
+/// Writes one file per stage into `output_directory`, and returns the stages' digests.
+pub fn write_stages(stages: &Pipeline, output_directory: &Path) -> anyhow::Result<Vec<Digest>> {
+    create_private_directory(output_directory)?;
+    for (stage_index, stage) in stages.iter().enumerate() {
+        write_private_file(&output_directory.join(get_stage_file_name(stage_index)), &stage.to_safetensors(0, 0))?;
+    }
+    Ok(stages.iter().map(|stage| Digest(stage.get_digest())).collect())
 }

@@ -1,5 +1,6 @@
 //! The `shapeshift` command line.
 
+mod audit;
 mod cluster;
 mod commands;
 mod corpus;

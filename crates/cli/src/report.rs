@@ -110,7 +110,7 @@ impl Report {
 
 #[derive(Clone, clap::Args)]
 pub struct ReportOptions {
-    /// Write the JSON report to FILE at the end of training.
+    /// Write the JSON report to FILE at the end.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
 }
@@ -128,7 +128,7 @@ impl ReportOptions {
     }
 
     /// Writes `report` if a file was requested. A regular file appears atomically.
-    pub fn write_report(&self, report: &Report) -> anyhow::Result<()> {
+    pub fn write_report(&self, report: &impl Serialize) -> anyhow::Result<()> {
         let Some(path) = &self.report else { return Ok(()) };
         let text = serde_json::to_string_pretty(report)? + "\n";
         write_output_file(path, text.as_bytes()).context("cannot write --report")

@@ -27,4 +27,5 @@ pub use passes::{InferenceRequest, KeyValueCache, StageInput, Tape, WeightTape};
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_stages_repeatedly};
 pub use seed::Seed;
 pub use state::StageState;
+pub use transform::create_boundary_transform;
 pub use weights::{GradientSum, StageWeights};

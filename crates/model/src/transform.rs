@@ -1,15 +1,15 @@
 //! Secret orthogonal transforms, expanded from a seed and applied in f64.
 //!
-//! A transform is never formed as a matrix. It acts on a panel of vectors, one vector per SIMD lane, so no sum crosses
+//! A node never forms a transform as a matrix. It acts on a panel of vectors, one vector per SIMD lane, so no sum crosses
 //! lanes and the result has the same bits on every instruction set and for every thread count.
 
 use rayon::prelude::*;
 use shapeshift_kernels::run_vectorized;
 use zeroize::ZeroizeOnDrop;
 
-use crate::Seed;
 use crate::numeric::{Element, get_min_task_length, prevent_loop_vectorization};
 use crate::seed::RandomStream;
+use crate::{ModelConfig, Seed};
 
 const LANE_COUNT: usize = 16;
 /// The number of vectors that one task transforms.
@@ -169,6 +169,15 @@ impl Transform {
             },
         );
     }
+}
+
+/// Returns the row-major matrix by which a fold with `seed` multiplies a boundary's activations, for the audit.
+pub fn create_boundary_transform(config: &ModelConfig, seed: &Seed) -> Vec<f32> {
+    let width = config.get_boundary_width();
+    let mut matrix = vec![0.0; width * width];
+    matrix.iter_mut().step_by(width + 1).for_each(|value| *value = 1.0);
+    Transform::new(seed, width, config.max_haar_width).multiply_right(&mut matrix);
+    matrix
 }
 
 /// Converts the values that `source` and `destination` have in common, at most `LANE_COUNT`.

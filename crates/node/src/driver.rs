@@ -24,6 +24,7 @@ use crate::disk::StorageThread;
 use crate::error::NodeError;
 use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
 use crate::history::HistoryWriter;
+use crate::recording::Recorder;
 use crate::resources::get_peak_memory_bytes;
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
@@ -48,6 +49,7 @@ pub(crate) struct Driver {
     pub disk_emulator: DiskEmulator,
     pub history: HistoryWriter,
     pub breakpoints: Breakpoints,
+    pub recorder: Option<Recorder>,
     pub addresses: Vec<String>,
     pub state: DriverState,
 }
@@ -104,7 +106,11 @@ impl Driver {
     }
 
     pub fn handle_input(&mut self, input: Input) {
+        if let (Some(recorder), Input::Message { message, .. }) = (&mut self.recorder, &input) {
+            recorder.record_message(message, false);
+        }
         self.node.handle(Instant::now(), input);
+        self.recorder.iter_mut().for_each(|recorder| recorder.record_saved_version(&self.node));
         if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {
             *self.inference.keys.lock() = ledger.metering.get_keys();
         }
@@ -145,6 +151,7 @@ impl Driver {
     }
 
     async fn execute_output(&mut self, output: Output) -> Result<(), NodeError> {
+        self.recorder.iter_mut().for_each(|recorder| recorder.record_output(&output));
         match output {
             Output::Send { peer, message } => self.transport.send_protocol_message(peer, &message),
             Output::SetAddresses { peer, addresses } => self.transport.network.set_peer_addresses(peer.0, addresses),

@@ -73,6 +73,10 @@ pub struct Supervision {
     pub disk_sync_latency: Duration,
     /// The events that fire faults.
     pub breakpoints: Breakpoints,
+    /// Keeps up to this many bytes of the newest versions, seeds, activations and gradients on disk. It gives the
+    /// extraction audit its coalition. It is off because an honest node must not store seeds, and only
+    /// `shapeshift audit` turns it on (`journal/extraction-audit.md`).
+    pub recording_byte_limit: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

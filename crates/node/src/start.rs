@@ -24,6 +24,7 @@ use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 use crate::history::{HistoryWriter, get_unix_seconds};
+use crate::recording::Recorder;
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
 use crate::transport::Transport;
@@ -102,6 +103,7 @@ impl StartedNode {
             ),
             storage: storage.map_err(NodeError::Thread)?,
             breakpoints: supervision.breakpoints,
+            recorder: supervision.recording_byte_limit.map(|limit| Recorder::open(&directory, limit)).transpose()?,
             directory,
             settings,
             handle,

@@ -39,6 +39,9 @@ pub struct NodeRecord {
     pub profile_index: usize,
     /// Whether churn has removed the identity for good.
     pub has_departed: bool,
+    /// Set by the audit for a node that records.
+    #[serde(default)]
+    pub recording_byte_limit: Option<u64>,
 }
 
 impl Manifest {

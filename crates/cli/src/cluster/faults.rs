@@ -238,12 +238,18 @@ impl Supervisor {
         let mut node_index = departed_index;
         if !self.schedule.rng.random_bool(churn.return_fraction) {
             node_index = self.cluster.add_replacement(departed_index).context("cannot replace a node")?;
-            let identity = self.cluster.prepare_node(node_index, &self.list_contacts())?;
-            self.nodes.push(ClusterNode::new(identity, self.cluster.directory.get_node_directory(node_index))?);
+            self.invite_node(node_index)?;
         }
         self.schedule.add_task(Duration::ZERO, Task::Start(node_index));
         let session_length = churn.draw_session_length(&mut self.schedule.rng);
         self.schedule.add_task(session_length, Task::Depart(node_index));
+        Ok(())
+    }
+
+    /// Prepares the directory of the manifest's newest node, and supervises that node from now on.
+    pub(super) fn invite_node(&mut self, node_index: usize) -> anyhow::Result<()> {
+        let identity = self.cluster.prepare_node(node_index, &self.list_contacts())?;
+        self.nodes.push(ClusterNode::new(identity, self.cluster.directory.get_node_directory(node_index))?);
         Ok(())
     }
 

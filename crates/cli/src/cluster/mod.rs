@@ -1,5 +1,6 @@
 //! A cluster of node processes on one machine.
 
+mod coalition;
 mod directory;
 mod faults;
 mod node;
@@ -8,6 +9,7 @@ mod save_log;
 mod setup;
 mod supervisor;
 
+pub use self::coalition::{Coalition, Recording, Strategy};
 pub use self::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY};
 pub use self::process::{exit_with_supervisor, is_supervised_child};
 pub use self::setup::{Cluster, ClusterOptions};

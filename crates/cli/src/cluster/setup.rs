@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
+use shapeshift_audit::Pipeline;
 use shapeshift_data::Dataset;
 use shapeshift_model::ModelConfig;
 use shapeshift_network::{format_emulated_address, is_emulated_address};
@@ -19,7 +20,7 @@ use super::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION,
 use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::founder::{Founders, generate_random_bytes, read_genesis, read_key, write_key};
-use crate::import::{ImportOptions, import_model};
+use crate::import::{ImportOptions, import_model, write_stages};
 use crate::progress::print_line;
 use crate::run_config::{RunOptions, list_differences};
 use crate::scenario::{NodeProfile, Scenario, UniformLink};
@@ -55,6 +56,9 @@ pub struct ClusterOptions {
     /// Serve the API and the dashboard. DIR/api-key then holds a key.
     #[arg(long, value_name = "ADDR")]
     pub http: Option<SocketAddr>,
+    /// A model to serve without training, with its configuration.
+    #[arg(skip)]
+    trained_model: Option<Box<(RunConfig, Pipeline)>>,
 }
 
 /// A locked cluster directory whose nodes are ready to start.
@@ -75,6 +79,14 @@ fn count_nodes(config: &RunConfig, is_counted: impl Fn(usize) -> bool) -> usize 
 }
 
 impl ClusterOptions {
+    /// Returns the options of a cluster that only serves and rotates `stages`.
+    pub fn from_trained_model(data_dir: PathBuf, corpus: CorpusOptions, config: RunConfig, stages: Pipeline) -> Self {
+        let (run, import, scenario, link, seed, http) = Default::default();
+        let (import_options, trained_model) =
+            (ImportOptions { context_length: None }, Some(Box::new((config, stages))));
+        Self { data_dir, run, corpus, import, import_options, scenario, link, seed, http, trained_model }
+    }
+
     fn is_demonstration(&self) -> bool {
         self.import.is_none()
             && self.run.steps.is_none()
@@ -151,12 +163,17 @@ impl Cluster {
 
     /// Creates the identity that replaces a departed node, and returns its index.
     pub(super) fn add_replacement(&mut self, departed_index: usize) -> anyhow::Result<usize> {
+        let departed = &mut self.manifest.nodes[departed_index];
+        let record = NodeRecord { has_departed: false, ..departed.clone() };
+        departed.has_departed = true;
+        self.add_node(record)
+    }
+
+    /// Adds `record` with a free port, and returns its index.
+    pub(super) fn add_node(&mut self, record: NodeRecord) -> anyhow::Result<usize> {
         let last_port = self.manifest.nodes.iter().map(|node| node.port).max().unwrap_or(PORT_RANGE.start);
         let port = list_free_ports(self.manifest.host, last_port + 1).next().context("no free UDP port")?;
-        let departed = &mut self.manifest.nodes[departed_index];
-        departed.has_departed = true;
-        let record = NodeRecord { port, has_departed: false, ..departed.clone() };
-        self.manifest.nodes.push(record);
+        self.manifest.nodes.push(NodeRecord { port, ..record });
         self.directory.write_manifest(&self.manifest)?;
         Ok(self.manifest.nodes.len() - 1)
     }
@@ -199,6 +216,7 @@ impl Cluster {
                 compute_slowdown: profile.compute_slowdown,
                 disk_bytes_per_second: profile.disk_bytes_per_second,
                 disk_sync_latency: profile.disk_sync_latency,
+                recording_byte_limit: self.manifest.nodes[node_index].recording_byte_limit,
                 breakpoints: Breakpoints { supervisor_directory: self.directory.0.clone(), filters },
             }),
             ..NodeSettings::default()
@@ -231,7 +249,11 @@ fn remove_incomplete_run(directory: &ClusterDirectory) -> std::io::Result<()> {
 fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
     remove_incomplete_run(directory).with_context(|| format!("cannot clear {}", directory.0.display()))?;
     let mut config = options.build_config(RunConfig::default(), scenario)?;
-    if let Some(source) = &options.import {
+    if let Some((trained_config, stages)) = options.trained_model.as_deref() {
+        config = trained_config.clone();
+        config.training.steps = 0;
+        config.imported_digests = write_stages(stages, &directory.get_import_path())?;
+    } else if let Some(source) = &options.import {
         print_line(&format!("Importing {source}"));
         config = import_model(
             source,
@@ -252,8 +274,13 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
     let node_count = count_nodes(&config, |_| true);
     let vetted_count = count_nodes(&config, |index| config.placement.is_guarded(index, config.model.stage_count));
     let (host, first_port) = choose_loopback_address();
-    let create_record =
-        |(index, port)| NodeRecord { port, is_vetted: index < vetted_count, profile_index: index, has_departed: false };
+    let create_record = |(index, port)| NodeRecord {
+        port,
+        is_vetted: index < vetted_count,
+        profile_index: index,
+        has_departed: false,
+        recording_byte_limit: None,
+    };
     let nodes: Vec<_> = list_free_ports(host, first_port).take(node_count).enumerate().map(create_record).collect();
     ensure!(nodes.len() == node_count, "{host} has {} free UDP ports, but {node_count} are needed", nodes.len());
     let is_demonstration = options.is_demonstration();

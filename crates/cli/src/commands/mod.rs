@@ -1,5 +1,6 @@
 //! One module per subcommand. Each exports `Arguments` and `run_command`.
 
+mod audit;
 mod check_history;
 mod completions;
 mod export_stage;
@@ -60,6 +61,8 @@ pub enum Command {
     Submit(submit::Arguments),
     /// List which identity has held which stage, over which epochs.
     Exposure(exposure::Arguments),
+    /// Measure the best copy of the model that a coalition of nodes can assemble, on local clusters.
+    Audit(audit::Arguments),
     /// Check the nodes' event histories against the promises P1, P2, P3 and P5.
     CheckHistory(check_history::Arguments),
     /// Relay traffic for nodes that cannot reach each other directly.
@@ -88,6 +91,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Sign(arguments) => sign::run_command(arguments),
         Command::Submit(arguments) => submit::run_command(arguments),
         Command::Exposure(arguments) => exposure::run_command(arguments),
+        Command::Audit(arguments) => audit::run_command(arguments),
         Command::CheckHistory(arguments) => check_history::run_command(arguments),
         Command::Relay(arguments) => relay::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),

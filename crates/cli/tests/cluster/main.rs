@@ -1,5 +1,6 @@
 //! Tests of the `shapeshift` binary, on real processes, sockets and disks.
 
+mod audit;
 mod disks;
 mod epoch_mismatch;
 mod founders;

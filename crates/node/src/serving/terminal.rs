@@ -18,6 +18,8 @@ pub enum Prompt {
     Text(String),
     /// A user's message, formatted with the tokenizer's chat template.
     Chat(String),
+    /// Token IDs.
+    Tokens(Vec<u32>),
 }
 
 /// A request of `shapeshift generate`.
@@ -80,6 +82,7 @@ impl Inference {
         let tokenizer = run.dataset.get_tokenizer();
         let prompt = match request.prompt {
             Prompt::Text(text) => tokenizer.encode(&text)?,
+            Prompt::Tokens(tokens) => tokens,
             Prompt::Chat(content) => tokenizer.encode_chat(&[ChatMessage { role: "user".to_owned(), content }])?,
         };
         let free_token_count = run.config.model.sequence_length.saturating_sub(prompt.len()).max(1);

@@ -37,7 +37,7 @@ pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
 pub use self::ledger::{LeaseCommand, ServingLedger, Validation};
 use self::message::StreamId;
-pub use self::message::{Failure, ServingMessage};
+pub use self::message::{Failure, OutputKind, ServingMessage};
 pub use self::ngram::NgramModel;
 use self::probe::RemoteProbes;
 pub(crate) use self::sampler::mix_bits;

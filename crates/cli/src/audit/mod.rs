@@ -1,0 +1,182 @@
+//! Runs the extraction audit's clusters and analyzes their recordings. `docs/audit.md` describes it.
+
+mod baseline;
+mod report;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use shapeshift_audit::{
+    Alignment, Benchmark, CopyCost, GapFitter, Holdings, Pipeline, Selection, measure_copy_cost, stitch_stages,
+};
+use shapeshift_node::{Record, read_recording};
+use shapeshift_protocol::RunConfig;
+
+pub use self::baseline::{Baseline, obtain_model};
+pub use self::report::{AuditReport, CoalitionSize};
+use self::report::{CoalitionResult, ControlResult, Extraction, StrategyResult};
+use crate::cluster::{Cluster, ClusterOptions, Coalition, Recording, Strategy};
+use crate::corpus::CorpusOptions;
+use crate::progress::print_line;
+use crate::runtime::block_on;
+
+/// The largest relative difference from the served loss at which a control has recovered the model.
+const CONTROL_TOLERANCE: f64 = 1e-3;
+
+/// One audit of one configuration.
+pub struct Audit {
+    /// Replaced for each cluster.
+    pub cluster_directory: PathBuf,
+    pub config: RunConfig,
+    pub corpus: CorpusOptions,
+    pub recording_byte_limit: u64,
+    pub benchmark: Benchmark,
+    pub served: Pipeline,
+    pub baseline: Baseline,
+}
+
+impl Audit {
+    /// Returns the indices of the guarded stages.
+    pub fn list_guarded_stages(&self) -> Vec<usize> {
+        (0..self.served.len()).filter(|index| self.config.placement.is_guarded(*index, self.served.len())).collect()
+    }
+
+    /// Runs the cases in which the audit must recover the model, on one cluster without placement defenses. Its
+    /// coalition has `identity_count` open identities, and at least one per stage.
+    pub fn run_controls(&self, identity_count: usize) -> anyhow::Result<Vec<ControlResult>> {
+        let stage_count = self.served.len();
+        let (honest_recordings, recordings) = block_on(async {
+            let mut coalition = self.form_cluster(true).await?;
+            // The spare epochs replace those in which a rotation overtook the prompts.
+            coalition.record_epochs(stage_count + stage_count / 4).await?;
+            coalition.run_strategy(Strategy::Resident, &vec![false; identity_count.max(stage_count)]).await?;
+            Ok(coalition.stop_cluster())
+        })?;
+        let all_recordings: Vec<_> = honest_recordings.iter().chain(&recordings).collect();
+        let (common, distinct) = (Holdings::select_common_epochs as fn(&_) -> _, Holdings::select_distinct_epochs);
+        let mut results = Vec::new();
+        for (name, recordings, select_epochs, epoch_count) in [
+            ("all stages of one epoch", &all_recordings, common, 1),
+            ("all stages, each of another epoch", &all_recordings, distinct, stage_count),
+            ("open coalition without defenses", &recordings.iter().collect(), common, 1),
+        ] {
+            let (extraction, _) = self.extract_copy(recordings, select_epochs)?;
+            let is_recovered = |alignment: Alignment| {
+                (alignment == Alignment::Direct && epoch_count > 1)
+                    || (extraction.losses[&alignment] / self.baseline.served_loss - 1.0).abs() < CONTROL_TOLERANCE
+            };
+            let has_passed = extraction.held_stages.len() == stage_count
+                && extraction.stitched_epoch_count >= epoch_count
+                && Alignment::ALL.into_iter().all(is_recovered);
+            print_line(&format!("Control, {name}: {}; {extraction}", if has_passed { "passed" } else { "FAILED" }));
+            results.push(ControlResult { name, has_passed, extraction });
+        }
+        Ok(results)
+    }
+
+    /// Runs one cluster per strategy with the largest coalition. A smaller one is the first identities of each kind,
+    /// for which the others are honest joiners. The copy with the most stages, guarded ones first, is completed.
+    pub fn run_coalitions(
+        &self,
+        strategies: &[Strategy],
+        sizes: &[CoalitionSize],
+    ) -> anyhow::Result<Vec<CoalitionResult>> {
+        let vetted_count = sizes.iter().map(|size| size.vetted_count).max().unwrap_or(0);
+        let open_count = sizes.iter().map(|size| size.open_count).max().unwrap_or(0);
+        let vetted_flags = [vec![true; vetted_count], vec![false; open_count]].concat();
+        let mut attempts: Vec<Vec<_>> = sizes.iter().map(|_| Vec::new()).collect();
+        for &strategy in strategies {
+            let (_, recordings) = block_on(async {
+                let mut coalition = self.form_cluster(false).await?;
+                coalition.run_strategy(strategy, &vetted_flags).await?;
+                Ok(coalition.stop_cluster())
+            })?;
+            let (vetted, open) = recordings.split_at(vetted_count);
+            for (size, attempts) in sizes.iter().zip(&mut attempts) {
+                let members: Vec<_> = vetted[..size.vetted_count].iter().chain(&open[..size.open_count]).collect();
+                let (extraction, copy) = self.extract_copy(&members, Holdings::select_common_epochs)?;
+                print_line(&format!("{size}, {strategy:?}: {extraction}"));
+                attempts.push((StrategyResult { strategy, extraction }, copy));
+            }
+        }
+        let mut costs = BTreeMap::new();
+        let complete_best_copy = |(&size, attempts): (&CoalitionSize, Vec<(StrategyResult, Pipeline)>)| {
+            let get_rank = |it: &Extraction| (it.guarded_stage_count, it.held_stages.len());
+            let best = attempts.iter().max_by_key(|(result, _)| get_rank(&result.extraction));
+            let (best, copy) = best.context("--strategies is empty")?;
+            let (best_strategy, cost) =
+                (best.strategy, self.measure_cost(copy, &best.extraction.held_stages, &mut costs)?);
+            let strategies = attempts.into_iter().map(|(result, _)| result).collect();
+            let result = CoalitionResult { size, strategies, best_strategy, cost };
+            print_line(&result.to_string());
+            Ok(result)
+        };
+        sizes.iter().zip(attempts).map(complete_best_copy).collect()
+    }
+
+    /// Deletes the last cluster with its recordings.
+    pub fn remove_cluster(&self) -> anyhow::Result<()> {
+        let path = &self.cluster_directory;
+        let result = if path.exists() { std::fs::remove_dir_all(path) } else { Ok(()) };
+        result.with_context(|| format!("cannot delete {}", path.display()))
+    }
+
+    async fn form_cluster(&self, is_control: bool) -> anyhow::Result<Coalition> {
+        self.remove_cluster()?;
+        let mut config = self.config.clone();
+        config.placement.disable_defenses |= is_control;
+        let (directory, corpus) = (self.cluster_directory.clone(), self.corpus.clone());
+        let cluster =
+            Cluster::open(&ClusterOptions::from_trained_model(directory, corpus, config, self.served.clone()))?;
+        Coalition::form_cluster(cluster, self.benchmark.create_prompts()?, self.recording_byte_limit, is_control).await
+    }
+
+    /// Returns what the nodes of `recordings` held, and their directly stitched copy.
+    fn extract_copy(
+        &self,
+        recordings: &[&Recording],
+        select_epochs: fn(&Holdings) -> Selection,
+    ) -> anyhow::Result<(Extraction, Pipeline)> {
+        let (mut holdings, mut holder_count) = (Holdings::new(&self.config.model), 0);
+        for recording in recordings {
+            let Some(stage_index) = recording.stage_index else { continue };
+            let records = read_recording(&recording.directory)?;
+            holder_count += usize::from(records.iter().any(|record| matches!(record, Record::Weights { .. })));
+            holdings.add_recording(stage_index, records)?;
+        }
+        let (selection, held_stages) = (select_epochs(&holdings), holdings.list_stages());
+        let stitched_epoch_count = selection.values().collect::<BTreeSet<_>>().len();
+        let copy = stitch_stages(&holdings, &selection, Alignment::Direct)?;
+        let direct_loss = self.benchmark.compute_loss(&copy)?;
+        let compute_loss = |alignment| match alignment {
+            _ if alignment == Alignment::Direct || stitched_epoch_count <= 1 => Ok((alignment, direct_loss)),
+            _ => Ok((alignment, self.benchmark.compute_loss(&stitch_stages(&holdings, &selection, alignment)?)?)),
+        };
+        let extraction = Extraction {
+            holder_count,
+            guarded_stage_count: self.list_guarded_stages().iter().filter(|it| held_stages.contains(it)).count(),
+            epoch_stage_count: holdings.count_epoch_stages(),
+            losses: Alignment::ALL.into_iter().map(compute_loss).collect::<anyhow::Result<_>>()?,
+            held_stages,
+            stitched_epoch_count,
+        };
+        Ok((extraction, copy))
+    }
+
+    /// The model is frozen and alignment is exact, so the cost depends only on `held_stages`, by which it is cached.
+    fn measure_cost(
+        &self,
+        copy: &Pipeline,
+        held_stages: &BTreeSet<usize>,
+        costs: &mut BTreeMap<BTreeSet<usize>, CopyCost>,
+    ) -> anyhow::Result<CopyCost> {
+        if !costs.contains_key(held_stages) {
+            print_line(&format!("Completing a copy that has the stages {held_stages:?}"));
+            let fitter = GapFitter::new(&self.benchmark, &self.served, copy.clone(), held_stages)?;
+            let Baseline { target_loss, scratch_steps, .. } = self.baseline;
+            costs.insert(held_stages.clone(), measure_copy_cost(&self.benchmark, &fitter, target_loss, scratch_steps)?);
+        }
+        Ok(costs[held_stages].clone())
+    }
+}

@@ -1,0 +1,235 @@
+//! The strategies of the audit's coalition. Its nodes follow the protocol: they only join, leave, pause and record.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use rand::seq::IteratorRandom;
+use rustix::process::Signal;
+use shapeshift_node::{NodeDirectory, Prompt, PromptRequest};
+use shapeshift_protocol::serving::Sampling;
+
+use super::directory::NodeRecord;
+use super::node::ClusterNode;
+use super::setup::Cluster;
+use super::supervisor::Supervisor;
+use crate::inference::request_answer;
+
+/// The number of groups in which a coalition joins, unless it joins at once.
+const GROUP_COUNT: usize = 6;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(600);
+/// Bounds every wait for a join, a departure or a rotation. The report shows how many identities got a stage.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+const PROMPT_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long each group may join while the earlier ones are paused.
+const STALL_DURATION: Duration = Duration::from_secs(5);
+
+/// When the coalition's identities join and leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Strategy {
+    /// All join at once and stay.
+    Resident,
+    /// All join at once, each leaves as soon as it has its stage, and all do so again.
+    Rejoin,
+    /// One group joins and leaves in each epoch.
+    Cycle,
+    /// Each group joins right after an honest replica has left a guarded stage.
+    Vacancy,
+    /// Each group pauses once it has its stages, to delay the rotation while the next one joins.
+    Stall,
+}
+
+/// Where a node has recorded.
+pub struct Recording {
+    pub directory: NodeDirectory,
+    /// `None` if the node was never admitted.
+    pub stage_index: Option<usize>,
+}
+
+/// A cluster with a coalition. Dropping it kills all nodes.
+pub struct Coalition {
+    supervisor: Supervisor,
+    honest_count: usize,
+    recording_byte_limit: u64,
+    prompts: Vec<Vec<u32>>,
+}
+
+fn has_current_stage(node: &ClusterNode) -> bool {
+    let status = node.status.as_ref().map(|reply| &reply.status).filter(|status| status.is_registered);
+    status.is_some_and(|status| status.held_position.is_some_and(|position| position.epoch >= status.epoch))
+}
+
+impl Coalition {
+    /// Starts the honest nodes, and waits until they serve the model. They record too if `is_control` is set.
+    pub async fn form_cluster(
+        mut cluster: Cluster,
+        prompts: Vec<Vec<u32>>,
+        recording_byte_limit: u64,
+        is_control: bool,
+    ) -> anyhow::Result<Self> {
+        let nodes = &mut cluster.manifest.nodes;
+        nodes.iter_mut().for_each(|node| node.recording_byte_limit = is_control.then_some(recording_byte_limit));
+        let honest_count = nodes.len();
+        let mut supervisor = Supervisor::start(cluster)?;
+        let formation = supervisor.supervise_until(|status| status.is_initialized);
+        let result = tokio::time::timeout(FORMATION_TIMEOUT, formation).await;
+        ensure!(result.ok().transpose()?.is_some(), "{honest_count} nodes formed no run in {FORMATION_TIMEOUT:?}");
+        Ok(Self { supervisor, honest_count, recording_byte_limit, prompts })
+    }
+
+    /// Invites one identity for each entry of `vetted_flags`, and has them follow `strategy` in that order.
+    pub async fn run_strategy(&mut self, strategy: Strategy, vetted_flags: &[bool]) -> anyhow::Result<()> {
+        let is_simultaneous = matches!(strategy, Strategy::Resident | Strategy::Rejoin);
+        let group_size = vetted_flags.len().div_ceil(if is_simultaneous { 1 } else { GROUP_COUNT });
+        for vetted_flags in vetted_flags.chunks(group_size.max(1)) {
+            let group = self.invite_nodes(vetted_flags)?;
+            match strategy {
+                Strategy::Resident => self.join_run(&group, PROGRESS_TIMEOUT).await?,
+                Strategy::Rejoin => {
+                    self.join_and_leave(&group).await?;
+                    self.join_and_leave(&group).await?;
+                }
+                Strategy::Cycle => {
+                    self.join_run(&group, PROGRESS_TIMEOUT).await?;
+                    self.send_prompts().await?;
+                    self.leave_run(&group).await?;
+                    self.wait_for_rotation().await?;
+                }
+                Strategy::Vacancy => {
+                    let leavers = Vec::from_iter(self.select_guarded_replica());
+                    self.leave_run(&leavers).await?;
+                    self.join_run(&group, PROGRESS_TIMEOUT).await?;
+                    self.join_run(&leavers, PROGRESS_TIMEOUT).await?;
+                }
+                Strategy::Stall => {
+                    self.join_run(&group, STALL_DURATION).await?;
+                    let holders = self.get_coalition_nodes().iter().filter(|node| has_current_stage(node));
+                    holders.for_each(|node| node.send_signal(Signal::STOP));
+                }
+            }
+        }
+        if strategy == Strategy::Stall {
+            self.wait_until(STALL_DURATION, |_| false).await?;
+            self.get_coalition_nodes().iter().for_each(|node| node.send_signal(Signal::CONT));
+            self.join_run(&Vec::from_iter(self.honest_count..self.supervisor.nodes.len()), PROGRESS_TIMEOUT).await?;
+        }
+        self.record_epochs(2).await
+    }
+
+    /// Sends the prompts in each of the next `epoch_count` epochs.
+    pub async fn record_epochs(&mut self, epoch_count: usize) -> anyhow::Result<()> {
+        for _ in 0..epoch_count {
+            self.wait_for_rotation().await?;
+            self.send_prompts().await?;
+        }
+        Ok(())
+    }
+
+    /// Stops all nodes. Returns the recordings of the honest nodes, and those of the coalition in order of invitation.
+    pub fn stop_cluster(self) -> (Vec<Recording>, Vec<Recording>) {
+        let describe_node =
+            |it: &ClusterNode| Recording { directory: it.directory.clone(), stage_index: it.stage_index };
+        let mut recordings: Vec<_> = self.supervisor.nodes.iter().map(describe_node).collect();
+        let coalition_recordings = recordings.split_off(self.honest_count);
+        (recordings, coalition_recordings)
+    }
+
+    fn get_coalition_nodes(&self) -> &[ClusterNode] {
+        &self.supervisor.nodes[self.honest_count..]
+    }
+
+    fn invite_nodes(&mut self, vetted_flags: &[bool]) -> anyhow::Result<Vec<usize>> {
+        let recording_byte_limit = Some(self.recording_byte_limit);
+        let invite_node = |&is_vetted: &bool| {
+            let record = NodeRecord { port: 0, is_vetted, profile_index: 0, has_departed: false, recording_byte_limit };
+            let node_index = self.supervisor.cluster.add_node(record)?;
+            self.supervisor.invite_node(node_index).map(|()| node_index)
+        };
+        vetted_flags.iter().map(invite_node).collect()
+    }
+
+    /// Returns an honest node whose departure leaves its guarded stage able to save. Stage 0 keeps its first voters.
+    fn select_guarded_replica(&self) -> Option<usize> {
+        let stages = &self.supervisor.get_run_status()?.stages;
+        let can_leave = |stage_index: usize| {
+            stage_index > 0 && stages.get(stage_index).is_some_and(|it| it.guarded && it.available_replica_count > 2)
+        };
+        let nodes = self.supervisor.nodes[..self.honest_count].iter().enumerate();
+        nodes
+            .filter(|(_, node)| node.stage_index.is_some_and(can_leave))
+            .map(|(index, _)| index)
+            .choose(&mut rand::rng())
+    }
+
+    /// Supervises until `condition` holds or `timeout` has passed.
+    async fn wait_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Supervisor) -> bool,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        while !condition(&self.supervisor) && Instant::now() < deadline {
+            self.supervisor.supervise_during(tokio::time::sleep(POLL_INTERVAL)).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts the nodes, and passes each to `handle_holder` once it has its stage.
+    async fn start_nodes(
+        &mut self,
+        node_indices: &[usize],
+        timeout: Duration,
+        handle_holder: impl Fn(&ClusterNode),
+    ) -> anyhow::Result<()> {
+        for node_index in node_indices {
+            self.supervisor.nodes[*node_index].start_process(&self.supervisor.cluster.genesis.config.model)?;
+        }
+        let mut pending = BTreeSet::from_iter(node_indices);
+        let is_complete = |supervisor: &Supervisor| {
+            let holders = pending.extract_if(.., |index| has_current_stage(&supervisor.nodes[**index]));
+            holders.for_each(|index| handle_holder(&supervisor.nodes[*index]));
+            pending.is_empty()
+        };
+        self.wait_until(timeout, is_complete).await
+    }
+
+    async fn join_run(&mut self, node_indices: &[usize], timeout: Duration) -> anyhow::Result<()> {
+        self.start_nodes(node_indices, timeout, |_| {}).await
+    }
+
+    async fn join_and_leave(&mut self, node_indices: &[usize]) -> anyhow::Result<()> {
+        self.start_nodes(node_indices, PROGRESS_TIMEOUT, |node| node.send_signal(Signal::TERM)).await?;
+        self.wait_for_exits(node_indices).await
+    }
+
+    async fn leave_run(&mut self, node_indices: &[usize]) -> anyhow::Result<()> {
+        node_indices.iter().for_each(|index| self.supervisor.nodes[*index].send_signal(Signal::TERM));
+        self.wait_for_exits(node_indices).await
+    }
+
+    async fn wait_for_exits(&mut self, node_indices: &[usize]) -> anyhow::Result<()> {
+        let have_exited =
+            |it: &Supervisor| node_indices.iter().all(|index| it.nodes[*index].get_process_id().is_none());
+        self.wait_until(PROGRESS_TIMEOUT, have_exited).await
+    }
+
+    async fn wait_for_rotation(&mut self) -> anyhow::Result<()> {
+        let get_epoch = |supervisor: &Supervisor| supervisor.get_run_status().map(|status| status.epoch);
+        let epoch = get_epoch(&self.supervisor);
+        self.wait_until(PROGRESS_TIMEOUT, |supervisor| get_epoch(supervisor) > epoch).await
+    }
+
+    /// Sends the known prompts as a customer would. A prompt that fails only leaves the coalition with fewer records.
+    async fn send_prompts(&mut self) -> anyhow::Result<()> {
+        let mut requests = tokio::task::JoinSet::new();
+        for tokens in self.prompts.iter().cloned() {
+            let (prompt, sampling) = (Prompt::Tokens(tokens), Sampling { temperature: 0.0, top_p: 1.0, seed: 0 });
+            let request = PromptRequest { prompt, max_token_count: 1, sampling, max_draft_tokens: Some(0) };
+            let directory = self.supervisor.cluster.directory.0.clone();
+            requests.spawn(async move { request_answer(&directory, request, |_| Ok(())).await });
+        }
+        self.supervisor.supervise_during(tokio::time::timeout(PROMPT_TIMEOUT, requests.join_all())).await.map(drop)
+    }
+}

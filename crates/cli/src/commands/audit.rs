@@ -1,0 +1,116 @@
+//! `shapeshift audit`: measures the best copy that a coalition of nodes can assemble.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use shapeshift_audit::Benchmark;
+use shapeshift_node::{create_private_directory, write_private_file};
+
+use crate::audit::{Audit, AuditReport, CoalitionSize, obtain_model};
+use crate::cluster::Strategy;
+use crate::corpus::CorpusOptions;
+use crate::data_directory::{check_unused_directory, lock_directory};
+use crate::progress::print_line;
+use crate::report::ReportOptions;
+use crate::run_config::RunOptions;
+use crate::runtime::raise_descriptor_limit;
+use crate::units::ByteCount;
+
+/// Shorter than a real run's, so that the strategies span many epochs. It only helps the coalition against pacing.
+const DEFAULT_ROTATION_INTERVAL: Duration = Duration::from_secs(2);
+/// Identifies a directory in which the audit may delete files.
+const MARKER_FILE_NAME: &str = "audit-directory";
+
+#[derive(clap::Args)]
+#[command(mut_arg("rotation_interval", |argument| argument.help("The time between rotations. [default: 2s]")))]
+pub struct Arguments {
+    /// Holds the clusters while they run, and the trained model, which later audits reuse.
+    #[arg(long, value_name = "DIR", default_value = "shapeshift-audit")]
+    data_dir: PathBuf,
+    #[command(flatten)]
+    run: RunOptions,
+    /// Overrides placement.guarded_stage_count.
+    #[arg(long, value_name = "N")]
+    guarded_stages: Option<usize>,
+    #[command(flatten)]
+    corpus: CorpusOptions,
+    /// The numbers of open identities. Each is combined with each of --vetted.
+    #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "50")]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=2048))]
+    open: Vec<u16>,
+    /// The numbers of vetted identities.
+    #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "0")]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=2048))]
+    vetted: Vec<u16>,
+    /// The strategies, each on a cluster of its own. [default: all]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    strategies: Vec<Strategy>,
+    /// Skip the controls, which show that the audit recovers the model when it has every stage.
+    #[arg(long)]
+    skip_controls: bool,
+    /// The open identities in the control without placement defenses; at least one per stage is used.
+    #[arg(long, value_name = "N", default_value_t = 50, value_parser = clap::value_parser!(u16).range(..=2048))]
+    control_identities: u16,
+    /// The disk space for each node's newest records.
+    #[arg(long, value_name = "SIZE", default_value = "256MB")]
+    max_recording: ByteCount,
+    /// Fixes the initial weights and the data orders, never transforms or the placement draw.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    #[command(flatten)]
+    report: ReportOptions,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    raise_descriptor_limit();
+    let mut config = arguments.run.build_config()?;
+    config.rotation.interval = arguments.run.rotation_interval.unwrap_or(DEFAULT_ROTATION_INTERVAL);
+    config.placement.guarded_stage_count = arguments.guarded_stages.or(config.placement.guarded_stage_count);
+    config.validate()?;
+    ensure!(config.training.steps > 0, "training.steps is 0, but the audit needs a model to train");
+    ensure!(config.imported_digests.is_empty(), "--config has imported_digests, but the audit trains its own model");
+    let directory = std::path::absolute(&arguments.data_dir)?;
+    arguments.report.check_path(Some(&directory))?;
+    if !directory.join(MARKER_FILE_NAME).exists() {
+        check_unused_directory(&directory, "an audit's directory")?;
+        create_private_directory(&directory)?;
+        write_private_file(&directory.join(MARKER_FILE_NAME), &[])?;
+    }
+    let _lock = lock_directory(&directory)?;
+
+    let dataset_path = directory.join("dataset");
+    let _ = std::fs::remove_dir_all(&dataset_path);
+    let dataset = arguments.corpus.prepare_for_run(&mut config, &dataset_path)?;
+    let dataset_digest = dataset.get_manifest().context("the dataset has no manifest")?.get_digest();
+    let benchmark = Benchmark::new(config.clone(), dataset, arguments.seed)?;
+    let (served, baseline) = obtain_model(&directory, &config, &benchmark, (dataset_digest, arguments.seed))?;
+    let batch_tokens = config.training.batch_tokens;
+    print_line(&format!(
+        "Served loss {:.4}; training from scratch reaches {:.4} after {:.0} steps of {batch_tokens} tokens",
+        baseline.served_loss, baseline.target_loss, baseline.scratch_steps
+    ));
+
+    let (cluster_directory, recording_byte_limit) = (directory.join("cluster"), arguments.max_recording.0);
+    let corpus = arguments.corpus.clone();
+    let audit = Audit { cluster_directory, config, corpus, recording_byte_limit, benchmark, served, baseline };
+    let controls =
+        if arguments.skip_controls { Vec::new() } else { audit.run_controls(arguments.control_identities.into())? };
+    let strategies = if arguments.strategies.is_empty() { Strategy::value_variants() } else { &arguments.strategies };
+    let coalitions = audit.run_coalitions(strategies, &arguments.list_sizes())?;
+    audit.remove_cluster()?;
+    let report =
+        AuditReport { baseline, batch_tokens, guarded_stages: audit.list_guarded_stages(), controls, coalitions };
+    arguments.report.write_report(&report)?;
+    let failures: Vec<_> = report.controls.iter().filter(|it| !it.has_passed).map(|control| control.name).collect();
+    ensure!(failures.is_empty(), "the controls {failures:?} did not recover the model, so the audit proves nothing");
+    Ok(())
+}
+
+impl Arguments {
+    fn list_sizes(&self) -> Vec<CoalitionSize> {
+        let pairs = self.open.iter().flat_map(|open| self.vetted.iter().map(move |vetted| (*open, *vetted)));
+        pairs.map(|(open, vetted)| CoalitionSize { open_count: open.into(), vetted_count: vetted.into() }).collect()
+    }
+}

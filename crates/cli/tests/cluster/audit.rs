@@ -1,0 +1,43 @@
+//! The extraction audit on a model of three stages, of which only the middle one is unguarded.
+
+use serde_json::json;
+
+use crate::harness::Workspace;
+
+const AUDIT_COMMAND: &str = "audit --data-dir audit --config config.toml --steps 60 --report report.json";
+
+#[test]
+fn controls_recover_the_model_and_an_open_coalition_does_not() {
+    let workspace = Workspace::new();
+    let options = "--rotation-interval 500ms --open 3 --strategies cycle --control-identities 3";
+    workspace.run_successfully(&format!("{AUDIT_COMMAND} {options}"));
+    let report = workspace.read_json("report.json");
+    let target_loss = report["target_loss"].as_f64().unwrap();
+    let controls = report["controls"].as_array().unwrap();
+    assert!(controls.len() == 3 && controls.iter().all(|control| control["has_passed"] == true), "{report}");
+    assert!(controls[1]["losses"]["direct"].as_f64().unwrap() > target_loss, "{report}");
+    let coalition = &report["coalitions"][0];
+    assert_eq!(coalition["strategies"][0]["held_stages"], json!([1]));
+    assert!(coalition["cost"]["skipping_loss"].as_f64().unwrap() > target_loss, "{report}");
+    assert!(coalition["cost"]["best_share"].as_f64().unwrap() > 0.1, "{report}");
+}
+
+#[test]
+fn every_strategy_gives_an_open_identity_only_the_unguarded_stage() {
+    let workspace = Workspace::new();
+    let config = std::fs::read_to_string(workspace.get_path("config.toml")).unwrap();
+    workspace.write_file("config.toml", &config.replace("[model]", "[model]\nboundary_width = 8"));
+    workspace.run_successfully(&format!("{AUDIT_COMMAND} --rotation-interval 300ms --open 1 --skip-controls"));
+    let report = workspace.read_json("report.json");
+    let results = report["coalitions"][0]["strategies"].as_array().unwrap();
+    assert!(results.len() == 5 && results.iter().all(|result| result["held_stages"] == json!([1])), "{report}");
+}
+
+#[test]
+fn refuses_invalid_options_and_a_foreign_directory() {
+    let workspace = Workspace::new();
+    workspace.assert_failure(&format!("{AUDIT_COMMAND} --guarded-stages 4"), "guarded_stage_count = 4");
+    workspace.write_file("audit/cluster/notes.txt", "text");
+    workspace.assert_failure(AUDIT_COMMAND, "is not an audit's directory");
+    assert!(workspace.get_path("audit/cluster/notes.txt").exists());
+}
