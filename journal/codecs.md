@@ -1,0 +1,70 @@
+# Bit widths, mean removal, entropy coding and narrow boundaries
+
+## Problem
+
+Bytes bind wide models and slow uplinks. In `wide` at 8 bits, a node sends about 92 MB a step for the reduction and 17 MB
+of activations and their gradients, so the reduction's width matters most. Everything must stay within 2% of the
+reference. The small and medium models, and the noise of about 1%, are described in `optimizer.md`.
+
+## Bit widths
+
+Activation / gradient / reduction bits. Runs with a quantized reduction have four replicas.
+
+| Model | Bits | Loss | Against uncompressed |
+| --- | --- | --- | --- |
+| Small | 8/8/8, rotation every 10 steps | 1.281 | -0.6% |
+| Small | 8/8/6 | 1.292 | +0.2% |
+| Small | 8/8/5 | 1.305 | +1.2% |
+| Small | 8/8/4 | 1.316 | +2.0% |
+| Small | 4/4/32 | 1.301 | +3.4% |
+| Medium | 6/6/6 | 1.920 | -0.1% |
+| Medium | 8/8/4 | 1.973 | +2.7% |
+| `peer` | **8/8/8**, rotation every 10 steps | 1.184 | +0.6% |
+| `peer` | 8/8/6, the same | 1.215 | +3.2% |
+| `peer` | 8/6/6, the same | 1.193 | +1.3% |
+
+The default stays 8/8/8. The smaller models suggested that a 6-bit reduction was free, and I nearly made it the default;
+the full shape did not confirm that. For a wide, shallow model, `reduction_bits = 6` removes 24% of the reduction's bytes
+and is worth checking against the reference.
+
+8/8/6 ended above the strictly coarser 8/6/6, so single `peer` runs can vary by about 2%, as much as the bound itself.
+The spread at 8/8/8 was not measured. If it proves too wide, try Muon 0.04 first: its reference loss is only 0.4% higher,
+and a lower rate should amplify perturbations less.
+
+## Mean removal and entropy coding
+
+Measured on the tensors of steps 25, 50, 75 and 100 of the small model, with temporary instrumentation.
+
+| Tensor | Energy in the microbatch's mean row | Entropy of 8-bit codes | Of 4-bit codes |
+| --- | --- | --- | --- |
+| Activations | 24% to 28% | 7.5 | 3.4 |
+| Activation gradients | under 1% | 7.5 | 3.4 |
+| Weight gradients | none | 7.3 to 7.4 | 3.2 to 3.3 |
+
+I expected one constant direction to dominate the residual stream. Removing the mean would save only 0.2 bits an
+activation. An ideal entropy coder would save 6% to 9% at 8 bits, and would give up fixed-size blocks, on which sharding
+and length checks rely. Neither was built.
+
+## Narrow boundary
+
+A trained `exit` and `entry`, both truncated identities at first, so that adjacent stages need no shared seed.
+
+| Model | Factor | `boundary_learning_rate` 0.002 | 0.01 | 0.05 |
+| --- | --- | --- | --- | --- |
+| Small | 2 | +6.5% | +9.3% | |
+| Small | 4 | | +15.7% | |
+| Medium | 2 | +1.2% | | |
+| Medium | 4 | +2.5% | +4.0% | +9.2% |
+| Medium | 16 | | +8.7% | |
+
+The largest factor within 2% is 2, at width 512. The cost falls with width, so a wider model may allow more, but nothing
+here comes near the published factors of 64 to 100. With one block a stage, every block's output is cut to the boundary
+width at once; several blocks a stage were not tried. The option is off by default, and in `wide` it could remove at most
+a sixth of the bytes.
+
+## Speed
+
+The first encoder took 73 µs for 512 tokens of width 128, and the decoder 10 µs. The disassembly showed that LLVM had
+vectorized the loop over 32-value chunks with gathers, not each chunk. An empty `black_box` in that loop, with a plain
+maximum over the row, brought encoding to 9 µs. Widths that need bit packing take 30 to 60 µs, against 4 ms to send the
+result at 100 Mbit/s.
