@@ -419,7 +419,7 @@ impl Participant {
             status.wait_reasons.insert(0, reason.to_owned());
         }
         let rotation_age = environment.now - self.last_rotation.1;
-        if ledger.saved.is_some() && rotation_age > ledger.rotation_interval + ROTATION_TOLERANCE {
+        if ledger.saved.is_some() && rotation_age > ledger.rotation_interval.saturating_add(ROTATION_TOLERANCE) {
             let (epoch, seconds) = (status.epoch, rotation_age.as_secs());
             status.wait_reasons.push(format!("rotation is overdue: epoch {epoch} has lasted at least {seconds} s"));
         }

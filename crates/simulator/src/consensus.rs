@@ -68,7 +68,8 @@ impl World {
                 self.consensus.proposals.push_back((self.now + 2 * self.network.one_way_delay, bytes));
             }
             ConsensusRequest::SetVoters(keys) => {
-                self.consensus.requested_voters = Some(keys.iter().map(|key| self.machine_indices[key]).collect());
+                self.consensus.requested_voters =
+                    keys.iter().map(|key| self.machine_indices.get(key).copied()).collect();
             }
             ConsensusRequest::SetWitnessedIndex(_) | ConsensusRequest::SetWitnessedTerm(_) => {}
         }

@@ -143,6 +143,10 @@ impl Supervisor {
         for &fault_index in fault_indices {
             let fault = self.cluster.scenario.faults[fault_index].clone();
             let node_indices = fault.target.select_nodes(&self.list_candidates(emitter_index), &mut self.schedule.rng);
+            // The target's role may be vacant just now, so the fault waits for its next event.
+            if node_indices.is_empty() && fault.on.is_some() {
+                continue;
+            }
             let (action, time) = (fault.action, get_unix_seconds());
             self.apply_action(action, &node_indices, fault_index).await;
             self.display

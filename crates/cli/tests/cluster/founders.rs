@@ -83,6 +83,7 @@ fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
     // A lost voter that comes back follows the new generation.
     nodes.push(spawn_voter(0));
     workspace.wait_for_status("open-0", |status| status["stages"][0]["available_replica_count"] == 4);
+    workspace.check_history();
 
     for (path, _) in snapshot_directory(&workspace.get_path("voter-3")) {
         let mode = path.metadata().map_or(0, |metadata| metadata.permissions().mode());

@@ -40,6 +40,7 @@ fn killed_stage_stays_down_until_it_is_restarted_by_hand() {
             || workspace.read_nodes().iter().any(|it| it.identity == node.identity && it.pid == process.get_id());
         wait_until("nodes.json to list the new process", is_listed);
     }
+    workspace.check_history();
     send_signal(local.get_id(), Signal::KILL);
     for process in &mut processes {
         process.wait_for_exit();

@@ -20,6 +20,7 @@ fn run_shipped_scenario(name: &str, last_fault_index: usize, step_count: u64) {
     send_signal(local.get_id(), Signal::TERM);
     local.wait_for_success();
     assert!(!local.read_output().contains("warning: the node"), "a node failed");
+    assert!(!local.read_output().contains("on nodes []"), "a fault had no target");
     workspace.assert_matches_reference(7);
     workspace.check_history();
 }

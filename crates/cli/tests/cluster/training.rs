@@ -73,6 +73,7 @@ fn resumes_after_sigkill_of_every_process() {
     kill_everything(&mut local);
     let _local = workspace.spawn_local(options);
     assert_close_probes(&probe_cluster(&workspace), &probe);
+    workspace.check_history();
 }
 
 #[test]

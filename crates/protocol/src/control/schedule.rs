@@ -9,6 +9,8 @@ use crate::version::Position;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A slow machine's rate of weight-token products, for the timeout before a step has been measured.
 const ASSUMED_PRODUCTS_PER_SECOND: f64 = 5e8;
+/// Keeps the next rotation's time representable for any interval.
+const MAX_CARRIED_ERROR: Duration = Duration::from_secs(3600);
 
 pub(super) struct Schedule {
     saved_position: Option<Position>,
@@ -60,9 +62,10 @@ impl Schedule {
         }
         if saved.epoch > previous.epoch {
             // Rotations fall on step boundaries. Carrying the error over keeps the mean interval exact.
-            let (interval, slack) = (ledger.rotation_interval, ledger.rotation_interval / 2);
+            let (interval, slack) = (ledger.rotation_interval, (ledger.rotation_interval / 2).min(MAX_CARRIED_ERROR));
             let earliest = now.checked_sub(slack).unwrap_or(now);
-            self.rotation_origin = (self.rotation_origin + interval).clamp(earliest, now + slack);
+            self.rotation_origin =
+                self.rotation_origin.checked_add(interval).map_or(now, |origin| origin.clamp(earliest, now + slack));
         }
     }
 
@@ -95,7 +98,7 @@ impl Schedule {
         }
         let waits_for_step = ledger.is_training() && !self.is_recovering;
         let advance = self.step_duration.filter(|_| waits_for_step).unwrap_or_default() * 3 / 2;
-        if !is_requested && now + advance < self.rotation_origin + ledger.rotation_interval {
+        if !is_requested && (now + advance).saturating_duration_since(self.rotation_origin) < ledger.rotation_interval {
             return None;
         }
         if !waits_for_step {
