@@ -64,6 +64,22 @@ def create_internet(exit_stack: ExitStack) -> Namespace:
     return internet
 
 
+def create_public_host(internet: Namespace, last_octet: int) -> Namespace:
+    """Create a host without a router, at 198.51.100.`last_octet`. `last_octet` is unique, from 101 to 199."""
+    host = create_namespace(internet.wrap_command(["unshare"]), internet.exit_stack)
+    connect_to_internet(internet, host, last_octet)
+    host.run_script(f"ip address add 198.51.100.{last_octet}/24 dev wan; ip link set dev wan up")
+    return host
+
+
+def connect_to_internet(internet: Namespace, namespace: Namespace, port_index: int) -> None:
+    """Give `namespace` the interface `wan`, whose peer is a port of the internet's bridge."""
+    internet.run_script(f"""
+        ip link add name port{port_index} type veth peer name wan netns {namespace.pid}
+        ip link set dev port{port_index} master core up
+    """)
+
+
 @dataclass
 class Home:
     """A host behind a router."""
@@ -89,10 +105,7 @@ def create_home(internet: Namespace, index: int, nat: Nat) -> Home:
     """Create a host behind a router that drops unsolicited packets. `index` is unique, from 1 to 99."""
     router, host = (create_namespace(internet.wrap_command(["unshare"]), internet.exit_stack) for _ in range(2))
     translation_rule, forward_rule = nat.value
-    internet.run_script(f"""
-        ip link add name port{index} type veth peer name wan netns {router.pid}
-        ip link set dev port{index} master core up
-    """)
+    connect_to_internet(internet, router, index)
     router.run_script(f"""
         ip link add name lan type veth peer name home netns {host.pid}
         ip address add 192.168.{index}.1/24 dev lan

@@ -1,5 +1,6 @@
 //! The `shapeshift` command line.
 
+mod address;
 mod audit;
 mod cluster;
 mod commands;
@@ -37,9 +38,17 @@ struct CommandLine {
 fn main() -> ExitCode {
     match commands::run_command(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
+        // The reader of standard output, such as `head`, has exited.
+        Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
     }
+}
+
+/// Returns whether `error` is a bare EPIPE. Errors of sockets and files carry context, and are not matched.
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    let outermost = error.chain().next().and_then(|error| error.downcast_ref::<std::io::Error>());
+    outermost.is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
 }

@@ -63,6 +63,8 @@ impl ProgressDisplay {
                 bar.set_position(record.step);
                 bar.set_message(details);
             }
+            // The total is polled, so it can lag behind the first steps of an extension.
+            None if record.step > self.total_steps => print_line(&format!("saved step {}/?  {details}", record.step)),
             None => print_line(&format!("saved step {}/{}  {details}", record.step, self.total_steps)),
         }
     }

@@ -54,20 +54,15 @@ pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBu
 
 /// Returns the stopped node in `directory` whose stored ledger is the newest.
 pub fn read_newest_stopped_node(directory: &Path) -> anyhow::Result<Option<(NodeDirectory, StoppedNode)>> {
-    let mut newest: Option<(NodeDirectory, StoppedNode)> = None;
-    let is_node = is_node_directory(directory);
-    for node_directory in list_node_directories(directory)?.into_iter().map(NodeDirectory) {
-        let node = match StoppedNode::read(&node_directory) {
-            Err(error) if is_node => return Err(error.into()),
-            node => node.ok().flatten(),
-        };
-        if let Some(node) =
-            node.filter(|node| newest.as_ref().is_none_or(|(_, best)| node.ledger.index >= best.ledger.index))
-        {
-            newest = Some((node_directory, node));
-        }
-    }
-    Ok(newest)
+    // Only the newest ledger is replayed, because that verifies its signatures. An unreadable ledger ranks between
+    // a missing and a readable one, so it is an error only if no other is readable.
+    let directories = list_node_directories(directory)?.into_iter().map(NodeDirectory);
+    let newest_directory = directories.max_by_key(|directory| match StoppedNode::read_ledger_index(directory) {
+        Ok(index) => (index, false),
+        Err(_) => (None, true),
+    });
+    let Some(node_directory) = newest_directory else { return Ok(None) };
+    Ok(StoppedNode::read(&node_directory)?.map(|node| (node_directory, node)))
 }
 
 /// Orders nodes by how well their role lets them describe the run.

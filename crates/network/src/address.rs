@@ -37,7 +37,8 @@ pub fn is_emulated_address(address: &str) -> bool {
     address.starts_with(EMULATED_PREFIX)
 }
 
-pub(crate) fn is_relay_url(address: &str) -> bool {
+/// Returns whether `address` names a relay rather than a UDP socket.
+pub fn is_relay_url(address: &str) -> bool {
     address.contains("://") && !is_emulated_address(address)
 }
 

@@ -69,7 +69,9 @@ impl NetworkConfig {
         validate_rate("upload_limit_bits_per_second", self.upload_limit_bits_per_second)?;
         self.advertise.iter().try_for_each(|address| crate::validate_address(address))?;
         if self.is_relay_only && self.relay.is_none() {
-            return Err(NetworkError::InvalidConfig("is_relay_only requires a relay".into()));
+            return Err(NetworkError::InvalidConfig(
+                "is_relay_only (--relay-only) requires a relay (--relay URL)".into(),
+            ));
         }
         if self.emulated_link.is_some() && self.relay.is_some() {
             return Err(NetworkError::InvalidConfig("emulated_link cannot be combined with a relay".into()));

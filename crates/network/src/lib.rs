@@ -22,7 +22,7 @@ mod session;
 mod statistics;
 mod stream;
 
-pub use address::{format_emulated_address, is_emulated_address, validate_address};
+pub use address::{format_emulated_address, is_emulated_address, is_relay_url, validate_address};
 pub use config::{CongestionControl, NetworkConfig};
 pub use emulator::LinkConditions;
 pub use error::{Incompatibility, NetworkError};

@@ -2,7 +2,7 @@
 
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
-use shapeshift_protocol::ledger::{LEDGER_LOG_NAME, Ledger, read_stored_ledger};
+use shapeshift_protocol::ledger::{LEDGER_LOG_NAME, Ledger, read_stored_index, read_stored_ledger};
 use shapeshift_protocol::restore_stored_version;
 use shapeshift_protocol::version::Position;
 use shapeshift_storage::{OsFileSystem, read_contents, read_log};
@@ -22,11 +22,13 @@ impl StoppedNode {
     /// Reads the ledger without taking a lock, so that a node can start meanwhile. Returns `None` if the node has not
     /// joined a run.
     pub fn read(directory: &NodeDirectory) -> Result<Option<Self>, NodeError> {
-        let path = directory.get_state_path().join(LEDGER_LOG_NAME);
-        let logs = [(LEDGER_LOG_NAME.to_owned(), read_log(&path)?)].into();
-        let ledger = read_stored_ledger(&StoredContents { logs, ..StoredContents::default() })
-            .map_err(|error| NodeError::InvalidFile { path, reason: error.to_string() })?;
+        let ledger = decode_ledger_log(directory, read_stored_ledger)?;
         Ok(ledger.map(|ledger| Self { ledger, directory: directory.clone() }))
+    }
+
+    /// Returns the index of the ledger that [`Self::read`] would return, without replaying its entries.
+    pub fn read_ledger_index(directory: &NodeDirectory) -> Result<Option<u64>, NodeError> {
+        decode_ledger_log(directory, read_stored_index)
     }
 
     /// Returns the stage that the ledger assigned to `identity`.
@@ -46,4 +48,14 @@ impl StoppedNode {
             })?;
         Ok((version.position, state.to_safetensors(version.position.step, version.position.epoch)))
     }
+}
+
+fn decode_ledger_log<T, E: ToString>(
+    directory: &NodeDirectory,
+    decode: impl FnOnce(&StoredContents) -> Result<T, E>,
+) -> Result<T, NodeError> {
+    let path = directory.get_state_path().join(LEDGER_LOG_NAME);
+    let logs = [(LEDGER_LOG_NAME.to_owned(), read_log(&path)?)].into();
+    decode(&StoredContents { logs, ..StoredContents::default() })
+        .map_err(|error| NodeError::InvalidFile { path, reason: error.to_string() })
 }

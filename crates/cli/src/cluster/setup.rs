@@ -17,6 +17,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
 
 use super::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION, Manifest, NodeRecord};
+use crate::address::parse_listen_address;
 use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::founder::{Founders, generate_random_bytes, read_genesis, read_key, write_key};
@@ -54,7 +55,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     /// Serve the API and the dashboard. DIR/api-key then holds a key.
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub http: Option<SocketAddr>,
     /// A model to serve without training, with its configuration.
     #[arg(skip)]

@@ -25,7 +25,11 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let directory = NodeDirectory(arguments.data_dir);
-    ensure!(is_node_directory(&directory.0), "--data-dir {} is not a node's directory", directory.0.display());
+    ensure!(
+        is_node_directory(&directory.0),
+        "--data-dir {} is not a node's directory; those of a local cluster are DIR/node-NNN",
+        directory.0.display()
+    );
     let (position, bytes) = match block_on(async { Ok(ControlClient::export_stage(&directory.0).await) })? {
         Err(NodeError::NotRunning { .. }) => {
             let _lock = lock_directory(&directory.0)?;

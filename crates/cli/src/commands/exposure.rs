@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use shapeshift_protocol::admission::{Exposure, ExposureInterval};
 use shapeshift_protocol::identity::PublicKey;
 
-use crate::founder::fetch_ledger;
+use crate::founder::fetch_or_read_ledger;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory of any running node, or of a local cluster.
+    /// The directory of any node, or of a local cluster.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// Show only this identity. May be repeated.
@@ -25,7 +25,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let mut record = fetch_ledger(&arguments.data_dir)?.get_exposure_record();
+    let mut record = fetch_or_read_ledger(&arguments.data_dir)?.get_exposure_record();
     record.retain(|row| {
         arguments.stage.is_none_or(|stage_index| stage_index == row.stage_index)
             && (arguments.identities.is_empty() || arguments.identities.contains(&row.identity))

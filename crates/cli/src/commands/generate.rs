@@ -45,6 +45,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         sampling.is_valid(),
         "--temperature {temperature} must be at least 0, and --top-p {top_p} from 0 to 1"
     );
+    anyhow::ensure!(arguments.chat || !prompt.is_empty(), "PROMPT is empty, but must have at least one token");
     let prompt = if arguments.chat { Prompt::Chat(prompt) } else { Prompt::Text(prompt) };
     let request = PromptRequest {
         prompt,

@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use shapeshift_data::DatasetManifest;
+use shapeshift_network::is_relay_url;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
 
+use crate::address::parse_relay_url;
 use crate::founder::{create_genesis, parse_contact};
 use crate::run_config::RunOptions;
 
@@ -18,6 +20,9 @@ pub struct Arguments {
     /// A first voter's public key and its addresses, separated by commas. Give at least three.
     #[arg(long = "voter", value_name = "PUBLIC_KEY@HOST:PORT", required = true, value_parser = parse_contact)]
     voters: Vec<Contact>,
+    /// The collective's relay, such as http://relay.example.org:3340. Every node then uses it to traverse NAT.
+    #[arg(long, value_name = "URL", value_parser = parse_relay_url)]
+    relay: Option<String>,
     /// The output directory of `shapeshift prepare`.
     #[arg(long, value_name = "DIR")]
     dataset: PathBuf,
@@ -29,9 +34,15 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { founders, voters, dataset, output, run } = arguments;
+    let Arguments { founders, mut voters, relay, dataset, output, run } = arguments;
     ensure!(!output.exists(), "{} exists; a new genesis would be a different run", output.display());
-    let manifest = DatasetManifest::read(&dataset)?;
+    let manifest = DatasetManifest::read(&dataset).context("--dataset is not an output of `shapeshift prepare`")?;
+    if let Some(relay) = relay {
+        // Invitations copy the voters' addresses, and a node's default relay is the first one among them.
+        for voter in voters.iter_mut().filter(|voter| !voter.addresses.contains(&relay)) {
+            voter.addresses.push(relay.clone());
+        }
+    }
     let mut config = run.build_config()?;
     config.model.vocabulary_size = config.model.vocabulary_size.max(manifest.vocabulary_size);
     let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;
@@ -52,5 +63,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         count_members(true),
         count_members(false)
     );
+    if !genesis.voters.iter().flat_map(|voter| &voter.addresses).any(|address| is_relay_url(address)) {
+        eprintln!("warning: without --relay, each volunteer behind NAT must pass its own `node --relay URL`");
+    }
     Ok(())
 }

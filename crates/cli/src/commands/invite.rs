@@ -46,13 +46,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     let open_count = if invitees.is_empty() && arguments.vetted_file.is_none() { arguments.count.get() } else { 0 };
-    let mut shortfall = None;
+    let mut last_token = None;
     for invitee in invitees.into_iter().chain(std::iter::repeat_n(None, open_count)) {
         let token = founders.invite_for(&genesis, invitee, contacts.clone(), arguments.expires_in)?;
-        shortfall = token.verify_signatures(&genesis).err();
         writeln!(std::io::stdout(), "{token}")?;
+        last_token = Some(token);
     }
-    if let Some(shortfall) = shortfall {
+    if let Some(shortfall) = last_token.and_then(|token| token.verify_signatures(&genesis).err()) {
         eprintln!("Each invitation has {shortfall}. Pass them to another founder for `shapeshift sign`.");
     }
     Ok(())

@@ -11,6 +11,7 @@ use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand};
 use shapeshift_protocol::serving::Sampling;
 use tokio::time::Instant;
 
+use crate::address::check_http_address;
 use crate::cluster::{Cluster, ClusterOptions, Supervisor};
 use crate::corpus::get_validation_sequence_count;
 use crate::founder::submit_proposal;
@@ -46,9 +47,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     raise_descriptor_limit();
     arguments.report.check_path(Some(&std::path::absolute(&arguments.cluster.data_dir)?))?;
-    if let Some(address) = arguments.cluster.http {
-        std::net::TcpListener::bind(address).with_context(|| format!("cannot listen on --http {address}"))?;
-    }
+    arguments.cluster.http.map(check_http_address).transpose()?;
     let cluster = Cluster::open(&arguments.cluster)?;
     block_on(async {
         let mut signals = StopSignals::register()?;
@@ -76,8 +75,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
     supervisor.supervise_until(|status| status.is_initialized).await?;
     apply_changed_options(supervisor, &arguments.cluster).await?;
-    if arguments.cluster.http.is_some() {
+    if let Some(address) = arguments.cluster.http {
         create_api_key(supervisor).await?;
+        let key_path = supervisor.cluster.directory.0.join("api-key");
+        supervisor
+            .display
+            .show_message(&format!("Dashboard and API at http://{address}, with the key in {}", key_path.display()));
     }
     let default_limit = supervisor.cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT);
     if !supervisor.supervise_training(arguments.time_limit.or(default_limit)).await? {

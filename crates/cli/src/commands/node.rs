@@ -12,6 +12,7 @@ use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, StartedNode, wr
 use shapeshift_protocol::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, Input, SecretKey};
 
+use crate::address::{check_http_address, parse_listen_address, parse_relay_url};
 use crate::cluster::exit_with_supervisor;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
@@ -45,19 +46,19 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     import: Option<PathBuf>,
     /// The UDP address to bind. [default: a free port]
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     listen: Option<SocketAddr>,
     /// An address to publish instead of the detected ones. Repeatable.
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Vec<String>,
     /// The collective's relay, such as http://relay.example.org:3340. [default: the invitation's, if it names one]
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = parse_relay_url)]
     relay: Option<String>,
     /// Send all traffic through the relay, which hides this machine's IP address from other nodes.
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     relay_only: Option<bool>,
     /// Serve the dashboard and metrics, and on a node of stage 0 the API.
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     http: Option<SocketAddr>,
     /// The threads for one computation. [default: all cores]
     #[arg(long, value_name = "N", help_heading = "Limits")]
@@ -158,6 +159,8 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     let options = StartOptions { directory: directory.clone(), settings, secret_key, genesis, invitation };
     options.validate()?;
     let lock = lock_directory(&directory.0)?;
+    // A stored --http that cannot be bound would also fail every later start.
+    arguments.http.map(check_http_address).transpose()?;
     if !key_path.exists() {
         write_key(&key_path, &options.secret_key)?;
     }
@@ -183,11 +186,15 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
             () = tokio::time::sleep(LEAVE_TIMEOUT) => format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over."),
         }
     };
-    let outcome = tokio::select! {
-        result = node.run_to_exit() => result.map(|()| "Left the run.".to_owned())?,
-        outcome = leave_on_signal => outcome,
+    let (outcome, is_driver_running) = tokio::select! {
+        result = node.run_to_exit() => (result.map(|()| "Left the run.".to_owned())?, false),
+        outcome = leave_on_signal => (outcome, true),
         never = show_status_line(&handle), if has_status_line => match never {},
     };
     print_line(&format!("{outcome} Start the node with the same --data-dir to return."));
+    if is_driver_running {
+        // The driver's thread would panic on its next timer if the runtime shut down first.
+        std::process::exit(0);
+    }
     Ok(())
 }

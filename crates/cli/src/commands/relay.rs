@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use shapeshift_network::{Relay, RelayConfig};
 
+use crate::address::parse_listen_address;
 use crate::progress::print_line;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
 use crate::units::BitRate;
@@ -11,7 +12,7 @@ use crate::units::BitRate;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The address to bind, for TCP and UDP, such as 0.0.0.0:3340.
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     listen: SocketAddr,
     /// The rate at which each node may send through the relay, such as 20mbit. [default: unlimited]
     #[arg(long, value_name = "RATE")]
@@ -26,6 +27,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let mut signals = StopSignals::register()?;
         let relay = Relay::bind(RelayConfig { listen: arguments.listen, client_limit_bits_per_second }).await?;
         print_line(&format!("Relay listening on {}", relay.get_url()));
+        if arguments.listen.ip().is_unspecified() {
+            print_line("Pass that URL to `init --relay`, with this machine's public address as the host.");
+        }
         signals.wait_for_signal().await;
         relay.shut_down().await;
         Ok(())

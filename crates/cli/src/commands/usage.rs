@@ -4,8 +4,8 @@ use serde::Serialize;
 use serde_json::Value;
 use shapeshift_protocol::metering::UsageReport;
 
-use crate::founder::fetch_ledger;
-use crate::target::{TargetOptions, read_newest_stopped_node};
+use crate::founder::fetch_or_read_ledger;
+use crate::target::TargetOptions;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,11 +41,7 @@ const VOLUNTEER_COLUMNS: [&str; 5] = ["identity", "training_tokens", "served_tok
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let directory = &arguments.target.data_dir;
-    let ledger = fetch_ledger(directory).or_else(|error| {
-        let Ok(Some((_, node))) = read_newest_stopped_node(directory) else { return Err(error) };
-        eprintln!("No node is running in {}; this is the last stored state.", directory.display());
-        Ok(node.ledger)
-    })?;
+    let ledger = fetch_or_read_ledger(directory)?;
     let report = ledger.metering.create_report();
     let text = match if arguments.json { Format::Json } else { arguments.format } {
         Format::Table => format_tables(&report)?,

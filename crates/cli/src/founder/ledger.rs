@@ -11,7 +11,10 @@ use shapeshift_protocol::ledger::Ledger;
 use super::get_unix_time;
 
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Polls start at this interval and back off, so that a file of proposals takes one commit's latency for each.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// At this interval every poll also submits the proposal again.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the ledger of the node in `directory`, or of a running node of the local cluster there.
 pub fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
@@ -20,10 +23,19 @@ pub fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
     })
 }
 
+/// Like [`fetch_ledger`], but falls back to the newest stored ledger, with a notice, if no node answers.
+pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
+    fetch_ledger(directory).or_else(|error| {
+        let Some((_, node)) = crate::target::read_newest_stopped_node(directory)? else { return Err(error) };
+        eprintln!("No node is running in {}; this is the last stored state.", directory.display());
+        Ok(node.ledger)
+    })
+}
+
 /// Submits `proposal` until the ledger has executed it. A proposal that the ledger refuses is an error.
 pub fn submit_proposal(directory: &Path, proposal: &Proposal) -> anyhow::Result<()> {
     let deadline = Instant::now() + SUBMISSION_TIMEOUT;
-    let mut is_submitted = false;
+    let (mut is_submitted, mut poll_interval) = (false, MIN_POLL_INTERVAL);
     crate::runtime::block_on(async {
         loop {
             let node_directory = crate::target::find_node(directory).await?;
@@ -38,10 +50,13 @@ pub fn submit_proposal(directory: &Path, proposal: &Proposal) -> anyhow::Result<
                 Instant::now() < deadline,
                 "the proposal to {action} was not committed within {SUBMISSION_TIMEOUT:?}; `shapeshift status` says why"
             );
-            let request = ControlRequest::SubmitProposal(proposal.to_string());
-            ControlClient::query_node::<()>(&node_directory, &request).await?;
-            is_submitted = true;
-            tokio::time::sleep(POLL_INTERVAL).await;
+            if !is_submitted || poll_interval == MAX_POLL_INTERVAL {
+                let request = ControlRequest::SubmitProposal(proposal.to_string());
+                ControlClient::query_node::<()>(&node_directory, &request).await?;
+                is_submitted = true;
+            }
+            tokio::time::sleep(poll_interval).await;
+            poll_interval = (poll_interval * 2).min(MAX_POLL_INTERVAL);
         }
     })
 }

@@ -15,7 +15,7 @@ use shapeshift_protocol::genesis::{Contact, Genesis, MINIMUM_FOUNDER_COUNT};
 use shapeshift_protocol::identity::{PublicKey, SecretKey};
 
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
-pub use self::ledger::{fetch_ledger, submit_proposal};
+pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, submit_proposal};
 pub use self::options::{FounderOptions, parse_contact, read_lines};
 
 /// How long an invitation or a proposal stays valid unless `--expires-in` is given.

@@ -35,6 +35,7 @@ fn bad_options_name_the_value_and_create_nothing() {
     workspace.assert_failure("reference --batch-tokens 1000", "1000");
     workspace.assert_failure("node --data-dir node", "--invite");
     workspace.assert_failure("node --data-dir node --invite garbage", "--invite");
+    workspace.assert_failure("node --data-dir node --relay relay.example:3340", "http://HOST:PORT");
     assert!(!workspace.get_path("node").exists());
 }
 
@@ -71,6 +72,7 @@ fn resuming_with_other_settings_is_refused() {
     }
     workspace.assert_failure("node --data-dir cluster", "not a node's directory");
     assert!(snapshot_directory(&workspace.get_path("cluster")) == expected_files);
+    assert!(workspace.run_successfully("exposure --data-dir cluster").contains("vetted"));
     assert!(workspace.run_successfully("local --data-dir cluster").contains("Finished 2 steps"));
 }
 

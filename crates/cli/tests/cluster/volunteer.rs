@@ -27,8 +27,14 @@ fn joins_within_its_limits_leaves_on_sigint_and_returns_to_its_stage() {
     assert!(node.read_output().contains("Left the run"));
     workspace.wait_for_status("cluster", has_replica_count(3));
 
-    let _node = workspace.spawn_process("node --data-dir volunteer");
+    let mut node = workspace.spawn_process("node --data-dir volunteer");
     workspace.wait_for_status("cluster", has_replica_count(4));
     assert_eq!(workspace.query_json("status", "volunteer").unwrap()["stage_index"], 1);
     assert_eq!(workspace.read_json("volunteer/node.json")["settings"]["limits"]["upload_bits_per_second"], 20_000_000);
+
+    // A second signal ends the process during the handover.
+    send_signal(node.get_id(), Signal::INT);
+    send_signal(node.get_id(), Signal::TERM);
+    node.wait_for_success();
+    assert!(!node.read_output().contains("panicked"));
 }

@@ -278,7 +278,7 @@ impl AdmissionRole {
         } else if let Some(epoch) = ledger.get_suspension_end(member_id) {
             format!("suspended until epoch {epoch}: peers repeatedly refused this node's tensors; check its hardware")
         } else if !ledger.admission.is_active(member_id) {
-            "evicted: asking to return to the same stage".to_owned()
+            "rejoining the same stage after an absence".to_owned()
         } else if !self.lacks_certificate(ledger, member_id) {
             return;
         } else if self.redemption.as_ref().map(|redemption| redemption.terms)

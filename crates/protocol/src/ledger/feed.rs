@@ -61,6 +61,19 @@ pub fn read_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, D
     Ok(ledger)
 }
 
+/// Returns the index that [`read_stored_ledger`] would reach, without applying entries or verifying their signatures.
+pub fn read_stored_index(contents: &StoredContents) -> Result<Option<u64>, DecodeError> {
+    let mut index = None;
+    for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
+        match decode_versioned(record)? {
+            StoredRecord::Snapshot(bytes) => index = Some(Ledger::from_bytes(&bytes)?.index),
+            StoredRecord::Entry(entry) if index == Some(entry.previous_index) => index = Some(entry.index),
+            StoredRecord::Entry(_) => {}
+        }
+    }
+    Ok(index)
+}
+
 #[derive(Serialize, Deserialize)]
 enum StoredRecord {
     Snapshot(Bytes),

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
 pub(crate) use self::feed::LedgerFeed;
-pub use self::feed::{Entry, FeedMessage, LEDGER_LOG_NAME, read_stored_ledger};
+pub use self::feed::{Entry, FeedMessage, LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 use crate::admission::AdmissionState;
 use crate::config::RunConfig;

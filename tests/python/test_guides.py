@@ -1,0 +1,232 @@
+"""Founds, joins and uses a run with the commands of docs/founder.md and docs/volunteer.md, one namespace a machine."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import textwrap
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from local_cluster import BINARY
+from namespaces import (
+    PUBLIC_ADDRESS,
+    Namespace,
+    Nat,
+    create_home,
+    create_internet,
+    create_namespace,
+    create_public_host,
+)
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+TIMEOUT_SECONDS = 240
+UNTESTED_SECTIONS = {
+    "Recover from the loss of stage 0's majority",  # Covered by crates/cli/tests/cluster/founders.rs.
+    "Running as a service",  # Needs root and systemd.
+}
+
+
+class Guide:
+    """The code blocks of one page, and a record of which commands the test has used."""
+
+    def __init__(self, file_name: str) -> None:
+        sections = (DOCS_DIRECTORY / file_name).read_text().split("\n## ")
+        self.text = "\n".join(section for section in sections if section.partition("\n")[0] not in UNTESTED_SECTIONS)
+        lines = re.sub(r"\s*\\\n\s*", " ", self.get_code("sh")).splitlines()
+        # scripts/check-install.sh covers `cargo install`.
+        self.commands = [line for line in lines if line and not line.startswith(("#", "cargo install"))]
+        self.unused_commands = set(self.commands)
+
+    def get_code(self, language: str) -> str:
+        """Return the concatenated code blocks in `language`."""
+        return "".join(map(textwrap.dedent, re.findall(rf"```{language}\n(.*?) *```", self.text, re.DOTALL)))
+
+    def get_command(self, pattern: str, **placeholders: str) -> str:
+        """Return the one command that matches the regular expression `pattern`, with `placeholders` substituted."""
+        matches = [command for command in self.commands if re.search(pattern, command)]
+        assert len(matches) == 1, f"expected one command that matches {pattern!r}, found {matches}"
+        command = matches[0]
+        self.unused_commands.discard(command)
+        for name, value in placeholders.items():
+            assert name in command, f"{command!r} has no placeholder {name}"
+            command = command.replace(name, value)
+        return command
+
+
+@dataclass
+class Machine:
+    """A network namespace with its own home directory, which is also the working directory of its commands."""
+
+    namespace: Namespace
+    home_directory: Path
+    data_directory: str = "~/shapeshift-node"
+    process: subprocess.Popen[bytes] | None = None
+
+    def __post_init__(self) -> None:
+        self.home_directory.mkdir()
+
+    def wrap_command(self, command: str) -> list[str]:
+        search_path = f"{Path(BINARY).absolute().parent}:{os.environ['PATH']}"
+        environment = ["env", "-i", f"--chdir={self.home_directory}", f"HOME={self.home_directory}"]
+        return self.namespace.wrap_command([*environment, f"PATH={search_path}", "bash", "--norc", "-c", command])
+
+    def run_command(self, command: str) -> str:
+        return subprocess.check_output(self.wrap_command(command), text=True, timeout=TIMEOUT_SECONDS).strip()
+
+    def start_command(self, command: str) -> None:
+        """Start a long-running command. Its output goes to pytest's capture, and it is killed when the test ends."""
+        self.process = self.namespace.exit_stack.enter_context(subprocess.Popen(self.wrap_command(f"exec {command}")))
+        self.namespace.exit_stack.callback(self.process.kill)
+
+    def interrupt_command(self) -> int:
+        """Send SIGINT, as Ctrl-C does, and return the exit status."""
+        assert self.process is not None
+        self.process.send_signal(signal.SIGINT)
+        return self.process.wait(TIMEOUT_SECONDS)
+
+    def send_file(self, name: str, *recipients: "Machine") -> None:
+        copy = shutil.copytree if (self.home_directory / name).is_dir() else shutil.copy
+        for recipient in recipients:
+            copy(self.home_directory / name, recipient.home_directory / name)
+
+    def read_lines(self, name: str) -> list[str]:
+        return (self.home_directory / name).read_text().splitlines()
+
+    def wait_for_status(self, condition: Callable[[Any], bool]) -> Any:
+        """Poll this machine's node until its status satisfies `condition`, and return that status."""
+        command = self.wrap_command(f"shapeshift status --json --data-dir {self.data_directory}")
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            assert self.process is not None and self.process.poll() is None, f"{self.home_directory}: the node exited"
+            result = subprocess.run(command, capture_output=True, check=False)
+            if result.returncode == 0 and (status := json.loads(result.stdout))["is_running"] and condition(status):
+                return status
+            assert time.monotonic() < deadline, f"{self.home_directory}: timeout; the last status is {result}"
+            time.sleep(0.3)
+
+
+class Collective:
+    """Three founders without a network, a relay, three public voters, and six volunteers behind NAT."""
+
+    def __init__(self, directory: Path, exit_stack: ExitStack) -> None:
+        self.founder_guide, self.volunteer_guide = Guide("founder.md"), Guide("volunteer.md")
+        internet = create_internet(exit_stack)
+        self.relay = Machine(internet, directory / "relay")
+        offline = create_namespace(internet.wrap_command(["unshare"]), exit_stack)
+        self.founders = [Machine(offline, directory / f"founder-{index}") for index in range(3)]
+        self.voters = [
+            Machine(create_public_host(internet, 101 + index), directory / f"voter-{index}", "node")
+            for index in range(3)
+        ]
+        nats = [Nat.PORT_PRESERVING, Nat.SYMMETRIC, Nat.UDP_BLOCKED] * 2
+        volunteers = [
+            Machine(create_home(internet, 1 + index, nat).host, directory / f"volunteer-{index}")
+            for index, nat in enumerate(nats)
+        ]
+        self.vetted_volunteers, self.open_volunteers = volunteers[:3], volunteers[3:]
+        self.nodes = self.voters + volunteers
+
+    def create_run(self) -> None:
+        guide, founder = self.founder_guide, self.founders[0]
+        placeholders = {"RELAY_HOST": PUBLIC_ADDRESS}
+        for index in range(3):
+            placeholders[f"FOUNDER_{index + 1}"] = self.founders[index].run_command(guide.get_command("keygen"))
+            placeholders[f"VOTER_{index + 1}"] = self.voters[index].run_command(guide.get_command("keygen"))
+            placeholders[f"HOST_{index + 1}"] = f"198.51.100.{101 + index}"
+        self.relay.start_command(guide.get_command("shapeshift relay"))
+        (founder.home_directory / "run.toml").write_text(guide.get_code("toml"))
+        (founder.home_directory / "corpus.txt").write_text("The quick brown fox jumps over the lazy dog.\n" * 2000)
+        founder.run_command(guide.get_command("prepare"))
+        summary = founder.run_command(guide.get_command("shapeshift init", **placeholders))
+        assert "3 vetted volunteers and 3 other volunteers" in summary
+        founder.send_file("genesis.json", *self.founders[1:], *self.voters)
+        founder.send_file("dataset", self.voters[0])
+        self.voters[0].start_command(guide.get_command("shapeshift node .*--dataset"))
+        for voter in self.voters[1:]:
+            voter.start_command(guide.get_command("shapeshift node .*:7000$"))
+
+    def admit_vetted_volunteers(self) -> None:
+        issuer, signer = self.founders[1:]
+        keygen_command = self.volunteer_guide.get_command("keygen")
+        public_keys = [volunteer.run_command(keygen_command) for volunteer in self.vetted_volunteers]
+        (issuer.home_directory / "keys.txt").write_text("\n".join(public_keys))
+        issuer.run_command(self.founder_guide.get_command("--vetted-file"))
+        issuer.send_file("half-signed.txt", signer)
+        signer.run_command(self.founder_guide.get_command("< half-signed.txt"))
+        for volunteer, token in zip(self.vetted_volunteers, signer.read_lines("vetted.txt"), strict=True):
+            volunteer.start_command(self.volunteer_guide.get_command("--key volunteer.key", TOKEN=token))
+
+    def admit_open_volunteers(self) -> None:
+        """Two of the three can only use the relay, so their stage has no majority without it."""
+        self.founders[0].run_command(self.founder_guide.get_command("> open.txt"))
+        tokens = self.founders[0].read_lines("open.txt")
+        patterns = ["--relay-only", "--max-upload", "TOKEN --data-dir [^ ]*$"]
+        for volunteer, pattern, token in zip(self.open_volunteers, patterns, tokens, strict=False):
+            volunteer.start_command(self.volunteer_guide.get_command(pattern, TOKEN=token))
+
+    def execute_proposal(self, propose_command: str) -> None:
+        proposer, signer = self.founders[:2]
+        proposer.run_command(propose_command)
+        proposer.send_file("proposal.txt", signer)
+        signer.run_command(self.founder_guide.get_command("< proposal.txt"))
+        signer.send_file("signed.txt", self.voters[1])
+        self.voters[1].run_command(self.founder_guide.get_command("submit"))
+
+    def change_run(self, action: str) -> None:
+        """Execute the guide's example proposal with `action`, a row of its table, in place of `pause`."""
+        self.execute_proposal(self.founder_guide.get_command("propose pause", pause=action))
+
+    def wait_for_progress(self, field: str, increment: int) -> None:
+        """Wait until every node has seen `field` of the status grow by `increment`."""
+        expected_value = self.voters[0].wait_for_status(lambda _: True)[field] + increment
+        for node in self.nodes:
+            node.wait_for_status(lambda status: status[field] >= expected_value)
+
+
+def has_all_replicas(status: Any) -> bool:
+    return [stage["available_replica_count"] for stage in status["stages"]] == [3, 3, 3]
+
+
+def test_collective_follows_the_guides(tmp_path: Path) -> None:
+    with ExitStack() as exit_stack:
+        collective = Collective(tmp_path, exit_stack)
+        founder_guide, volunteer_guide = collective.founder_guide, collective.volunteer_guide
+        gateway, volunteer = collective.voters[0], collective.open_volunteers[2]
+
+        collective.create_run()
+        collective.admit_vetted_volunteers()
+        collective.admit_open_volunteers()
+        collective.wait_for_progress("saved_step", 10)
+        assert [node.wait_for_status(has_all_replicas)["stage_index"] for node in collective.open_volunteers] == [1] * 3
+        assert "stage 1" in volunteer.run_command(volunteer_guide.get_command("shapeshift status"))
+
+        collective.change_run("rotation-interval 5s")
+        collective.wait_for_progress("rotation_count", 2)
+        collective.change_run("pause")
+        volunteer.wait_for_status(lambda status: status["is_paused"])
+
+        # A restart needs only the directory, although this volunteer's router blocks UDP.
+        assert volunteer.interrupt_command() == 0
+        collective.change_run("resume")
+        volunteer.start_command(volunteer_guide.get_command("node --data-dir"))
+        collective.wait_for_progress("saved_step", 10)
+        assert volunteer.wait_for_status(has_all_replicas)["training_loss"] < 5.0  # It starts at ln(256) = 5.5.
+
+        collective.execute_proposal(founder_guide.get_command("propose account"))
+        collective.founders[0].send_file("alice.api-key", gateway)
+        gateway.wait_for_status(lambda _: "alice" in gateway.run_command(founder_guide.get_command("usage")))
+        answer = json.loads(gateway.run_command(founder_guide.get_command("^curl")))
+        assert answer.get("usage", {}).get("completion_tokens") == 20, answer
+        assert answer["step"] >= 20 and answer["epoch"] >= 2
+        assert re.search(r"alice +1 +4 +20 ", gateway.run_command(founder_guide.get_command("usage")))
+
+        volunteer.run_command(volunteer_guide.get_command("^mkdir"))
+        volunteer.run_command(volunteer_guide.get_command("completions bash"))
+        assert founder_guide.unused_commands | volunteer_guide.unused_commands == set()
