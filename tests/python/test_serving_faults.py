@@ -117,6 +117,7 @@ class FaultInjector:
         self.cluster.wait_until("more complete answers", lambda: len(completions) >= target_count)
 
     def inject_faults(self) -> None:
+        self.wait_for_completions()
         self.advance_step()
         killed_nodes = [self.nodes[1][0], self.nodes[2][1]]
         self.kill_nodes(killed_nodes)

@@ -4,12 +4,14 @@
 //! A stream whose first chunk is refused or unanswered moves to another replica; any later break goes to the gateway,
 //! which rebuilds the caches on a new stream.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::message::{Batch, Chunk, Failure, ServingMessage, StreamId};
 use super::send_message;
 use crate::context::Context;
+use crate::io::Output;
 use crate::ledger::MemberId;
 use crate::version::Position;
 
@@ -21,7 +23,11 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_BYTES_PER_SECOND: f64 = 250e3;
 /// How long a replica is avoided after a refusal.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(5);
-/// While this node serves, it sends every replica of the next stage a batch at least this often.
+/// The replicas of the next stage that a node uses unless all of them fail. It bounds the number of connections.
+const CANDIDATE_COUNT: usize = 4;
+/// While a version is pinned, connections are requested this often, so that none is closed as unused.
+const CONNECT_INTERVAL: Duration = Duration::from_secs(30);
+/// While this node serves, it sends each candidate a batch at least this often.
 const POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -30,6 +36,7 @@ pub(super) struct Router {
     peers: BTreeMap<MemberId, PeerState>,
     unanswered_batches: BTreeMap<u64, SentBatch>,
     next_batch_number: u64,
+    connect_times: BTreeMap<MemberId, Instant>,
 }
 
 struct Hop {
@@ -71,10 +78,10 @@ impl Router {
         }
         // Idle alternatives get an empty batch, so that their latency, load and liveness are known when needed.
         if !batches.is_empty() {
-            for peer in &context.ledger.replicas[context.stage_index + 1] {
-                let send_time = self.peers.entry(*peer).or_default().send_time;
+            for peer in list_candidates(context) {
+                let send_time = self.peers.entry(peer).or_default().send_time;
                 if send_time.is_none_or(|time| context.now - time >= POLL_INTERVAL) {
-                    batches.entry(*peer).or_default();
+                    batches.entry(peer).or_default();
                 }
             }
         }
@@ -84,6 +91,26 @@ impl Router {
             self.peers.entry(peer).or_default().send_time = Some(context.now);
             send_message(context, peer, ServingMessage::Batch(Batch { number, position, chunks: chunks.clone() }));
             self.unanswered_batches.insert(number, SentBatch { peer, send_time: context.now, position, chunks });
+        }
+    }
+
+    /// Opens this node's possible hops as soon as a version is pinned. All stages do so at once, whereas the first
+    /// chunk would wait for a handshake and a certificate at one stage after another.
+    pub fn open_connections(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        self.connect_times.retain(|_, time| context.now - *time < CONNECT_INTERVAL);
+        let gateways = ledger.serving.leases.iter().filter(|(_, lease)| !lease.pins.is_empty());
+        let mut peers: Vec<MemberId> = gateways.map(|(gateway, _)| *gateway).collect();
+        if !peers.is_empty() && context.stage_index + 1 < ledger.get_stage_count() {
+            peers = list_candidates(context);
+        }
+        peers.retain(|_| ledger.is_replica(context.member_id));
+        for peer in peers {
+            if let (Entry::Vacant(entry), Some(member)) = (self.connect_times.entry(peer), ledger.members.get(&peer)) {
+                entry.insert(context.now);
+                context.environment.outputs.push_back(Output::Connect(member.public_key));
+                context.request_certificate(peer);
+            }
         }
     }
 
@@ -189,13 +216,19 @@ impl Router {
         failed_peers: BTreeSet<MemberId>,
         failure: Failure,
     ) {
-        let unknown_state = PeerState::default();
+        let (unknown_state, candidates) = (PeerState::default(), list_candidates(context));
         let get_cost = |peer: &MemberId| {
             let state = self.peers.get(peer).unwrap_or(&unknown_state);
             let has_refused = state.refusal_time.is_some_and(|time| context.now - time < AVOIDANCE_DURATION);
             let is_unreachable = context.get_link(*peer).is_some_and(|link| !link.unreachable_duration.is_zero());
             let delay = context.get_round_trip_time(*peer) / 2 + state.load;
-            (is_unreachable || state.is_silent, has_refused, !context.ledger.is_available(*peer), delay)
+            (
+                is_unreachable || state.is_silent,
+                has_refused,
+                !context.ledger.is_available(*peer),
+                !candidates.contains(peer),
+                delay,
+            )
         };
         let replicas = &context.ledger.replicas[context.stage_index + 1];
         let Some(peer) = replicas.difference(&failed_peers).copied().min_by_key(get_cost) else {
@@ -204,6 +237,17 @@ impl Router {
         self.peers.entry(peer).or_default().load += STREAM_LOAD;
         self.hops.insert(stream, Hop { peer, failed_peers });
     }
+}
+
+/// Returns consecutive available replicas of the next stage, starting at this node's own relative rank, so that every
+/// one of them is the candidate of equally many nodes.
+fn list_candidates(context: &Context) -> Vec<MemberId> {
+    let own_replicas = &context.ledger.replicas[context.stage_index];
+    let mut candidates: Vec<_> = context.ledger.get_available_replicas(context.stage_index + 1).collect();
+    let start_index = own_replicas.range(..context.member_id).count() * candidates.len() / own_replicas.len().max(1);
+    candidates.rotate_left(start_index);
+    candidates.truncate(CANDIDATE_COUNT);
+    candidates
 }
 
 pub(super) fn report_failure(context: &mut Context, stream: StreamId, failure: Failure) {

@@ -75,6 +75,7 @@ impl Worker {
             Some((version.position, held.cloned().or_else(|| find_state(version))?))
         };
         self.states = versions.filter_map(find_held).collect();
+        self.router.open_connections(context);
         for (sender, batch, arrival_time) in std::mem::take(&mut self.early_batches) {
             self.admit_batch(context, sender, batch, arrival_time);
         }
