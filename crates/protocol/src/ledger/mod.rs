@@ -7,6 +7,8 @@ mod apply;
 mod command;
 mod feed;
 mod plan;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

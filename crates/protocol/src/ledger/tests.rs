@@ -1,0 +1,172 @@
+//! The ledger's rules for saves, rotations, replica sets and plans.
+
+use shapeshift_model::ModelConfig;
+
+use super::*;
+use crate::genesis::Contact;
+use crate::identity::SecretKey;
+
+const INITIAL_DIGEST: Digest = Digest([1; 32]);
+
+fn create_key(member_id: MemberId) -> SecretKey {
+    SecretKey::from_bytes([member_id.0 as u8; 32])
+}
+
+fn list_members(ids: impl IntoIterator<Item = u32>) -> BTreeSet<MemberId> {
+    ids.into_iter().map(MemberId).collect()
+}
+
+fn apply_command(ledger: &mut Ledger, command: Command) -> Result<(), Refusal> {
+    ledger.apply_entry(ledger.index + 1, &encode_versioned(&vec![command])).remove(0).1
+}
+
+/// A save of the next position that every replica holds.
+fn create_save(ledger: &Ledger) -> Save {
+    let stages = ledger.replicas.iter().enumerate().map(|(stage_index, holders)| StageSave {
+        parent_digest: ledger.get_saved_version(stage_index).map(|parent| parent.digest),
+        digest: INITIAL_DIGEST,
+        holders: holders.clone(),
+    });
+    let position = ledger.get_transition(ledger.get_saved_position()).unwrap().get_position();
+    Save {
+        position,
+        attempt: ledger.attempt,
+        ledger_index: ledger.index,
+        stages: stages.collect(),
+        training_loss: None,
+    }
+}
+
+fn begin_rotation(ledger: &mut Ledger, after_step: u64, commitment_count: usize) {
+    let epoch = ledger.next_epoch;
+    apply_command(ledger, Command::BeginRotation { epoch, after_step }).unwrap();
+    for boundary_index in 0..commitment_count {
+        apply_command(ledger, Command::CommitSeed { epoch, boundary_index, commitment: INITIAL_DIGEST }).unwrap();
+    }
+}
+
+fn save_next_position(ledger: &mut Ledger) -> Result<(), Refusal> {
+    let save = create_save(ledger);
+    apply_command(ledger, Command::Save(save))
+}
+
+/// Two stages with saved initial weights: members 0 to 2, and members 3 to 7.
+fn create_ledger() -> Ledger {
+    let model = ModelConfig { stage_count: 2, ..ModelConfig::default() };
+    let voters =
+        (0..3).map(|id| Contact { public_key: create_key(MemberId(id)).get_public_key(), addresses: Vec::new() });
+    let config = RunConfig { model, ..RunConfig::default() };
+    let genesis =
+        Genesis { config, founders: Vec::new(), voters: voters.collect(), dataset_digest: [0; 32], nonce: [0; 32] };
+    let mut ledger = Ledger::new(Arc::new(genesis));
+    for member_id in list_members(3..8) {
+        ledger.add_member(create_key(member_id).get_public_key(), 1, Vec::new());
+        ledger.replicas[1].insert(member_id);
+    }
+    begin_rotation(&mut ledger, 0, 2);
+    save_next_position(&mut ledger).unwrap();
+    ledger
+}
+
+#[test]
+fn refuse_a_save_without_a_majority_of_the_current_replicas() {
+    let mut ledger = create_ledger();
+    let mut save = create_save(&ledger);
+    save.stages[1].holders = list_members([0, 3, 4]);
+    let expected = Refusal::TooFewHolders { stage_index: 1, holder_count: 2, required_count: 3 };
+    assert_eq!(apply_command(&mut ledger, Command::Save(save.clone())), Err(expected));
+    save.stages[1].holders = list_members(3..6);
+    assert_eq!(apply_command(&mut ledger, Command::Save(save)), Ok(()));
+    assert_eq!(ledger.get_saved_step(), 1);
+}
+
+#[test]
+fn refuse_a_save_whose_holder_has_restarted() {
+    let mut ledger = create_ledger();
+    let mut save = create_save(&ledger);
+    save.stages[1].holders = list_members(3..6);
+    let registration = Registration::new(&ledger, MemberId(3), 99, &[], &create_key(MemberId(3)));
+    apply_command(&mut ledger, Command::Register(registration.clone())).unwrap();
+    assert!(matches!(apply_command(&mut ledger, Command::Save(save)), Err(Refusal::TooFewHolders { .. })));
+    assert!(apply_command(&mut ledger, Command::Register(registration)).is_err(), "a registration was replayed");
+}
+
+#[test]
+fn refuse_a_save_of_an_aborted_attempt_or_another_parent() {
+    let mut ledger = create_ledger();
+    let aborted = create_save(&ledger);
+    apply_command(&mut ledger, Command::Abort { attempt: 0 }).unwrap();
+    let expected = Refusal::WrongAttempt { expected_attempt: 1, received_attempt: 0 };
+    assert_eq!(apply_command(&mut ledger, Command::Save(aborted)), Err(expected));
+    let mut diverged = create_save(&ledger);
+    diverged.stages[1].parent_digest = Some(Digest([2; 32]));
+    assert_eq!(apply_command(&mut ledger, Command::Save(diverged)), Err(Refusal::WrongParent { stage_index: 1 }));
+}
+
+#[test]
+fn save_no_later_step_in_the_old_epoch() {
+    let mut ledger = create_ledger();
+    begin_rotation(&mut ledger, 1, 1);
+    assert_eq!([1, 2].map(|step| ledger.get_step_epoch(step)), [Some(0), Some(1)]);
+    save_next_position(&mut ledger).unwrap();
+    let stale = Save { position: Position { step: 2, epoch: 0 }, ..create_save(&ledger) };
+    assert!(matches!(apply_command(&mut ledger, Command::Save(stale)), Err(Refusal::WrongPosition { .. })));
+    assert_eq!(save_next_position(&mut ledger), Err(Refusal::MissingCommitment { epoch: 1 }));
+}
+
+#[test]
+fn never_reuse_an_aborted_epoch() {
+    let mut ledger = create_ledger();
+    begin_rotation(&mut ledger, 0, 2);
+    apply_command(&mut ledger, Command::Abort { attempt: 0 }).unwrap();
+    assert!(apply_command(&mut ledger, Command::BeginRotation { epoch: 1, after_step: 0 }).is_err());
+    begin_rotation(&mut ledger, 0, 2);
+    save_next_position(&mut ledger).unwrap();
+    assert_eq!((ledger.get_saved_position(), ledger.rotation_count), (Some(Position { step: 0, epoch: 2 }), 1));
+}
+
+#[test]
+fn change_a_replica_set_only_if_its_majority_holds_the_saved_version() {
+    let mut ledger = create_ledger();
+    let (position, ledger_index) = (ledger.get_saved_position(), ledger.index);
+    let create_command = |holders| Command::SetReplicas {
+        stage_index: 1,
+        replicas: list_members(3..7),
+        position,
+        holders,
+        ledger_index,
+    };
+    assert!(apply_command(&mut ledger, create_command(list_members([3, 4, 7]))).is_err());
+    assert_eq!(apply_command(&mut ledger, create_command(list_members(3..6))), Ok(()));
+    assert_eq!(ledger.replicas[1], list_members(3..7));
+}
+
+#[test]
+fn keep_the_size_constant_over_steps_and_rotations() {
+    let mut ledger = create_ledger();
+    let mut sizes = Vec::new();
+    for step in 1..=100 {
+        begin_rotation(&mut ledger, step, 2);
+        (0..2).for_each(|_| save_next_position(&mut ledger).unwrap());
+        sizes.push(Ledger::from_bytes(&ledger.to_bytes()).unwrap().to_bytes().len());
+    }
+    // Only the variable-length counters grow.
+    assert!(sizes[99] <= sizes[0] + 16, "{sizes:?}");
+}
+
+#[test]
+fn move_only_the_microbatches_of_failed_replicas() {
+    let shares =
+        (0..5).map(|id| Share { member_id: MemberId(id), microbatch_count: 40, shard_weight: 1, is_active: true });
+    let mut plan = StagePlan { shares: shares.collect(), ..StagePlan::default() };
+    for failed in [MemberId(1), MemberId(4), MemberId(0)] {
+        let previous_owners = plan.get_microbatch_owners();
+        plan.deactivate_member(failed, 7);
+        let owners = plan.get_microbatch_owners();
+        assert_eq!(owners.len(), 200);
+        assert!(previous_owners.iter().zip(&owners).all(|(old, new)| *new != failed && (old == new || *old == failed)));
+        let shards = plan.get_shards(1000, 64);
+        assert!(shards.iter().flat_map(|(_, blocks)| blocks.clone()).eq(0..1000));
+        assert!(shards.iter().all(|(owner, blocks)| *owner != failed && blocks.len() <= 64));
+    }
+}
