@@ -207,7 +207,8 @@ impl Cluster {
             invitation,
             listen: Some(self.manifest.get_address(node_index)),
             http: self.http.filter(|_| node_index == 0),
-            dataset_directory: is_first_voter.then(|| self.directory.get_dataset_path()),
+            // Training would otherwise start on three replicas of stage 0. Later joiners fetch their own copies.
+            dataset_directory: (node_index < self.profiles.len()).then(|| self.directory.get_dataset_path()),
             import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),
             limits: Limits { thread_count, ..Limits::default() },
             supervision: Some(Supervision {
