@@ -20,8 +20,6 @@ use crate::{
 const MAX_PEER_COUNT: usize = 16_384;
 const MAX_CONNECTION_COUNT: usize = 2048;
 const MAX_SESSIONS_PER_PEER: usize = 4;
-/// A connection without messages for this long is closed.
-const UNUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Without a responsive connection, queued messages and requests to connect expire after this long.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// iroh dials only the path of an existing connection. An unresponsive connection to a peer that has other addresses
@@ -39,6 +37,8 @@ struct Peer {
     sessions: Vec<Arc<Session>>,
     last_request_time: Option<Instant>,
     is_dialing: bool,
+    /// The connection was requested ahead of its first message or is not the first, so it is not transient.
+    is_retained: bool,
     unreachable_since: Option<Instant>,
     incompatibility: Option<Incompatibility>,
     supersession_time: Option<Instant>,
@@ -68,7 +68,7 @@ impl Peer {
     /// Closes unused and unresponsive sessions. A paused peer keeps its session, and so loses no messages.
     fn check_sessions(&mut self, now: Instant) {
         for session in &self.sessions {
-            if now - session.get_last_use_time() > UNUSED_CONNECTION_TIMEOUT {
+            if session.is_unused(now) {
                 session.close("unused");
             }
         }
@@ -144,8 +144,9 @@ impl PeerTable {
     }
 
     pub fn request_connection(&self, shared: &Arc<Shared>, id: PeerId) {
-        if let Some(session) = self.state.lock().request_connection(shared, id).and_then(|peer| peer.sessions.first()) {
-            session.record_use();
+        if let Some(peer) = self.state.lock().request_connection(shared, id) {
+            peer.is_retained = true;
+            peer.sessions.first().inspect(|session| session.record_use(true));
         }
     }
 
@@ -206,6 +207,7 @@ impl PeerTable {
             let evicted = peer.sessions[1..].iter().min_by_key(|session| session.get_last_use_time());
             evicted.inspect(|session| session.close("too many connections from one peer"));
         }
+        session.record_use(peer.is_retained);
         peer.sessions.push(session.clone());
         if peer.sessions.len() == 1 {
             peer.select_session(0);
@@ -262,6 +264,7 @@ impl PeerTable {
         state.connection_count -= 1;
         state.past_traffic.add_connection(&session.connection);
         let Some(peer) = state.peers.get_mut(&session.peer) else { return };
+        peer.is_retained = true;
         let was_current = peer.sessions.first().is_some_and(|current| Arc::ptr_eq(current, session));
         peer.sessions.retain(|other| !Arc::ptr_eq(other, session));
         if was_current {

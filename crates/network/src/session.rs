@@ -29,6 +29,12 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(15);
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Responsiveness is tracked for this long after a write.
 const MONITORING_DURATION: Duration = Duration::from_secs(20);
+/// Reading QUIC's counters is costly, so a responsive session without a write for this long is checked this often.
+const QUIET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection without messages for this long is closed.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same for an outbound connection that was not retained, such as a joiner's connection to its first contact.
+const TRANSIENT_UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long received messages may still be delivered after the connection has closed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,7 +51,9 @@ pub(crate) struct Session {
 
 struct Activity {
     last_use_time: Instant,
+    is_retained: bool,
     last_write_time: Option<Instant>,
+    check_time: Instant,
     received_datagram_count: u64,
     sent_frame_count: u64,
     /// When sent frames were first observed without a later received datagram.
@@ -57,7 +65,9 @@ impl Session {
     pub fn new(connection: Connection) -> Arc<Self> {
         let activity = Activity {
             last_use_time: Instant::now(),
+            is_retained: connection.side().is_server(),
             last_write_time: None,
+            check_time: Instant::now(),
             received_datagram_count: 0,
             sent_frame_count: 0,
             unanswered_since: None,
@@ -89,8 +99,11 @@ impl Session {
         self.wakeups[priority as usize].notified().await;
     }
 
-    pub fn record_use(&self) {
-        self.activity.lock().last_use_time = Instant::now();
+    /// `is_retained` selects the longer timeout from now on.
+    pub fn record_use(&self, is_retained: bool) {
+        let mut activity = self.activity.lock();
+        activity.last_use_time = Instant::now();
+        activity.is_retained |= is_retained;
     }
 
     pub fn record_write(&self, priority: Priority, unwritten_bytes: usize) {
@@ -99,6 +112,7 @@ impl Session {
         }
         let mut activity = self.activity.lock();
         activity.last_use_time = Instant::now();
+        activity.is_retained |= priority != Priority::Control;
         activity.last_write_time = Some(activity.last_use_time);
     }
 
@@ -108,6 +122,11 @@ impl Session {
 
     pub fn get_last_use_time(&self) -> Instant {
         self.activity.lock().last_use_time
+    }
+
+    pub fn is_unused(&self, now: Instant) -> bool {
+        let activity = self.activity.lock();
+        now - activity.last_use_time > if activity.is_retained { UNUSED_TIMEOUT } else { TRANSIENT_UNUSED_TIMEOUT }
     }
 
     pub fn has_written(&self) -> bool {
@@ -135,10 +154,13 @@ impl Session {
     /// cannot reset it, so missing acknowledgements are the only signal.
     pub fn update_responsiveness(&self, now: Instant) {
         let mut activity = self.activity.lock();
-        let has_recent_write = activity.last_write_time.is_some_and(|time| now - time < MONITORING_DURATION);
-        if !has_recent_write && activity.unanswered_since.is_none() {
+        let write_age = activity.last_write_time.map_or(Duration::MAX, |time| now - time);
+        let is_due = write_age < QUIET_CHECK_INTERVAL
+            || (write_age < MONITORING_DURATION && now - activity.check_time >= QUIET_CHECK_INTERVAL);
+        if !is_due && activity.unanswered_since.is_none() {
             return;
         }
+        activity.check_time = now;
         let statistics = self.connection.stats();
         // Loss probes are made of these frames too.
         let sent_frame_count =

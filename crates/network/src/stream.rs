@@ -99,7 +99,7 @@ pub(crate) async fn read_messages(
         }
         let bytes = read_payload(&mut stream, length).await?;
         shared.received_bytes[priority as usize].fetch_add(length as u64, Ordering::Relaxed);
-        session.record_use();
+        session.record_use(priority == Priority::Tensor);
         let message = Incoming { peer: session.peer, priority, bytes, _reservation: reservation };
         shared.incoming.send(message).await.map_err(|_| StreamError::ReceiverDropped)?;
     }

@@ -88,6 +88,11 @@ impl LinkConditions {
         }
     }
 
+    pub(super) fn get_min_one_way_delay(&self) -> Duration {
+        let row = self.round_trip_times.get(usize::from(self.region));
+        row.and_then(|row| row.iter().min()).map_or(Duration::ZERO, |time| *time / 2)
+    }
+
     pub(super) fn get_one_way_delay(&self, remote_region: u8) -> Duration {
         let row = self.round_trip_times.get(usize::from(self.region));
         row.and_then(|row| row.get(usize::from(remote_region))).map_or(Duration::ZERO, |time| *time / 2)

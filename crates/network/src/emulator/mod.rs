@@ -3,6 +3,7 @@
 mod conditions;
 mod link;
 mod timer;
+mod tunnel;
 
 use std::{
     fmt,
@@ -23,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use timer::Timer;
-use tokio::io::ReadBuf;
+use tunnel::TunnelSocket;
 
 const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"shapeshf");
 const FORMAT_VERSION: u8 = 1;
@@ -135,7 +136,7 @@ impl CustomTransport for EmulatedTransport {
     fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
         Ok(Box::new(Receiver {
             emulator: self.0.clone(),
-            socket: tokio::net::UdpSocket::from_std(self.0.socket.try_clone()?)?,
+            socket: TunnelSocket::new(self.0.socket.try_clone()?)?,
             local_addresses: n0_watcher::Watchable::new(vec![encode_address(self.0.local_address)]),
             downlink: Downlink::new(Instant::now(), rand::random()),
             timer: Timer::new()?,
@@ -147,7 +148,7 @@ impl CustomTransport for EmulatedTransport {
 /// The receiving half of an emulated link. QUIC's endpoint task polls it, so it needs no task or thread.
 struct Receiver {
     emulator: Arc<Emulator>,
-    socket: tokio::net::UdpSocket,
+    socket: TunnelSocket,
     local_addresses: n0_watcher::Watchable<Vec<CustomAddr>>,
     downlink: Downlink,
     timer: Timer,
@@ -163,9 +164,10 @@ impl fmt::Debug for Receiver {
 impl Receiver {
     fn read_socket(&mut self, context: &mut Context, conditions: &LinkConditions) -> io::Result<()> {
         for _ in 0..MAX_READ_COUNT {
-            let mut buffer = ReadBuf::new(&mut self.buffer);
-            let Poll::Ready(source) = self.socket.poll_recv_from(context, &mut buffer)? else { return Ok(()) };
-            let Ok((header, payload)) = postcard::take_from_bytes::<Header>(buffer.filled()) else { continue };
+            let Some((length, source)) = self.socket.receive_datagram(context, conditions, &mut self.buffer)? else {
+                return Ok(());
+            };
+            let Ok((header, payload)) = postcard::take_from_bytes::<Header>(&self.buffer[..length]) else { continue };
             if header.version != FORMAT_VERSION || header.partition != conditions.partition || header.segment_size == 0
             {
                 continue;
@@ -225,7 +227,8 @@ impl CustomEndpoint for Receiver {
         if count > 0 {
             return Poll::Ready(Ok(count));
         }
-        if let Some(deadline) = self.downlink.get_next_deadline(&conditions) {
+        let delivery_time = self.downlink.get_next_deadline(&conditions);
+        if let Some(deadline) = self.socket.prepare_wait(context, &conditions, delivery_time)? {
             self.timer.schedule_wakeup(context, deadline)?;
         }
         Poll::Pending

@@ -1,0 +1,100 @@
+//! The receiving side of the tunnel's UDP socket.
+//!
+//! A datagram arrives long before it is due, so a wakeup on arrival is wasted while a timer will fire in time anyway.
+//! The socket is therefore registered with the reactor only while the link is idle.
+
+use std::{
+    io,
+    net::{SocketAddr, UdpSocket},
+    sync::Arc,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use socket2::SockRef;
+use tokio::io::{Interest, unix::AsyncFd};
+
+use super::LinkConditions;
+
+/// The part of the socket's buffer that the downlink rate may fill between two reads.
+const BUFFER_FRACTION: f64 = 0.125;
+/// Within the maximum read interval, the socket is read at most this often.
+const MAX_READS_PER_INTERVAL: u32 = 4;
+
+pub(super) struct TunnelSocket {
+    socket: Arc<UdpSocket>,
+    registration: Option<AsyncFd<Arc<UdpSocket>>>,
+    /// Zero unless every sender shares this host's clock, which cancels the time spent in the buffer.
+    usable_buffer_bytes: f64,
+    /// When the socket was last found empty.
+    drain_time: Instant,
+}
+
+impl TunnelSocket {
+    pub fn new(socket: UdpSocket) -> io::Result<Self> {
+        let is_loopback = socket.local_addr()?.ip().is_loopback();
+        let buffer_bytes = if is_loopback { SockRef::from(&socket).recv_buffer_size()? } else { 0 };
+        Ok(Self {
+            socket: Arc::new(socket),
+            registration: None,
+            usable_buffer_bytes: BUFFER_FRACTION * buffer_bytes as f64,
+            drain_time: Instant::now(),
+        })
+    }
+
+    /// For how long a datagram can stay in the socket without being delivered late or overflowing the buffer.
+    fn get_max_read_interval(&self, conditions: &LinkConditions) -> Duration {
+        let fill_seconds =
+            conditions.downlink_bits_per_second.map_or(0.0, |rate| 8.0 * self.usable_buffer_bytes / rate as f64);
+        conditions.get_min_one_way_delay().min(Duration::from_secs_f64(fill_seconds))
+    }
+
+    /// Returns the length and the source of the next datagram, or `None` if none needs to be read now.
+    pub fn receive_datagram(
+        &mut self,
+        context: &mut Context,
+        conditions: &LinkConditions,
+        buffer: &mut [u8],
+    ) -> io::Result<Option<(usize, SocketAddr)>> {
+        let now = Instant::now();
+        if let Some(registration) = &self.registration {
+            while let Poll::Ready(guard) = registration.poll_read_ready(context) {
+                if let Ok(result) = guard?.try_io(|_| self.socket.recv_from(buffer)) {
+                    return result.map(Some);
+                }
+            }
+        } else if now - self.drain_time < self.get_max_read_interval(conditions) / MAX_READS_PER_INTERVAL {
+            return Ok(None);
+        } else {
+            match self.socket.recv_from(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return result.map(Some),
+            }
+        }
+        self.drain_time = now;
+        Ok(None)
+    }
+
+    /// Returns when the timer must fire, given the next delivery time. If that is too late for unread datagrams, it
+    /// arranges a wakeup on arrival.
+    #[allow(deprecated, reason = "the replacement is unsafe; a socket that is never swapped is sound here")]
+    pub fn prepare_wait(
+        &mut self,
+        context: &mut Context,
+        conditions: &LinkConditions,
+        delivery_time: Option<Instant>,
+    ) -> io::Result<Option<Instant>> {
+        let interval = self.get_max_read_interval(conditions);
+        if let Some(delivery_time) = delivery_time.filter(|_| !interval.is_zero()) {
+            self.registration = None;
+            return Ok(Some(delivery_time.min(self.drain_time + interval)));
+        }
+        if self.registration.is_none() {
+            let registration = AsyncFd::with_interest(self.socket.clone(), Interest::READABLE)?;
+            if self.registration.insert(registration).poll_read_ready(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
+        Ok(delivery_time)
+    }
+}
