@@ -1,11 +1,13 @@
 //! Estimates a replica's compute speed from the durations of its jobs.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const MAX_SAMPLE_COUNT: usize = 64;
 /// The first jobs of a process pay for page faults and for packing the weights.
 const MIN_SAMPLE_COUNT: usize = 3;
+/// An idle replica then reports no measurements. It counts as typical, so it gets work and is measured again.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The jobs that one microbatch needs. The last stage has no separate forward job.
 #[derive(Clone, Copy)]
@@ -20,15 +22,24 @@ pub(crate) enum PassKind {
 #[derive(Default)]
 pub(crate) struct SpeedEstimate {
     samples: [VecDeque<Duration>; 3],
+    last_sample_time: Option<Instant>,
 }
 
 impl SpeedEstimate {
-    pub fn record_duration(&mut self, kind: PassKind, duration: Duration) {
+    pub fn record_duration(&mut self, now: Instant, kind: PassKind, duration: Duration) {
+        if self.is_expired(now) {
+            self.samples = Default::default();
+        }
+        self.last_sample_time = Some(now);
         let samples = &mut self.samples[kind as usize];
         if samples.len() == MAX_SAMPLE_COUNT {
             samples.pop_front();
         }
         samples.push_back(duration);
+    }
+
+    pub fn is_expired(&self, now: Instant) -> bool {
+        self.last_sample_time.is_some_and(|time| now - time > SAMPLE_TIMEOUT)
     }
 
     /// The compute time of one microbatch, once enough of them have finished.
@@ -49,8 +60,8 @@ mod tests {
 
     fn record_microbatches(estimate: &mut SpeedEstimate, milliseconds: impl IntoIterator<Item = u64>) {
         for duration in milliseconds.into_iter().map(Duration::from_millis) {
-            estimate.record_duration(PassKind::Backward, duration);
-            estimate.record_duration(PassKind::Accumulation, duration);
+            estimate.record_duration(Instant::now(), PassKind::Backward, duration);
+            estimate.record_duration(Instant::now(), PassKind::Accumulation, duration);
         }
     }
 
@@ -63,5 +74,16 @@ mod tests {
         assert_eq!(estimate.get_microbatch_duration(), Some(Duration::from_millis(2)));
         record_microbatches(&mut estimate, [8; MAX_SAMPLE_COUNT]);
         assert_eq!(estimate.get_microbatch_duration(), Some(Duration::from_millis(16)));
+    }
+
+    #[test]
+    fn discard_samples_after_the_timeout() {
+        let mut estimate = SpeedEstimate::default();
+        record_microbatches(&mut estimate, [8; MAX_SAMPLE_COUNT]);
+        let later_time = Instant::now() + 2 * SAMPLE_TIMEOUT;
+        assert!(estimate.is_expired(later_time));
+        estimate.record_duration(later_time, PassKind::Accumulation, Duration::from_millis(1));
+        assert!(!estimate.is_expired(later_time));
+        assert_eq!(estimate.get_microbatch_duration(), None);
     }
 }

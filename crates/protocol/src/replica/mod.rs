@@ -204,6 +204,7 @@ impl Replica {
 
     pub fn get_report(&mut self, context: &mut Context) -> MemberReport {
         let oldest_job_time = context.environment.job_submission_times.values().next().copied();
+        let is_measured = !self.trainer.speed.is_expired(context.now);
         MemberReport {
             incarnation: context.incarnation,
             durable_version: self.chain.get_base_version().filter(|base| self.persistence.is_durable(*base)),
@@ -216,8 +217,17 @@ impl Replica {
                 is_leaving: false,
             },
             performance: Performance {
-                microbatch_seconds: self.trainer.speed.get_microbatch_duration().map(|time| time.as_secs_f32()),
-                uplink_bytes_per_second: context.environment.uplink_bytes_per_second.map(|rate| rate as f32),
+                microbatch_seconds: self
+                    .trainer
+                    .speed
+                    .get_microbatch_duration()
+                    .filter(|_| is_measured)
+                    .map(|time| time.as_secs_f32()),
+                uplink_bytes_per_second: context
+                    .environment
+                    .uplink_bytes_per_second
+                    .filter(|_| is_measured)
+                    .map(|rate| rate as f32),
                 round_trips: self.link_survey.get_round_trips(context),
                 job_delay_milliseconds: oldest_job_time.map_or(0, |time| (context.now - time).as_millis() as u32),
             },

@@ -147,7 +147,7 @@ impl Trainer {
                 PipelineJobOutput::Backward(_) => PassKind::Backward,
                 PipelineJobOutput::Accumulated { .. } => PassKind::Accumulation,
             };
-            self.speed.record_duration(kind, duration);
+            self.speed.record_duration(context.now, kind, duration);
         }
         if let Some(work) = self.steps.values_mut().find(|work| work.scope.work_id == result.work_id) {
             work.handle_job_output(context, result.output);
