@@ -7,9 +7,9 @@ use std::ops::{Deref, DerefMut};
 use crate::Scalar;
 
 /// The most memory that one thread keeps for reuse.
-const MAX_POOLED_BYTE_COUNT: usize = 32 << 20;
+const MAX_POOLED_BYTE_COUNT: usize = 64 << 20;
 /// The largest allocation that is kept for reuse.
-const MAX_POOLED_LINE_COUNT: usize = MAX_POOLED_BYTE_COUNT / 4 / size_of::<CacheLine>();
+const MAX_POOLED_LINE_COUNT: usize = MAX_POOLED_BYTE_COUNT / 8 / size_of::<CacheLine>();
 /// Size classes per power of two, which bounds a buffer's unused capacity to an eighth.
 const CLASSES_PER_OCTAVE: usize = 8;
 
