@@ -98,3 +98,31 @@ impl TunnelSocket {
         Ok(delivery_time)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn timer_replaces_the_registration_only_while_a_delivery_is_pending() {
+        let conditions = LinkConditions::new(1_000_000, Duration::from_millis(80));
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let address = socket.local_addr().unwrap();
+        let mut tunnel = TunnelSocket::new(socket).unwrap();
+        let delivery_time = tunnel.drain_time + Duration::from_secs(5);
+        let deadline = poll_fn(|context| Poll::Ready(tunnel.prepare_wait(context, &conditions, Some(delivery_time))));
+        assert_eq!(deadline.await.unwrap(), Some(tunnel.drain_time + Duration::from_millis(40)));
+        assert!(tunnel.registration.is_none());
+
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"data", address).unwrap();
+        let length = poll_fn(|context| {
+            assert_eq!(tunnel.prepare_wait(context, &conditions, None).unwrap(), None);
+            let datagram = tunnel.receive_datagram(context, &conditions, &mut [0; 16]).unwrap();
+            datagram.map_or(Poll::Pending, |(length, _)| Poll::Ready(length))
+        });
+        assert_eq!(length.await, 4);
+    }
+}
