@@ -1,0 +1,186 @@
+"""Check the promises of docs/guarantees.md from outside.
+
+Clients query, probe, export and generate while random faults hit a training cluster. Everything that they send and
+receive goes to record.jsonl, which promise_verdicts.py then checks. An existing --output-directory is only checked.
+"""
+
+import asyncio
+import hashlib
+import itertools
+import json
+import random
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import asdict
+from functools import partial
+from pathlib import Path
+
+from completion_client import create_session, request_answer
+from promise_faults import FaultInjector, Recorder
+from promise_verdicts import CONFIG_PATH, QUOTA_TOKENS, Verdicts
+from running_cluster import BINARY, Record, RunningCluster, create_parser, query_status, run_command
+from safetensors import safe_open
+
+PROMPTS = ["The ", "One morning, ", "She said that", "a"]
+# A member whose name starts with "retry" repeats each request with one Idempotency-Key until it finishes.
+MEMBERS = {"retry-a": 2, "retry-b": 2, "single-a": 1, "single-b": 1, "single-c": 1, "quota": 3}
+PROBE_TIMEOUT_SECONDS = 30
+
+
+class Clients:
+    """The clients. Each method makes one observation, and `repeat_call` runs it in a thread."""
+
+    def __init__(self, injector: FaultInjector) -> None:
+        self.injector, self.recorder = injector, injector.recorder
+        self.cluster_directory, self.output_directory = injector.cluster.directory, injector.cluster.output_directory
+        self.is_stopping = threading.Event()
+        self.is_abandoned = False
+
+    def repeat_call(self, function: Callable[[], None]) -> None:
+        while not self.is_stopping.wait(0.15):
+            function()
+
+    def select_directory(self, is_cluster: bool) -> Path:
+        return self.cluster_directory if is_cluster else random.choice(self.injector.nodes).directory
+
+    def record_status(self, is_cluster: bool) -> None:
+        directory, start_time = self.select_directory(is_cluster), time.time()
+        if status := query_status(directory):
+            stages = {m["identity"]: stage["stage_index"] for stage in status["stages"] for m in stage["members"]}
+            fields = {name: status[name] for name in ("epoch", "is_running", "is_registered", "is_coordinator")}
+            fields |= {"step": status["saved_step"], "stages": stages, "wait_reasons": status["wait_reasons"]}
+            self.recorder.add_record("status", source=directory.name, start_time=start_time, **fields)
+
+    def record_probe(self, is_cluster: bool) -> None:
+        directory, start_time = self.select_directory(is_cluster), time.time()
+        command = [BINARY, "probe", "--json", "--data-dir", str(directory)]
+        try:
+            result = subprocess.run(command, capture_output=True, check=True, timeout=PROBE_TIMEOUT_SECONDS)
+        except subprocess.SubprocessError as error:
+            self.recorder.add_record("probe_failure", source=directory.name, error=str(getattr(error, "stderr", "")))
+            return
+        probe = json.loads(result.stdout)
+        probe["values"] = probe.pop("log_probabilities")
+        self.recorder.add_record("probe", source=directory.name, start_time=start_time, **probe)
+
+    def record_export(self, stage_index: int) -> None:
+        node = random.choice(self.injector.list_stage_nodes(stage_index))
+        # Exporting a stopped node locks its directory, which would make a concurrent start fail.
+        if not node.is_running() or not query_status(node.directory).get("is_running"):
+            return
+        path = self.output_directory / "exports" / f"stage-{stage_index}"
+        command = [BINARY, "export-stage", "--data-dir", str(node.directory), "--output", str(path)]
+        if subprocess.run(command, capture_output=True, check=False).returncode == 0:
+            with safe_open(path, "numpy") as stage:
+                fields = {name: int(stage.metadata()[name]) for name in ("step", "epoch", "stage_index")}
+            digest = hashlib.sha256(path.read_bytes()).hexdigest()
+            path.replace(path.with_name(digest))
+            self.recorder.add_record("export", identity=node.identity, digest=digest, **fields)
+
+    async def record_answers(self, member: str, client_index: int) -> None:
+        api_key = (self.output_directory / f"{member}.key").read_text().strip()
+        is_retrying = member.startswith("retry")
+        for request_index in itertools.count():
+            if self.is_stopping.is_set():
+                return
+            request_id = f"{member}-{client_index}-{request_index}"
+            request: Record = {"prompt": random.choice(PROMPTS), "max_tokens": random.choice([3, 12, 40])}
+            request |= {"temperature": random.choice([0, 1]), "seed": 7}
+            while not self.is_abandoned:
+                url = f"http://{random.choice(self.injector.list_stage_nodes(0)).http_address}"
+                async with create_session() as session:
+                    answer = await request_answer(session, url, api_key, request, request_id if is_retrying else None)
+                is_broken = answer.error is not None and answer.error["code"] == "connection"
+                is_broken = is_broken and "ClientConnectorError" not in str(answer.error)
+                fields = asdict(answer) | {"versions": sorted(answer.versions), "token_times": None, "url": url}
+                self.recorder.add_record("answer", member=member, request_id=request_id, is_broken=is_broken, **fields)
+                await asyncio.sleep(0.05 if answer.finish_reason else 0.5)
+                if answer.finish_reason or not is_retrying:
+                    break
+
+    def run_completions(self, member: str, client_index: int) -> None:
+        asyncio.run(self.record_answers(member, client_index))
+
+    def list_tasks(self) -> list[Callable[[], None]]:
+        observers: list[Callable[[], None]] = [partial(self.record_status, flag) for flag in (True, False)]
+        observers += [partial(self.record_probe, flag) for flag in (True, False, False)]
+        observers += [partial(self.record_export, index) for index in range(self.injector.stage_count)]
+        tasks: list[Callable[[], None]] = [partial(self.repeat_call, observer) for observer in observers]
+        return tasks + [partial(self.run_completions, m, i) for m, count in MEMBERS.items() for i in range(count)]
+
+
+def record_reference(recorder: Recorder, options: list[object], step_count: int) -> None:
+    """Record the first `step_count` losses of `shapeshift reference`."""
+    with subprocess.Popen([BINARY, "reference", *map(str, options)], stdout=subprocess.PIPE, text=True) as process:
+        lines = (line.split() for line in process.stdout or [] if line.startswith("saved step"))
+        for step, words in enumerate(itertools.islice(lines, step_count), 1):
+            recorder.add_record("reference", step=step, loss=float(words[words.index("loss") + 1]))
+        process.kill()
+
+
+def record_usage(injector: FaultInjector) -> None:
+    """Record the accounts once the reservations of lost gateways have been released."""
+
+    def read_usage() -> Record:
+        return dict(json.loads(run_command("usage", "--json", "--data-dir", injector.cluster.directory)))
+
+    injector.expect_condition(
+        "reservations are released", lambda: not any(member["reserved_tokens"] for member in read_usage()["members"])
+    )
+    injector.recorder.add_record("usage", members=read_usage()["members"])
+
+
+def record_run(output_directory: Path, seed: int, duration_seconds: float, eviction_timeout: str) -> None:
+    config_path = output_directory.with_name(f"{output_directory.name}.toml")
+    config_path.write_text(f'{CONFIG_PATH.read_text()}\n[membership]\neviction_timeout = "{eviction_timeout}"\n')
+    training_options: list[object] = ["--config", config_path, "--seed", seed]
+    options = [*training_options, "--replicas", 3 + seed % 3, "--link", "100mbit,30ms", "--keep-running"]
+    with ExitStack() as stack:
+        cluster, recorder = RunningCluster(output_directory, options, stack), Recorder(output_directory)
+        cluster.wait_until(lambda: (cluster.directory / "nodes.json").exists() and cluster.read_steps())
+        (output_directory / "exports").mkdir()
+        for member in MEMBERS:
+            limits = ["--deposit", 10**9] + (["--quota", QUOTA_TOKENS] if member == "quota" else [])
+            key_options = ["--api-key-file", output_directory / f"{member}.key"]
+            run_command("propose", "account", member, *key_options, *limits, "--data-dir", cluster.directory)
+        injector = FaultInjector(cluster, options, recorder, seed)
+        injector.restart_gateways()
+        clients = Clients(injector)
+        tasks = clients.list_tasks()
+        with ThreadPoolExecutor(len(tasks)) as executor:
+            futures = [executor.submit(task) for task in tasks]
+            try:
+                injector.inject_faults(duration_seconds)
+            except BaseException:
+                clients.is_abandoned = True
+                stack.close()
+                raise
+            finally:
+                clients.is_stopping.set()
+        for future in futures:
+            future.result()
+        record_usage(injector)
+    reference_options = [*training_options, "--data-dir", output_directory / "reference"]
+    record_reference(recorder, reference_options, cluster.read_steps()[-1]["step"])
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--seed", type=int, default=1, help="selects the faults, and 3 + seed %% 3 replicas a stage")
+    parser.add_argument("--seconds", type=float, default=240, help="how long faults are injected")
+    parser.add_argument("--eviction-timeout", default="60s")
+    arguments = parser.parse_args()
+    if not arguments.output_directory.exists():
+        try:
+            record_run(arguments.output_directory, arguments.seed, arguments.seconds, arguments.eviction_timeout)
+        except TimeoutError as error:
+            print(f"the run ended early: {error}")
+    raise SystemExit(0 if Verdicts(arguments.output_directory).check_record() else 1)
+
+
+if __name__ == "__main__":
+    main()

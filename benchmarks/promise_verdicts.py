@@ -1,0 +1,237 @@
+"""Checks the record of check_promises.py. It uses none of the product's code and none of its event logs."""
+
+import itertools
+import json
+import tomllib
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+from running_cluster import ROOT, Record, read_lines
+from safetensors import deserialize
+
+CONFIG_PATH = ROOT / "benchmarks/configs/promises.toml"
+MODEL = tomllib.loads(CONFIG_PATH.read_text())["model"]
+TOLERANCE = 1e-3
+LOSS_TOLERANCE = 0.002
+QUOTA_TOKENS = 600
+Array = NDArray[np.float64]
+
+
+def read_stage(path: Path) -> dict[str, Array]:
+    """Return the matrices of an exported stage, without the `blocks.N.` prefix: a stage has one block."""
+    types = {"F32": "<f4", "F64": "<f8"}
+    return {
+        name.split(".")[-1]: np.frombuffer(tensor["data"], types[tensor["dtype"]]).reshape(tensor["shape"])
+        + np.zeros(1)
+        for name, tensor in deserialize(path.read_bytes())  # type: ignore[no-untyped-call]
+        if len(tensor["shape"]) == 2
+    }
+
+
+def normalize_rows(rows: Array) -> Array:
+    return np.asarray(rows / np.sqrt((rows**2).mean(-1, keepdims=True) + MODEL["norm_epsilon"]))
+
+
+def compute_log_softmax(rows: Array) -> Array:
+    return np.asarray(rows - np.logaddexp.reduce(rows, axis=-1, keepdims=True))
+
+
+def apply_rope(heads: Array) -> Array:
+    first, second = np.split(heads, 2, axis=-1)
+    frequencies = MODEL["rope_theta"] ** -(np.arange(first.shape[-1]) / first.shape[-1])
+    angles = np.outer(np.arange(heads.shape[1]), frequencies)
+    cosine, sine = np.cos(angles), np.sin(angles)
+    return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
+
+
+def evaluate_model(stages: list[dict[str, Array]], tokens: list[int]) -> Array:
+    """Return the next-token log-probabilities after each of `tokens`, in f64, as docs/model.md describes the model."""
+    rows = stages[0]["embedding"][tokens]
+    mask = np.triu(np.full((len(tokens), len(tokens)), -np.inf), 1)
+    for stage in stages:
+        query, key, value = (
+            (normalize_rows(rows) @ stage[name]).reshape(len(tokens), MODEL["head_count"], -1).swapaxes(0, 1)
+            for name in ("query", "key", "value")
+        )
+        scores = apply_rope(query) @ apply_rope(key).swapaxes(1, 2) / np.sqrt(query.shape[-1]) + mask
+        attended = (np.exp(compute_log_softmax(scores)) @ value).swapaxes(0, 1).reshape(rows.shape)
+        rows = rows + attended @ stage["attention_output"]
+        gate, up = normalize_rows(rows) @ stage["gate"], normalize_rows(rows) @ stage["up"]
+        rows = rows + (gate / (1 + np.exp(-gate)) * up) @ stage["down"]
+        rows = rows @ stage["exit"] if "exit" in stage else rows
+    return compute_log_softmax(normalize_rows(rows) @ stages[-1]["head"].T)
+
+
+class Verdicts:
+    """The number of comparisons for each promise, the violations, and the largest numerical errors."""
+
+    def __init__(self, output_directory: Path) -> None:
+        self.directory = output_directory
+        self.records: dict[str, list[Record]] = defaultdict(list)
+        for line in (output_directory / "record.jsonl").read_text().splitlines():
+            record = json.loads(line)
+            self.records[record["kind"]].append(record)
+        self.counts: Counter[str] = Counter()
+        self.violations: dict[str, list[object]] = defaultdict(list)
+        self.max_errors: dict[str, float] = defaultdict(float)
+
+    def require_condition(self, promise: str, is_met: object, evidence: object) -> None:
+        self.counts[promise] += 1
+        if not is_met:
+            self.violations[promise].append(evidence)
+
+    def require_close(self, promise: str, difference: Array, tolerance: float, evidence: object) -> None:
+        error = float(np.abs(difference).max())
+        self.max_errors[promise] = max(self.max_errors[promise], error)
+        self.require_condition(promise, error <= tolerance, (error, evidence))
+
+    def check_durability(self) -> None:
+        """Whatever a client has seen as saved bounds every observation that starts later."""
+        observations = [record for kind in ("status", "probe", "export") for record in self.records[kind]]
+        observations.sort(key=lambda record: record["time"])
+        cluster_statuses = [record for record in self.records["status"] if record["source"] == "cluster"]
+        for promise, records in [
+            ("P1: a probe is at least as new as every earlier report", self.records["probe"]),
+            ("P1: the cluster's status never goes back", cluster_statuses),
+        ]:
+            earlier = observations if records is not cluster_statuses else cluster_statuses
+            newest, index = earlier[0] | {"step": 0, "epoch": 0}, 0
+            for record in sorted(records, key=lambda record: record["start_time"]):
+                while index < len(earlier) and earlier[index]["time"] < record["start_time"]:
+                    newest, index = max(newest, earlier[index], key=lambda r: (r["step"], r["epoch"])), index + 1
+                evidence = [{k: v for k, v in r.items() if k not in ("values", "stages")} for r in (newest, record)]
+                is_met = record["step"] >= newest["step"] and record["epoch"] >= newest["epoch"]
+                self.require_condition(promise, is_met, evidence)
+        positions = {(record["step"], record["epoch"]) for record in observations}
+        positions |= {tuple(version) for answer in self.records["answer"] for version in answer["versions"]}
+        for pair in itertools.pairwise(sorted(positions)):
+            self.require_condition("P1: all reported versions form one history", pair[0][1] <= pair[1][1], pair)
+
+    def check_probes(self) -> None:
+        by_version: dict[tuple[int, int], Record] = {}
+        by_step: dict[int, Record] = {}
+        for probe in self.records["probe"]:
+            version = probe["step"], probe["epoch"]
+            if (first := by_version.setdefault(version, probe)) is not probe:
+                is_met = first["values"] == probe["values"]
+                self.require_condition("P1: probes of one version are bit-identical", is_met, version)
+            if (first := by_step.setdefault(probe["step"], probe))["epoch"] != probe["epoch"]:
+                difference = np.subtract(first["values"], probe["values"])
+                self.require_close("P1: probes of one step agree across epochs", difference, TOLERANCE, version)
+
+    def check_losses(self) -> None:
+        """A tensor of another epoch, or a lost or repeated microbatch, takes the run off the reference's curve."""
+        expected = {record["step"]: record["loss"] for record in self.records["reference"]}
+        for step in read_lines(self.directory / "cluster/steps.jsonl"):
+            if step["step"] in expected and step["loss"] is not None:
+                difference = np.array(step["loss"] - expected[step["step"]])
+                self.require_close("P2: the loss follows the reference", difference, LOSS_TOLERANCE, step)
+
+    def check_confinement(self) -> None:
+        assignments = [pair for status in self.records["status"] for pair in status["stages"].items()]
+        assignments += [(export["identity"], export["stage_index"]) for export in self.records["export"]]
+        stage_indices: dict[str, int] = {}
+        for identity, stage_index in assignments:
+            is_met = stage_indices.setdefault(identity, stage_index) == stage_index
+            self.require_condition("P3: an identity has one stage", is_met, identity)
+
+    def check_exports(self) -> dict[int, list[dict[str, Array]]]:
+        """Return a whole model, from one epoch, for each step that has one."""
+        versions: dict[tuple[int, int], dict[int, Record]] = defaultdict(dict)
+        for export in self.records["export"]:
+            first = versions[export["step"], export["epoch"]].setdefault(export["stage_index"], export)
+            if first["identity"] != export["identity"]:
+                is_met = first["digest"] == export["digest"]
+                self.require_condition("P1: replicas export the same bytes", is_met, (first, export))
+        models: dict[int, list[dict[str, Array]]] = {}
+        tokens = list(b"The stages of two epochs")
+        for (step, epoch), exports in versions.items():
+            if len(exports) < MODEL["stage_count"]:
+                continue
+            stages = [read_stage(self.directory / "exports" / exports[index]["digest"]) for index in sorted(exports)]
+            if (first_stages := models.setdefault(step, stages)) is not stages:
+                expected = evaluate_model(first_stages, tokens)
+                difference = evaluate_model(stages, tokens) - expected
+                self.require_close("rotation keeps the exported function", difference, TOLERANCE, (step, epoch))
+                for index in range(1, len(stages)):
+                    error = np.abs(evaluate_model(first_stages[:index] + stages[index:], tokens) - expected).max()
+                    self.require_condition("stages of two epochs do not fit", error > 0.1, (step, epoch, index))
+        return models
+
+    def check_answers(self, models: dict[int, list[dict[str, Array]]]) -> None:
+        first_answers: dict[str, Record] = {}
+        for answer in self.records["answer"]:
+            request, tokens = answer["request"], answer["tokens"]
+            if answer["finish_reason"]:
+                usage = answer["usage"] or {"completion_tokens": len(tokens)}
+                is_met = len(tokens) == request["max_tokens"] == usage["completion_tokens"]
+                self.require_condition("a finished answer is whole", is_met, answer)
+            elif answer["status"] == 200:
+                self.require_condition("an unfinished stream ends in an error", answer["error"], answer)
+            elif answer["status"]:
+                is_met = (answer["status"], answer["error"]["code"]) == (429, "insufficient_quota")
+                is_met = is_met and answer["member"] == "quota"
+                is_met |= answer["status"] in (429, 503) and answer["has_retry_after"]
+                self.require_condition("a refusal is a documented one", is_met, answer)
+            if not tokens:
+                continue
+            self.require_condition("P4: an answer names one version", len(answer["versions"]) == 1, answer)
+            key = json.dumps([answer["versions"], request["prompt"], request["temperature"], request["seed"]])
+            if (first := first_answers.setdefault(key, answer)) is not answer:
+                pairs = [zip(r["tokens"], r["log_probabilities"], strict=True) for r in (first, answer)]
+                is_met = all(left == right for left, right in zip(*pairs, strict=False))
+                self.require_condition("P4: one request and version give the same bits", is_met, (first, answer))
+            if stages := models.get(answer["versions"][0][0]):
+                prompt = list(request["prompt"].encode())
+                rows = evaluate_model(stages, prompt + tokens[:-1])[len(prompt) - 1 :]
+                expected = rows[np.arange(len(tokens)), tokens]
+                difference = expected - answer["log_probabilities"]
+                self.require_close("P4: an answer equals NumPy on the exported step", difference, TOLERANCE, answer)
+                if request["temperature"] == 0:
+                    self.require_close("P4: a greedy token is the best", rows.max(-1) - expected, TOLERANCE, answer)
+
+    def check_usage(self) -> None:
+        """A finished request is charged once. One whose connection broke may be; any other is not."""
+        for usage in self.records["usage"]:
+            for account in usage["members"]:
+                answers = [answer for answer in self.records["answer"] if answer["member"] == account["member"]]
+                finished = {a["request_id"]: a["request"] for a in answers if a["finish_reason"]}
+                broken = {a["request_id"]: a["request"] for a in answers if a["is_broken"]}
+                bounds = [
+                    sum(len(request["prompt"]) + request["max_tokens"] for request in requests.values())
+                    for requests in (finished, finished | broken)
+                ]
+                token_count = account["prompt_tokens"] + account["completion_tokens"]
+                kind = "equals the clients' record" if bounds[0] == bounds[1] else "is within the clients' bounds"
+                self.require_condition(f"usage {kind}", bounds[0] <= token_count <= bounds[1], (bounds, account))
+                amount = account["prompt_tokens"] + 4 * account["completion_tokens"]
+                self.require_condition("a charge follows the prices", account["charged_amount"] == amount, account)
+                self.require_condition("no reservation remains", account["reserved_tokens"] == 0, account)
+                if account["member"] == "quota":
+                    self.require_condition("a quota is never exceeded", token_count <= QUOTA_TOKENS, account)
+
+    def check_record(self) -> bool:
+        """Print every promise with its evidence, and return whether all were kept."""
+        self.check_durability()
+        self.check_probes()
+        self.check_losses()
+        self.check_confinement()
+        self.check_answers(self.check_exports())
+        self.check_usage()
+        for record in self.records["expectation"]:
+            self.require_condition(record["expectation"], record["is_met"], record)
+            self.max_errors[record["expectation"]] = max(self.max_errors[record["expectation"]], record["seconds"])
+        print("records:", {kind: len(records) for kind, records in self.records.items()})
+        print("faults:", dict(Counter(record["name"] for record in self.records["fault"])))
+        outcomes = (answer["finish_reason"] or answer["status"] for answer in self.records["answer"])
+        print("answers by finish_reason or HTTP status:", dict(Counter(outcomes)))
+        print("last version:", max((record["step"], record["epoch"]) for record in self.records["status"]))
+        for promise, count in sorted(self.counts.items()):
+            maximum = f", maximum {self.max_errors[promise]:.2g}" if promise in self.max_errors else ""
+            violations = self.violations.get(promise, [])
+            print(f"{'VIOLATED' if violations else 'ok':8} {promise}: {len(violations)} of {count}{maximum}")
+            for evidence in violations[:3]:
+                print(f"         {str(evidence)[:700]}")
+        return not self.violations
