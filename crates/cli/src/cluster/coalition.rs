@@ -33,7 +33,7 @@ pub enum Strategy {
     Resident,
     /// All join at once, each leaves as soon as it has its stage, and all do so again.
     Rejoin,
-    /// One group joins and leaves in each epoch.
+    /// One group at a time joins and leaves, and the next one waits for a rotation.
     Cycle,
     /// Each group joins right after an honest replica has left a guarded stage.
     Vacancy,

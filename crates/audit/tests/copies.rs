@@ -1,0 +1,67 @@
+//! Alignment and fitting on a small trained model, with square and with narrow boundaries.
+
+use shapeshift_audit::{Alignment, Benchmark, GapFitter, Holdings, Pipeline, stitch_stages};
+use shapeshift_data::Dataset;
+use shapeshift_model::{ModelConfig, Seed, rotate_stages};
+use shapeshift_node::Record;
+use shapeshift_protocol::RunConfig;
+use shapeshift_protocol::version::Position;
+
+fn train_model(boundary_width: Option<usize>) -> (ModelConfig, Benchmark, Pipeline) {
+    let (stage_count, width, ffn_width, head_count, sequence_length) = (5, 16, 32, 2, 16);
+    let shape = ModelConfig { stage_count, width, ffn_width, head_count, sequence_length, ..ModelConfig::default() };
+    let mut config = RunConfig { model: ModelConfig { boundary_width, ..shape }, ..RunConfig::default() };
+    (config.training.steps, config.training.batch_tokens) = (60, 256);
+    let text = b"the quick brown fox jumps over the lazy dog, and then the dog jumps over the fox. ";
+    let repeat_text = |token_count| text.iter().copied().map(u32::from).cycle().take(token_count).collect();
+    let dataset = Dataset::from_tokens(repeat_text(20_000), repeat_text(1000));
+    let benchmark = Benchmark::new(config.clone(), dataset, 0).unwrap();
+    let served = benchmark.train_model().unwrap();
+    (config.model, benchmark, served)
+}
+
+/// Records, for each of `stage_indices`, the versions of epochs `stage_index` and `stage_index + 1`.
+fn record_stages(config: &ModelConfig, served: &Pipeline, stage_indices: &[usize]) -> Holdings {
+    let mut holdings = Holdings::new(config);
+    for &stage_index in stage_indices {
+        let create_record = |epoch: u64| {
+            let stages = rotate_stages(served, &Seed::derive_stage_seed(epoch, 0), false);
+            let values = stages[stage_index].get_weights().as_slice().to_vec();
+            Record::Weights { position: Position { step: 0, epoch }, values }
+        };
+        let records = [0, 1].map(|offset| create_record(stage_index as u64 + offset));
+        holdings.add_recording(stage_index, records.into()).unwrap();
+    }
+    holdings
+}
+
+#[test]
+fn two_versions_align_stages_that_no_other_recording_connects() {
+    for boundary_width in [None, Some(12)] {
+        let (config, benchmark, served) = train_model(boundary_width);
+        let holdings = record_stages(&config, &served, &[0, 1, 2, 3, 4]);
+        assert_eq!(holdings.count_epoch_stages(), 2);
+        let served_loss = benchmark.compute_loss(&served).unwrap();
+        for alignment in Alignment::ALL {
+            let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), alignment).unwrap();
+            let loss = benchmark.compute_loss(&copy).unwrap();
+            let is_recovered = (loss - served_loss).abs() < 1e-3;
+            assert_eq!(is_recovered, alignment == Alignment::TwoVersions, "{alignment:?}: {loss}, not {served_loss}");
+        }
+    }
+}
+
+#[test]
+fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
+    for boundary_width in [None, Some(12)] {
+        let (config, benchmark, served) = train_model(boundary_width);
+        for held_stages in [[2, 3, 4], [0, 3, 4], [0, 1, 2]] {
+            let holdings = record_stages(&config, &served, &held_stages);
+            let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::Direct).unwrap();
+            let fitter = GapFitter::new(&benchmark, &served, copy.clone(), &holdings.list_stages()).unwrap();
+            let copies = [&copy, fitter.get_skipping_copy(), &fitter.fit_gaps(40).unwrap()];
+            let [direct, skipping, fitted] = copies.map(|copy| benchmark.compute_loss(copy).unwrap());
+            assert!(fitted < skipping && fitted < 0.5 * direct, "{held_stages:?}: {direct}, {skipping}, {fitted}");
+        }
+    }
+}
