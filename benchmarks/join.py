@@ -41,12 +41,12 @@ def get_download_fraction(directory: Path) -> float:
 
 def measure_join(cluster: RunningCluster, name: str, is_disturbed: bool) -> None:
     directory = cluster.output_directory / name
-    prepare_joiner(cluster, directory)
-    sources = [node for node in cluster.read_nodes() if node["stage_index"] == STAGE_INDEX]
     # Starting in the middle of a step puts a save and a rotation into the download.
     step_count = len(cluster.read_steps())
     cluster.wait_until(lambda: len(cluster.read_steps()) > step_count)
     time.sleep(cluster.read_steps()[-1]["interval_seconds"] / 2)
+    prepare_joiner(cluster, directory)
+    sources = [node for node in cluster.read_nodes() if node["stage_index"] == STAGE_INDEX]
     start_time, wire_bytes = time.time(), 0
     process = cluster.spawn_process("node", "--data-dir", directory)
     if is_disturbed:
