@@ -123,6 +123,12 @@ impl Consensus {
         self.status.borrow().clone()
     }
 
+    /// Returns whether `peer` is a committed voter, or a voter whose answer to the inquiry is outstanding.
+    pub fn is_known_voter(&self, peer: &PeerId) -> bool {
+        let status = self.status.borrow();
+        status.voters.contains(peer) || status.awaited_peers.contains(peer)
+    }
+
     fn queue_input(&self, input: Input) {
         if self.inputs.try_send(input).is_err() {
             tracing::debug!(capacity = INPUT_QUEUE_CAPACITY, "dropped a consensus input: the queue is full or closed");

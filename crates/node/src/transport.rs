@@ -68,8 +68,9 @@ impl Transport {
             let peer = PublicKey(message.peer);
             match (message.bytes.first(), self.stage_zero_routes.get()) {
                 (Some(&CONSENSUS_TAG), Some(routes)) => {
-                    if let Some(consensus) =
-                        routes.consensus.borrow().upgrade().filter(|_| routes.peers.borrow().contains(&peer))
+                    // After a power loss, this node's ledger may predate a voter that its consensus log names.
+                    if let Some(consensus) = routes.consensus.borrow().upgrade()
+                        && (routes.peers.borrow().contains(&peer) || consensus.is_known_voter(&peer.0))
                     {
                         consensus.handle_message(peer.0, message.bytes.slice(1..));
                     }

@@ -59,6 +59,15 @@ impl Command {
             _ => false,
         }
     }
+
+    /// Whether this changes the voters or their addresses, which a node needs to find a coordinator after a restart.
+    pub(crate) fn changes_voters(&self, ledger: &Ledger) -> bool {
+        match self {
+            Self::Register(registration) => ledger.get_member_stage(registration.member_id) == Some(0),
+            Self::SetReplicas { stage_index, .. } => *stage_index == 0,
+            _ => false,
+        }
+    }
 }
 
 /// A process's signed claim to an identity.

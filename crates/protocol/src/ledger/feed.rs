@@ -125,8 +125,9 @@ impl LedgerFeed {
         } else if self.stored_entry_count > MAX_STORED_ENTRY_COUNT {
             self.store_snapshot(environment);
         } else {
-            // A sync must not delay the writes that a commit waits for.
-            let sync = sync && environment.get_storage_backlog() == 0;
+            // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
+            let sync = (sync && environment.get_storage_backlog() == 0)
+                || results.iter().any(|(command, result)| result.is_ok() && command.changes_voters(&self.ledger));
             let record = encode_versioned(&StoredRecord::Entry(entry.clone())).into();
             environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync });
         }
