@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use shapeshift_protocol::Event;
+use shapeshift_protocol::ledger::LEDGER_LOG_NAME;
 
 use crate::harness::{NodeEntry, Workspace, copy_directory, snapshot_directory, wait_for, wait_until};
 use crate::outages::ENDLESS_RUN;
@@ -58,6 +59,24 @@ fn recovers_from_a_flipped_bit_in_every_file() {
         }
     };
     check_recovery(|_| {}, flip_bits);
+}
+
+#[test]
+fn elects_a_coordinator_when_the_stored_ledgers_predate_a_voter() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --replicas 4"));
+    local.wait_for_step(3);
+    workspace.wait_for_progress("cluster");
+    let mut voters = workspace.read_stage_nodes(0);
+    voters.sort_by(|first, second| first.data_dir.cmp(&second.data_dir));
+    voters.iter().for_each(NodeEntry::kill_process);
+    // The two remaining first voters restart from the genesis, and need the fourth voter for a majority.
+    for node in &voters[1..3] {
+        std::fs::remove_file(Path::new(&node.data_dir).join("state").join(LEDGER_LOG_NAME)).unwrap();
+    }
+    let _processes: Vec<_> = voters[1..].iter().map(|node| workspace.restart_node(node)).collect();
+    workspace.wait_for_progress(&voters[1].data_dir);
+    workspace.check_history();
 }
 
 #[test]
