@@ -20,16 +20,18 @@ which fine-tuning from random weights has to find through 23 stages. Rotation ca
 The 32% comes from a first version that searched fine-tuning alone to its end. That search is the slowest, so it now
 runs last and stops at the best share so far.
 
-## The default stays at 9 of 32
+## The default moves from 9 to 28 of 32
 
 | Guarded stages, with the last | 5 | 9 | 17 | 21 | 25 | 28 | 31 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Share | 15% | 19% | 39% | 56% | 79% | 84% | 89% |
 
-A default of 28 would meet the goal against these methods. It was not adopted, so **the goal is missed at the default**:
+The design's first guess was 9, from fine-tuning alone (94%); fitting to activations brought that down to 19%. Keeping
+the model is the collective's reason to exist, so the default is now the smallest set that meets the goal. What speaks
+against it:
 
 - Open invitations would fill 4 of 32 stages, and nearly every volunteer would need a majority of founders.
-- The more volunteers must be vetted, the weaker vetting is likely to be, and at the default four vetted identities
+- The more volunteers must be vetted, the weaker vetting is likely to be, and with 9 guarded stages four vetted identities
   lowered the share to 6%. Vetted coalitions against 28 guarded stages were not measured.
 - The margin is 4 points on one seed of a reduced model, and it rests on a weak method: with 20 or more leading stages
   missing, the smallest fitting budget was always the best, and left a loss of 2.8 to 3.9.

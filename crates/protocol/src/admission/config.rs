@@ -9,7 +9,8 @@ pub const MINIMUM_VOTER_COUNT: usize = 3;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PlacementConfig {
-    /// Number of leading stages that only vetted identities receive. `None` is a quarter of the stages, rounded up.
+    /// Number of leading stages that only vetted identities receive. `None` is 27/32 of the stages, the
+    /// smallest measured set that meets the audit's goal, but leaves one stage open if there are at least three.
     pub guarded_stage_count: Option<usize>,
     /// Whether only vetted identities receive the last stage.
     pub guard_last_stage: bool,
@@ -79,7 +80,7 @@ impl PlacementConfig {
     }
 
     fn get_leading_guarded_count(&self, stage_count: usize) -> usize {
-        self.guarded_stage_count.unwrap_or(stage_count.div_ceil(4))
+        self.guarded_stage_count.unwrap_or((stage_count * 27 / 32).min(stage_count.saturating_sub(2)).max(1))
     }
 
     /// Returns whether only vetted identities receive `stage_index`.
