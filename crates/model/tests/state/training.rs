@@ -1,7 +1,8 @@
 //! Convergence of the optimizer, with and without a cluster's numerical effects.
 
 use shapeshift_model::{
-    ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed, rotate_stages,
+    ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed, TrainingPrecision,
+    rotate_stages,
 };
 
 use crate::fixtures::{
@@ -25,7 +26,8 @@ fn follow_same_curve_with_rotation() {
 #[test]
 fn take_same_steps_after_rotation() {
     for config in list_configs() {
-        let mut stages = train_stages(&config, 0);
+        // bf16 passes round differently in each basis and only on some CPUs, which is not what this test measures.
+        let mut stages = train_stages(&ModelConfig { training_precision: TrainingPrecision::F32, ..config.clone() }, 0);
         for round in 0..10 {
             let rotated = rotate_stages(&stages, &Seed::derive_stage_seed(round, 0), false);
             let mut trainers = [stages, rotated].map(|stages| {
