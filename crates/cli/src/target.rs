@@ -45,7 +45,12 @@ pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBu
     let (first_voters, others) =
         directories.split_at(directories.len().min(shapeshift_protocol::admission::MINIMUM_VOTER_COUNT));
     let mut replies = query_nodes(first_voters).await;
-    if !replies.iter().any(|(_, reply)| reply.status.is_coordinator) {
+    // A coordinator that was paused or cut off still claims the role, so every first voter must confirm it.
+    let is_confirmed = |claimant: &NodeStatus| {
+        let confirmations = replies.iter().filter(|(_, reply)| reply.status.coordinator == Some(claimant.identity));
+        claimant.status.is_coordinator && confirmations.count() == first_voters.len()
+    };
+    if !replies.iter().any(|(_, reply)| is_confirmed(reply)) {
         replies.extend(query_nodes(others).await);
     }
     let best = replies.into_iter().max_by_key(|(_, reply)| (rank_role(reply), reply.status.ledger_index));
