@@ -11,11 +11,16 @@ use crate::fixtures::{
 
 #[test]
 fn follow_same_curve_with_rotation() {
-    // A narrow boundary amplifies any rounding difference over 30 steps; the next test covers it.
-    for config in list_configs().into_iter().filter(|config| config.boundary_width.is_none()) {
+    for config in list_configs() {
         let (_, expected) = train_model(&config, ClusterEmulation::default(), 30);
         let (_, actual) = train_model(&config, ClusterEmulation { rotation_step_count: 2, ..Default::default() }, 30);
-        assert!(expected[29] < 0.5 * expected[0], "loss falls from {} only to {}", expected[0], expected[29]);
+        for losses in [&expected, &actual] {
+            assert!(losses[29] < 0.5 * losses[0], "loss falls from {} only to {}, {config:?}", losses[0], losses[29]);
+        }
+        // A narrow boundary amplifies rounding differences to 8% over 30 steps; the next test bounds three steps.
+        if config.boundary_width.is_some() {
+            continue;
+        }
         // Rounding the momentum to bf16 in another basis is the only difference.
         for (step, (actual, expected)) in actual.iter().zip(expected).enumerate() {
             assert!((actual / expected - 1.0).abs() < 0.005, "step {step}: {actual} against {expected}, {config:?}");

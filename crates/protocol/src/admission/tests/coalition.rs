@@ -11,7 +11,7 @@ use super::run::create_config;
 use crate::admission::draw::Candidate;
 use crate::admission::{AdmissionCommand, InvitationTerms, Standing};
 use crate::genesis::Contact;
-use crate::ledger::MemberId;
+use crate::ledger::{Command, MemberId};
 use crate::{Ledger, PublicKey};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -152,4 +152,22 @@ fn one_voter_with_a_false_clock_cannot_admit_an_expired_invitation() {
         [0, 101],
     );
     assert_eq!(driver.ledger.find_member_id(&key), None);
+}
+
+#[test]
+fn stage_zero_keeps_its_replicas_until_the_voters_have_signed_the_change() {
+    let mut driver = LedgerDriver::form(create_config(4, 5), 4);
+    let original = driver.ledger.replicas[0].clone();
+    let leavers = BTreeSet::from([*original.last().unwrap()]);
+    let replicas = &original - &leavers;
+    // The second command repeats the proposal, which must not stand in for the signatures.
+    for _ in 0..2 {
+        let (position, ledger_index) = (driver.ledger.get_saved_position(), driver.ledger.index);
+        let (replicas, holders) = (replicas.clone(), replicas.clone());
+        let command = Command::SetReplicas { stage_index: 0, replicas, position, holders, ledger_index };
+        driver.commit_commands(vec![command]);
+        assert_eq!(driver.ledger.replicas[0], original);
+    }
+    driver.update_replicas(&leavers);
+    assert_eq!(driver.ledger.replicas[0], replicas);
 }
