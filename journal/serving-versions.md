@@ -49,3 +49,11 @@ The virtual-time tests found two faults in the first version:
 Polling every replica of the next stage would add up to 40 connections a node at 20 replicas a stage, kept open by the
 periodic validation. Each node now has four candidates.
 
+After 150 s of idleness the first probe took 3.28 s instead of 1.7 s, because closed connections were reopened one stage
+after another. Nodes now connect to their candidates when a pin appears in the ledger, all stages at once, and the first
+probe took 1.80 s (one run each, on a shared machine).
+
+## A wrong test
+
+The fault test compared an answer of its first step with stages of another epoch, but did not wait for such an answer
+before it trained the next step. One run had none and failed. It now waits for ten answers first; no check changed.

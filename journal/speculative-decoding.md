@@ -43,3 +43,22 @@ Every hop stores and forwards the whole tree, so 64 rows of 512 bytes cost 2.6 m
 traversal. Under load, rows are the scarce resource: three drafts give 0.65 tokens a row, and 63 give 0.09. So the
 trees of a gateway share a budget of 6 MiB, which is 11 drafts each for 1,000 answers.
 
+A fixed budget assumes a 100 Mbit/s uplink and idle processors. The first runs of 1,000 requests had neither: traversals
+took 3 to 4 s, and during training 76 requests timed out before their first token. I made two changes together, and did
+not measure them apart: the budget shrinks while traversals take 1.5 times the fastest one, and receipts for
+established streams are combined over 200 ms.
+
+| 1,000 requests, no training | Cores obtained | Per token, p50 | p99 |
+| --- | --- | --- | --- |
+| Before | 7.4 | 0.84 s | 1.09 s |
+| Before | 5.2 | 1.11 s | 1.58 s |
+| After | 8.8 | 0.74 s | 0.97 s |
+| After | not recorded | 1.44 s | 1.83 s |
+| After | not recorded | 0.85 s | 1.14 s |
+| After, release build | 3.2 | 1.23 s | 1.52 s |
+| After, release build | 5.9 | 0.77 s | 0.93 s |
+
+The result follows the share of the machine that the 96 processes obtained, so these runs show no gain from the changes
+and no loss. I kept them because a slow uplink needs the first and the second removes messages. The network threads,
+which include the link emulator, used 2.5 to 3.5 times the processor time of the model; the gateway's event loop used
+under 0.2 cores. The goal of twice the unloaded p99 was missed, and needs a run on an idle machine.
