@@ -66,6 +66,8 @@ impl StageCost {
 pub(super) struct CostModel {
     pub stages: Vec<StageCost>,
     pub microbatch_count: usize,
+    /// Whether every stage has a measured compute time. Until then, concentrating work would look free.
+    pub has_compute_times: bool,
 }
 
 /// Discards values that no working machine reports, so that a bad report cannot poison the arithmetic.
@@ -134,7 +136,8 @@ impl CostModel {
             slack_seconds += round_trips.reduce(f64::min).unwrap_or(0.0);
             stage
         });
-        Self { stages: stages.collect(), microbatch_count: config.get_microbatch_count() as usize }
+        let has_compute_times = members.iter().all(|stage| stage.iter().any(|id| get_compute(id).is_some()));
+        Self { stages: stages.collect(), microbatch_count: config.get_microbatch_count() as usize, has_compute_times }
     }
 
     /// `plan` must name exactly the available replicas.

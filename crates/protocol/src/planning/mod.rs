@@ -101,6 +101,9 @@ fn choose_assignment(model: &CostModel, routing: Routing, rng: &mut impl Rng) ->
         return routes::assign_random_routes(model, rng);
     }
     let mut best = routes::assign_ranges(model, |_| 1.0);
+    if !model.has_compute_times {
+        return best;
+    }
     let mut best_seconds = model.predict_step_seconds(&best);
     let proportional = routes::assign_ranges(model, |replica| 1.0 / replica.get_service_seconds());
     for candidate in [proportional, routes::assign_fastest_routes(model)] {

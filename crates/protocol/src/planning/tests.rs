@@ -28,7 +28,7 @@ fn create_model(
         });
         StageCost { replicas: replicas.collect(), slack_seconds: 0.02 * stage_index as f64 }
     });
-    CostModel { stages: stages.collect(), microbatch_count: 512 }
+    CostModel { stages: stages.collect(), microbatch_count: 512, has_compute_times: true }
 }
 
 fn choose(model: &CostModel, routing: Routing) -> Assignment {
@@ -40,6 +40,15 @@ fn keep_straight_equal_lanes_on_uniform_links() {
     let assignment = choose(&create_model(8, 4, |_| (0, 100.0, 1.0)), Routing::Measured);
     let expected: Vec<_> = (0..512).map(|index| index / 128).collect();
     assert!(assignment.iter().all(|owners| *owners == expected));
+}
+
+#[test]
+fn split_equally_until_compute_times_are_measured() {
+    let model = CostModel {
+        has_compute_times: false,
+        ..create_model(8, 4, |index| (index as u8, [200.0, 10.0][index % 2], 0.1))
+    };
+    assert_eq!(choose(&model, Routing::Measured), routes::assign_ranges(&model, |_| 1.0));
 }
 
 #[test]
