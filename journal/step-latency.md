@@ -1,0 +1,49 @@
+# Where a step's time goes
+
+Unless stated, figures are single runs of `local` on a quiet 32-vCPU AMD EPYC virtual machine (Zen 3, AVX2), with the
+`dict-gcide` corpus. One core takes 2.15 ms for one block and one microbatch of 128 tokens. No gain here was confirmed by
+three alternating runs.
+
+## peer: latency binds
+
+A median step of 3.09 s is 2.48 s of propagation, 0.24 s of queueing and serialization, 0.26 s of compute, 0.12 s of
+reduction and 0.01 s of update. The goal needs 3.01 s. Each forward hop adds 3.5 ms to the first microbatch and 6 ms to
+the last. Keeping 256 MiB of buffers a thread cut page faults by a third and did not shorten the step (3.06 s, 3.11 s).
+
+A reduction in one round for stage 0 was rejected by arithmetic: three copies of its gradient take 60 ms to upload, and
+save 40 ms of propagation. Overlapped steps were not built.
+
+## dorado: the shared cores bind
+
+A step's passes need 70 core-seconds at the speed of a lone core, and took about 130 with 640 processes on the machine.
+The goal of 33,000 tokens/s leaves 127 core-seconds for everything. The network threads' profile is flat.
+
+| Variant, 4 to 6 steps each | Later steps, s | CPU s a step | Context switches a step |
+| --- | --- | --- | --- |
+| Robust planner only | 10.9 | 323 | 1,590,000 |
+| Also 5 ms of `coalescing_delay` and a 256 MiB buffer pool | 9.1 | 268 | 1,290,000 |
+| Shared dataset, socket read on the timer, 64 MiB pool; no coalescing | 10.0 | 307 | 1,180,000 |
+| The same with 5 ms of coalescing (**kept**) | 7.9 | 231 | 860,000 |
+| The same with 2 sequences a microbatch | 7.9 | 229 | 820,000 |
+| 2 sequences, and compute threads at nice 0 instead of 5 | 7.2 | 212 | 680,000 |
+| 4 sequences and 10 ms of coalescing | 7.1 | 200 | 700,000 |
+
+The last two are not defaults: larger microbatches lengthen every hop when each node has its own core, and equal nice
+values let passes delay heartbeats.
+
+A slice of 4 stages x 20 replicas on an overloaded Zen 5 machine, two runs each, took 115 and 125 CPU seconds before the
+changes of the third row, and 90 and 93 after. Voluntary context switches fell from 480,000-529,000 to 323,000-333,000.
+Coalescing and larger microbatches made no clear difference there (85 to 91).
+
+## Causes that looked like slow compute
+
+- **The dataset.** `local` gave it only to the first three voters. They ran all of stage 0 while they uploaded 40 MB to
+  the other 17 replicas. The initial nodes now share one copy. A run on separate machines still starts this way, unless
+  the replicas of stage 0 are given `--dataset`.
+- **The first plan.** It knew round trips but no compute times, so concentrating work looked free. The first step of
+  `uneven` took 23 to 28 s, against 8.4 s on random routes. The split is now equal until compute times are measured.
+- **Measurement noise.** See [planning.md](planning.md).
+
+## Not measured
+
+The cost of rotation and of periodic validation, and the cost of churn apart from the rest of `uneven`.
