@@ -11,7 +11,7 @@ static ALLOCATOR: Cap<System> = Cap::new(System, 1 << 30);
 
 #[test]
 fn survive_invalid_messages_and_records() {
-    let (message_count, failed_seeds) = simulate_invalid_input(0..150, Options::default());
+    let (message_count, failed_seeds) = simulate_invalid_input(0..500, Options::default());
     assert_eq!(failed_seeds, [0; 0], "replay with the example `simulate --invalid-input --trace --first-seed N`");
     assert!(message_count > 50_000, "only {message_count} invalid messages were sent");
 }

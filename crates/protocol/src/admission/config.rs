@@ -114,3 +114,16 @@ impl PlacementConfig {
         ((stage_count as f64 * self.newcomer_stage_fraction) as usize).max(1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn guard_all_but_a_few_late_stages_by_default() {
+        let list_open_stages = |stage_count| -> Vec<usize> {
+            (0..stage_count).filter(|index| !PlacementConfig::default().is_guarded(*index, stage_count)).collect()
+        };
+        assert_eq!([2, 3, 4, 32].map(list_open_stages), [vec![], vec![1], vec![2], vec![27, 28, 29, 30]]);
+    }
+}

@@ -32,6 +32,8 @@ pub fn create_config(stage_count: usize, replica_count: usize) -> RunConfig {
     config.rotation.interval = Duration::from_secs(3600);
     config.membership.eviction_timeout = Duration::from_secs(4);
     config.placement.formation_size = replica_count;
+    // Many open stages are the harder case for the draw and for pacing.
+    config.placement.guarded_stage_count = Some(stage_count.div_ceil(4));
     config
 }
 
