@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use rustix::process::Signal;
-use serde_json::Value;
 use shapeshift_network::LinkConditions;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{NodeDirectory, NodeSettings};
@@ -134,10 +133,36 @@ fn moves_the_work_of_a_straggler_to_its_peers() {
         let settings = NodeSettings::read(&NodeDirectory(node.data_dir.clone().into())).unwrap();
         settings.supervision.unwrap().compute_slowdown > 1.0
     };
-    let node = workspace.read_nodes().into_iter().find(is_slow).unwrap();
-    let has_no_work = |member: &Value| member["identity"] == node.identity && member["microbatch_count"] == 0;
+    check_work_moves(&workspace, &workspace.read_nodes().into_iter().find(is_slow).unwrap());
+}
+
+#[test]
+fn moves_the_work_of_a_replica_that_returns_as_a_straggler() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(3);
+    let node = &workspace.read_stage_nodes(1)[0];
+    // So slow a node never catches up with a moving stage, and would never get work.
+    let submit_proposal =
+        |action: &str| drop(workspace.run_successfully(&format!("propose {action} --data-dir cluster")));
+    ["pause", "rotation-interval 1h"].into_iter().for_each(submit_proposal);
+    node.kill_process();
+    let directory = NodeDirectory(node.data_dir.clone().into());
+    let mut settings = NodeSettings::read(&directory).unwrap();
+    settings.supervision.as_mut().unwrap().compute_slowdown = 3000.0;
+    settings.write(&directory).unwrap();
+    let _process = workspace.restart_node(node);
+    workspace.wait_for_available_replica(&node.data_dir);
+    ["resume", "rotation-interval 500ms"].into_iter().for_each(submit_proposal);
+    check_work_moves(&workspace, node);
+}
+
+/// Waits for a plan in which the peers of `straggler` have all of its stage's work, and then for progress.
+fn check_work_moves(workspace: &Workspace, straggler: &NodeEntry) {
     workspace.wait_for_status("cluster", |status| {
-        status["stages"][node.stage_index.unwrap()]["members"].as_array().unwrap().iter().any(has_no_work)
+        let members = status["stages"][straggler.stage_index.unwrap()]["members"].as_array().unwrap();
+        let owners: Vec<_> = members.iter().filter(|member| member["microbatch_count"] != 0).collect();
+        !owners.is_empty() && owners.iter().all(|member| member["identity"] != straggler.identity)
     });
     workspace.wait_for_progress("cluster");
     workspace.check_history();

@@ -25,6 +25,7 @@ pub(super) struct Schedule {
     is_recovering: bool,
     /// The next rotation is due one interval after this.
     rotation_origin: Instant,
+    rotation_interval: Duration,
 }
 
 impl Schedule {
@@ -38,10 +39,15 @@ impl Schedule {
             abort_count: 0,
             is_recovering: false,
             rotation_origin: last_rotation_time,
+            rotation_interval: ledger.rotation_interval,
         }
     }
 
     pub fn observe_ledger(&mut self, ledger: &Ledger, now: Instant) {
+        // The error carried over from a long interval must not postpone the first rotation of a short one.
+        if std::mem::replace(&mut self.rotation_interval, ledger.rotation_interval) != ledger.rotation_interval {
+            self.rotation_origin = self.rotation_origin.min(now);
+        }
         if std::mem::replace(&mut self.attempt, ledger.attempt) != ledger.attempt {
             (self.progress_time, self.is_recovering) = (now, true);
             self.abort_count = self.abort_count.saturating_add(1);
