@@ -28,8 +28,17 @@ the full shape did not confirm that. For a wide, shallow model, `reduction_bits 
 and is worth checking against the reference.
 
 8/8/6 ended above the strictly coarser 8/6/6, so single `peer` runs can vary by about 2%, as much as the bound itself.
-The spread at 8/8/8 was not measured. If it proves too wide, try Muon 0.04 first: its reference loss is only 0.4% higher,
-and a lower rate should amplify perturbations less.
+So the spread at 8/8/8 was measured too, on the `peer` shape with four replicas and a rotation every 10 steps:
+
+| Muon rate | Seed 1: reference, emulated | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| **0.06** | 1.1852, 1.1827 | 1.1959, 1.1908 | 1.1744, 1.1708 |
+| 0.04 | 1.1892, 1.1894 | 1.1927, 1.1994 | 1.1793, 1.1744 |
+
+Every pair is within 0.6%, and the guess that a lower rate narrows the spread was not confirmed, so 0.06 stays. Two real
+`peer` clusters with seed 1 ended 1.4% and 1.7% above their one reference, which is more than any emulated pair. Their
+curve follows the reference's to 0.1% for four steps and then separates at a loss spike in step 6. Whether that is
+chance or a cost that the emulation lacks is open.
 
 ## Mean removal and entropy coding
 

@@ -31,4 +31,8 @@ When bf16 passes became the default, one seed in 400 missed the exact update by 
 simulated model now sets f32, as it sets uncompressed links, and the tolerance is unchanged. That bf16 rounding was the
 cause is an inference from the failure's absence in later runs.
 
+The model of consensus hid one bug that 128 real machines found: after a power loss, voters restarted with a ledger too
+old to name the newer voters, dropped their consensus messages and never elected a leader
+([separate-machines.md](separate-machines.md)).
+
 No seed has shown a lost save, a mixed epoch or a wrong answer.
