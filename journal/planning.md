@@ -38,3 +38,18 @@ replica more than half of its stage, and the dead bands already remove the weak 
 
 A wrong guess: the 6 s of forward compute in a `dorado` step were first blamed on this noise alone. Most of it remained
 afterwards, and came from the dataset; see [step-latency.md](step-latency.md).
+
+## Measured
+
+Single runs of `uneven`, 6 to 8 steps, on a quiet 32-vCPU Zen 3 virtual machine. `benchmarks/roofline.py` gives 2.58 s a
+step (25,400 tokens/s) at 4 ms a microbatch.
+
+| Plan | Steps 4 and later |
+| --- | --- |
+| Random routes | 6.5-7.4 s |
+| Measured, two runs | 5.4-6.2 s; 4.4-5.4 s |
+| Measured, with a `QUEUE_WEIGHT` of 0.3 instead of 0.01 | 4.6-4.9 s: within the spread, so not adopted |
+
+The gain is about 1.3 times, not the predicted 2. Two causes are likely, and neither was isolated. The model charges a
+route only its longest queue, while the search fills replicas of every stage to that limit, so real queues add up. A
+step also takes 85 to 90 CPU seconds, which is 2.8 s of the whole machine.

@@ -28,7 +28,10 @@ The goal of 33,000 tokens/s leaves 127 core-seconds for everything. The network 
 | 2 sequences, and compute threads at nice 0 instead of 5 | 7.2 | 212 | 680,000 |
 | 4 sequences and 10 ms of coalescing | 7.1 | 200 | 700,000 |
 
-The last two are not defaults: larger microbatches lengthen every hop when each node has its own core, and equal nice
+A later run of the kept variant took 9.8 s and 297 CPU seconds a step, so these differences may all be noise. That run
+followed an interrupted one, whose processes may have disturbed it.
+
+The last two rows are not defaults: larger microbatches lengthen every hop when each node has its own core, and equal nice
 values let passes delay heartbeats.
 
 A slice of 4 stages x 20 replicas on an overloaded Zen 5 machine, two runs each, took 115 and 125 CPU seconds before the
@@ -41,7 +44,8 @@ Coalescing and larger microbatches made no clear difference there (85 to 91).
   the other 17 replicas. The initial nodes now share one copy. A run on separate machines still starts this way, unless
   the replicas of stage 0 are given `--dataset`.
 - **The first plan.** It knew round trips but no compute times, so concentrating work looked free. The first step of
-  `uneven` took 23 to 28 s, against 8.4 s on random routes. The split is now equal until compute times are measured.
+  `uneven` took 23 to 28 s, against 8.4 s on random routes. The split is now equal until compute times are measured,
+  and the first step takes 9 to 10 s.
 - **Measurement noise.** See [planning.md](planning.md).
 
 ## Not measured
