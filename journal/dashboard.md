@@ -20,4 +20,5 @@ step count. They restart with that node. The page polls once a second: at 192 no
 | the same | Four live replicas of stages 16 and 18 were marked unavailable. | A failure detector problem, not the dashboard's. |
 
 The grid at 32 x 20 was checked with generated data and with a real cluster during formation. Limited to 6 cores of a
-shared machine, 640 processes did not finish joining in about 3 minutes, in two attempts.
+shared machine, 640 processes did not finish joining in about 3 minutes, in two attempts. With the whole machine they
+formed and trained within a minute, and the grid read well both healthy and with stage 17 killed.
