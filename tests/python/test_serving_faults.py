@@ -110,6 +110,11 @@ class FaultInjector:
         self.history.stages_by_step[step] = self.export_stages(step)[1]
         self.history.usage_reports.append(self.cluster.run_json_command("usage", "--json"))
         self.wait_for_completions()
+        # New requests use an older version until a pin is free, so wait until `step` is served before saving another.
+        self.cluster.wait_until(
+            f"an answer from step {step}",
+            lambda: any(answer.tokens and get_step(answer) == step for answer in self.history.list_attempts()),
+        )
 
     def wait_for_completions(self) -> None:
         completions = self.history.completions["busy"]
