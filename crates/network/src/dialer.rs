@@ -1,12 +1,14 @@
-//! Establishes outbound and inbound connections.
+//! Establishes outbound connections.
 
 use std::{
+    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use iroh::{EndpointAddr, EndpointId};
-use tokio::{sync::Semaphore, time};
+use iroh::{EndpointAddr, EndpointId, TransportAddr};
+use parking_lot::Mutex;
+use tokio::time;
 
 use crate::{PeerId, address, endpoint::ALPN, network::Shared};
 
@@ -24,8 +26,35 @@ const ATTEMPT_TIMEOUTS: [Duration; 5] = [
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a connection is established or refused. It limits the rate of dials to a peer that closes them.
 const REDIAL_DELAY: Duration = Duration::from_millis(500);
-const MAX_INBOUND_HANDSHAKE_COUNT: usize = 1024;
-const INBOUND_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The number of dials in progress to each address.
+#[derive(Default)]
+pub(crate) struct DialedAddresses(Mutex<HashMap<TransportAddr, usize>>);
+
+/// Removes one dial's addresses from [`DialedAddresses`] when it is dropped.
+struct DialGuard<'a>(&'a DialedAddresses, &'a [TransportAddr]);
+
+impl DialedAddresses {
+    pub fn contains(&self, address: &TransportAddr) -> bool {
+        self.0.lock().contains_key(address)
+    }
+
+    fn insert<'a>(&'a self, addresses: &'a [TransportAddr]) -> DialGuard<'a> {
+        addresses.iter().for_each(|address| *self.0.lock().entry(address.clone()).or_default() += 1);
+        DialGuard(self, addresses)
+    }
+}
+
+impl Drop for DialGuard<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.0.0.lock();
+        for address in self.1 {
+            if let Some(count) = counts.remove(address).filter(|count| *count > 1) {
+                counts.insert(address.clone(), count - 1);
+            }
+        }
+    }
+}
 
 /// Dials `id` for as long as the peer table needs a connection to it.
 pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId) {
@@ -48,8 +77,9 @@ pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId) {
 async fn attempt_connection(shared: &Arc<Shared>, id: PeerId, addresses: &[String], timeout: Duration) {
     let Ok(endpoint_id) = EndpointId::from_bytes(&id) else { return time::sleep(timeout).await };
     let addresses = address::resolve_transport_addresses(addresses, shared.emulator.is_some()).await;
-    match time::timeout(timeout, shared.endpoint.connect(EndpointAddr::from_parts(endpoint_id, addresses), ALPN)).await
-    {
+    let _guard = shared.dialed_addresses.insert(&addresses);
+    let target = EndpointAddr::from_parts(endpoint_id, addresses.iter().cloned());
+    match time::timeout(timeout, shared.endpoint.connect(target, ALPN)).await {
         Ok(Ok(connection)) => {
             shared.peers.add_session(shared, connection);
             time::sleep(REDIAL_DELAY).await;
@@ -59,25 +89,5 @@ async fn attempt_connection(shared: &Arc<Shared>, id: PeerId, addresses: &[Strin
             time::sleep(EXPECTED_DIAL_DURATION + 2 * POLL_INTERVAL).await;
         }
         Err(_) => tracing::debug!(peer = hex::encode(id), ?timeout, "dial timed out"),
-    }
-}
-
-/// Accepts connections until the endpoint closes.
-pub(crate) async fn accept_connections(shared: Arc<Shared>) {
-    let handshake_permits = Arc::new(Semaphore::new(MAX_INBOUND_HANDSHAKE_COUNT));
-    while let Some(incoming) = shared.endpoint.accept().await {
-        let Ok(permit) = handshake_permits.clone().try_acquire_owned() else {
-            incoming.ignore();
-            continue;
-        };
-        let task_shared = shared.clone();
-        shared.spawn_task(async move {
-            match time::timeout(INBOUND_HANDSHAKE_TIMEOUT, incoming).await {
-                Ok(Ok(connection)) => task_shared.peers.add_session(&task_shared, connection),
-                Ok(Err(error)) => tracing::debug!(%error, "inbound handshake failed"),
-                Err(_) => tracing::debug!("inbound handshake timed out"),
-            }
-            drop(permit);
-        });
     }
 }

@@ -4,6 +4,7 @@
 //! reliable per peer and [`Priority`] while a connection lasts; the caller retries across connections.
 //! `docs/network.md` describes the design.
 
+mod acceptor;
 mod address;
 mod config;
 mod congestion;

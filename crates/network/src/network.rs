@@ -19,10 +19,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     CongestionControl, Incoming, LinkConditions, LinkStatistics, NetworkConfig, NetworkError, PeerId, Priority,
-    Traffic,
+    Traffic, acceptor,
     address::{self, MAX_ADDRESS_COUNT},
     congestion::{self, UplinkEstimator},
-    dialer,
+    dialer::DialedAddresses,
     emulator::Emulator,
     endpoint,
     hello::Hello,
@@ -43,6 +43,7 @@ pub(crate) struct Shared {
     pub emulator: Option<Arc<Emulator>>,
     pub hello: Hello,
     pub peers: PeerTable,
+    pub dialed_addresses: DialedAddresses,
     pub scheduler: Scheduler,
     pub incoming: mpsc::Sender<Incoming>,
     pub receive_budgets: [Arc<Semaphore>; 4],
@@ -82,6 +83,7 @@ impl Network {
         let (incoming, receiver) = mpsc::channel(INCOMING_CHANNEL_CAPACITY);
         let shared = Arc::new(Shared {
             peers: PeerTable::new(*endpoint.id().as_bytes()),
+            dialed_addresses: DialedAddresses::default(),
             endpoint,
             emulator,
             hello: Hello::new(&config),
@@ -95,7 +97,7 @@ impl Network {
             runtime: tokio::runtime::Handle::current(),
             cancellation: CancellationToken::new(),
         });
-        shared.spawn_task(dialer::accept_connections(shared.clone()));
+        shared.spawn_task(acceptor::accept_connections(shared.clone()));
         tokio::spawn(run_maintenance(shared.clone()));
         let cancel_on_drop = Arc::new(shared.cancellation.clone().drop_guard());
         Ok((Self { shared, _cancel_on_drop: cancel_on_drop }, receiver))

@@ -18,7 +18,10 @@ use crate::{
 };
 
 const MAX_PEER_COUNT: usize = 16_384;
-const MAX_CONNECTION_COUNT: usize = 2048;
+/// From this count on, inbound connections are refused.
+const MAX_CONNECTION_COUNT: usize = 4096;
+/// The same for peers without a known address, so that applicants cannot lock out members.
+const MAX_CONNECTION_COUNT_FOR_STRANGERS: usize = 2048;
 const MAX_SESSIONS_PER_PEER: usize = 4;
 /// Without a responsive connection, queued messages and requests to connect expire after this long.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -198,8 +201,10 @@ impl PeerTable {
     pub fn add_session(&self, shared: &Arc<Shared>, connection: Connection) {
         let session = Session::new(connection);
         let mut state = self.state.lock();
+        let is_known = state.peers.get(&session.peer).is_some_and(|peer| !peer.addresses.is_empty());
+        let max_count = if is_known { MAX_CONNECTION_COUNT } else { MAX_CONNECTION_COUNT_FOR_STRANGERS };
         // Outbound connections are exempt, so that inbound ones cannot isolate this node.
-        if state.connection_count >= MAX_CONNECTION_COUNT && session.connection.side().is_server() {
+        if state.connection_count >= max_count && session.connection.side().is_server() {
             return session.close("too many connections");
         }
         let Some(peer) = state.activate_peer(session.peer) else { return session.close("too many peers") };
