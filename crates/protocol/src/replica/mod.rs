@@ -20,12 +20,13 @@ mod step;
 mod step_message;
 mod trainer;
 mod transfer;
+mod warm_up;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_data::Dataset;
-use shapeshift_model::StageState;
+use shapeshift_model::{ModelError, StageState};
 
 use self::catch_up::CatchUp;
 use self::chain::{Chain, Derived};
@@ -52,6 +53,7 @@ pub(crate) enum ReplicaJobResult {
     Derived(Box<Derived>),
     Encoded(EncodedVersion),
     Pinned(PinnedSnapshot),
+    WarmedUp(Result<(), ModelError>),
 }
 
 pub(crate) struct Replica {
@@ -63,6 +65,7 @@ pub(crate) struct Replica {
     catch_up: CatchUp,
     link_survey: LinkSurvey,
     is_current: bool,
+    is_warmed_up: bool,
     /// The report has changed in a way that a commit may be waiting for.
     has_news: bool,
 }
@@ -78,6 +81,7 @@ impl Replica {
             catch_up: CatchUp::new(&contents),
             link_survey: LinkSurvey::default(),
             is_current: false,
+            is_warmed_up: false,
             has_news: false,
         }
     }
@@ -165,6 +169,9 @@ impl Replica {
             }
             ReplicaJobResult::Encoded(encoded) => self.persistence.write_version(context, encoded),
             ReplicaJobResult::Pinned(snapshot) => self.source.finish_pin(context, snapshot),
+            ReplicaJobResult::WarmedUp(result) => {
+                return result.unwrap_or_else(|error| context.reject_message(context.member_id, error));
+            }
         }
         self.advance(context);
     }
@@ -185,6 +192,11 @@ impl Replica {
             self.source.record_operation(record, operation);
         }
         self.source.release_expired(context);
+        let has_steps = context.ledger.get_saved_step() < context.ledger.get_last_scheduled_step();
+        if let Some(held) = self.chain.iter().next().filter(|_| has_steps && !self.is_warmed_up) {
+            self.is_warmed_up = true;
+            warm_up::submit_warm_up(context, held.state.clone());
+        }
         self.persistence.start_restoration(context, &mut self.chain);
         if !self.persistence.is_restoring() {
             self.seeds.advance_fold(context, &mut self.chain);
