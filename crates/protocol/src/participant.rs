@@ -306,6 +306,8 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         let mut recipients = self.group.get_followers(context);
         recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
+        // Consensus delivers the entry to voters. One that it misses pulls the entry after the lead's next heartbeat.
+        recipients.retain(|recipient| !context.ledger.replicas[0].contains(recipient));
         for recipient in recipients {
             context.send(recipient, Message::Feed(FeedMessage::Entries(vec![entry.clone()])));
         }

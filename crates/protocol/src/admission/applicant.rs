@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 
+use super::backoff::Backoff;
 use super::invitation::{InvitationError, InvitationToken, Redemption};
 use super::message::AdmissionMessage;
 use crate::context::Environment;
@@ -16,7 +17,10 @@ use crate::ledger::Ledger;
 use crate::status::Status;
 
 const INVITATION_FILE_NAME: &str = "invitation.log";
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The first timeout of a request to a contact. It covers a handshake, because the next contact costs another one.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1500);
+/// A voter announces the assignment unasked, so polling only replaces lost messages and failed voters.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(6);
 /// A source that is itself still joining does not answer, so the ledger request is repeated sooner.
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// After this many unanswered ledger requests the applicant asks the voter.
@@ -50,7 +54,8 @@ pub(crate) struct Applicant {
     /// The first one is being asked.
     contacts: VecDeque<PublicKey>,
     progress: Progress,
-    request_time: Instant,
+    request_deadline: Instant,
+    backoff: Backoff,
     is_request_answered: bool,
 }
 
@@ -62,7 +67,8 @@ impl Applicant {
             genesis: None,
             contacts: VecDeque::new(),
             progress: Progress::Unanswered,
-            request_time: environment.now,
+            request_deadline: environment.now,
+            backoff: Backoff::new(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
             is_request_answered: false,
         };
         applicant.add_contacts(environment, invitation.contacts.clone());
@@ -82,7 +88,8 @@ impl Applicant {
     }
 
     fn send_request(&mut self, environment: &mut Environment) {
-        (self.request_time, self.is_request_answered) = (environment.now, false);
+        self.request_deadline = environment.now + self.backoff.draw_delay(&mut environment.rng);
+        self.is_request_answered = false;
         let Some(mut peer) = self.contacts.front().copied() else { return };
         let message = match &mut self.progress {
             Progress::Fetching { sources, request_count } => {
@@ -93,6 +100,7 @@ impl Applicant {
                     return environment.send_to_peer(peer, AdmissionMessage::LedgerRequest.into());
                 }
                 *request_count += 1;
+                self.request_deadline = environment.now + LEDGER_POLL_INTERVAL;
                 AdmissionMessage::LedgerRequest
             }
             _ if self.genesis.is_none() => AdmissionMessage::IntroductionRequest,
@@ -105,21 +113,21 @@ impl Applicant {
     }
 
     pub fn handle_tick(&mut self, environment: &mut Environment) {
-        let elapsed = environment.now - self.request_time;
         match self.progress {
             Progress::Exited => {}
             Progress::Refused { error, deadline, .. } if environment.now >= deadline => {
                 self.exit(environment, ExitReason::Refused(error));
             }
-            Progress::Fetching { .. } if elapsed >= LEDGER_POLL_INTERVAL => self.send_request(environment),
-            _ if elapsed >= POLL_INTERVAL => {
+            _ if environment.now < self.request_deadline => {}
+            Progress::Fetching { .. } => self.send_request(environment),
+            _ => {
+                self.backoff.increase_delay();
                 // A voter that answers but cannot get the applicant into the ledger may be cut off from the others.
                 if !self.is_request_answered || matches!(self.progress, Progress::Queued { position: None }) {
                     self.select_next_contact();
                 }
                 self.send_request(environment);
             }
-            _ => {}
         }
     }
 

@@ -1,6 +1,5 @@
 //! A member's answers to applicants: introductions, join requests and copies of the ledger.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -18,6 +17,10 @@ const MAX_INTRODUCED_VOTER_COUNT: usize = 16;
 const LEDGER_FANOUT: usize = 4;
 /// A requester gets no second copy of the ledger within this time.
 const LEDGER_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// Within that time, further requests are ignored once the copies exceed this size. It is 16 Mbit/s.
+const MAX_RECENT_LEDGER_BYTES: usize = 4 << 20;
+/// A candidate is not proposed again within this time, because its entry may still be in flight.
+const ENQUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -25,7 +28,10 @@ pub(super) struct Intake {
     candidates: BTreeMap<PublicKey, Candidate>,
     /// Applicants that are told as soon as the ledger names them.
     applicants: BTreeSet<PublicKey>,
-    ledger_send_times: BTreeMap<MemberId, Instant>,
+    /// When the candidates of recent `Enqueue` commands were proposed.
+    proposal_times: BTreeMap<PublicKey, Instant>,
+    /// The time and size of each recent copy of the ledger.
+    ledger_copies: BTreeMap<MemberId, (Instant, usize)>,
 }
 
 impl Intake {
@@ -42,7 +48,9 @@ impl Intake {
         let is_member = context.ledger.find_member_id(&peer).is_some_and(|member_id| {
             context.ledger.admission.get_invitation(member_id).is_none_or(|recorded| recorded == redemption.terms)
         });
-        if !is_member && (context.stage_index != 0 || !context.is_registered()) {
+        // Before the first election a voter collects applicants, so that they need not ask again.
+        let is_current = context.is_registered() || context.ledger.index == 0;
+        if !is_member && (context.stage_index != 0 || !is_current) {
             return Self::send_introduction(context, peer);
         }
         let answer = self.admit_applicant(context, contact, redemption).unwrap_or_else(|error| {
@@ -77,7 +85,8 @@ impl Intake {
         if !terms.is_vetted && (is_fully_guarded || recorded_terms.is_some_and(|recorded| recorded.is_vetted)) {
             return Err(InvitationError::VettingRequired);
         }
-        if self.candidates.len() < MAX_CANDIDATE_COUNT && contact.has_bounded_addresses() {
+        let is_proposed = self.proposal_times.contains_key(&identity);
+        if !is_proposed && self.candidates.len() < MAX_CANDIDATE_COUNT && contact.has_bounded_addresses() {
             self.candidates.insert(identity, Candidate { contact, terms });
         }
         Ok(self.queue_applicant(identity, None))
@@ -92,16 +101,20 @@ impl Intake {
     }
 
     pub fn handle_ledger_request(&mut self, context: &mut Context, sender: MemberId) {
-        self.ledger_send_times.retain(|_, time| context.now - *time < LEDGER_RESEND_INTERVAL);
-        if let Entry::Vacant(entry) = self.ledger_send_times.entry(sender) {
-            entry.insert(context.now);
-            context.send(sender, AdmissionMessage::Ledger(context.ledger.to_bytes().into()).into());
+        self.ledger_copies.retain(|_, (time, _)| context.now - *time < LEDGER_RESEND_INTERVAL);
+        let recent_byte_count: usize = self.ledger_copies.values().map(|(_, byte_count)| byte_count).sum();
+        if recent_byte_count < MAX_RECENT_LEDGER_BYTES && !self.ledger_copies.contains_key(&sender) {
+            let bytes = context.ledger.to_bytes();
+            self.ledger_copies.insert(sender, (context.now, bytes.len()));
+            context.send(sender, AdmissionMessage::Ledger(bytes.into()).into());
         }
     }
 
     /// Proposes the applicants of the last tick as one command.
     pub fn handle_tick(&mut self, context: &mut Context) {
-        if !self.candidates.is_empty() {
+        self.proposal_times.retain(|_, time| context.now - *time < ENQUEUE_TIMEOUT);
+        if !self.candidates.is_empty() && context.is_registered() {
+            self.proposal_times.extend(self.candidates.keys().map(|identity| (*identity, context.now)));
             context.propose(
                 AdmissionCommand::Enqueue(std::mem::take(&mut self.candidates).into_values().collect()).into(),
             );

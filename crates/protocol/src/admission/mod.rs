@@ -5,6 +5,7 @@
 //! verifies in its send path. `docs/security.md` gives the threat model.
 
 mod applicant;
+mod backoff;
 mod certificate;
 mod command;
 mod config;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 
+use super::backoff::Backoff;
 use super::certificate::{Attestation, Certificate, CertificateError};
 use super::command::AdmissionCommand;
 use super::draw_voter::DrawVoter;
@@ -30,7 +31,8 @@ const CERTIFICATE_FILE_NAME: &str = "certificate.log";
 /// Proposals and requests can be lost. They are repeated at this interval until they have had their effect.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Issuing a certificate takes several round trips, and a second when a voter is down.
-const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_ATTESTATION_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ATTESTATION_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The duties of a member of stage 0.
 struct Voter {
@@ -54,7 +56,8 @@ pub(crate) struct AdmissionRole {
     certificate: Option<Certificate>,
     /// Peers that asked for the certificate before this node had it.
     certificate_requesters: BTreeSet<MemberId>,
-    attestation_request_time: Option<Instant>,
+    attestation_deadline: Option<Instant>,
+    attestation_backoff: Backoff,
     access_request_time: Option<Instant>,
     intake: Intake,
     voter: Option<Voter>,
@@ -91,7 +94,8 @@ impl AdmissionRole {
             certificate: stored
                 .filter(|certificate| context.accept_certificate(context.member_id, certificate).is_ok()),
             certificate_requesters: BTreeSet::new(),
-            attestation_request_time: None,
+            attestation_deadline: None,
+            attestation_backoff: Backoff::new(MIN_ATTESTATION_TIMEOUT, MAX_ATTESTATION_TIMEOUT),
             access_request_time: None,
             intake: Intake::default(),
             voter,
@@ -215,7 +219,7 @@ impl AdmissionRole {
         context.advance_gate();
         self.intake.handle_tick(context);
         if self.lacks_certificate(ledger, context.member_id)
-            && take_timeout(&mut self.attestation_request_time, now, ATTESTATION_TIMEOUT)
+            && self.attestation_deadline.is_none_or(|deadline| now >= deadline)
         {
             self.request_attestation(context);
         }
@@ -238,13 +242,16 @@ impl AdmissionRole {
         Some(AdmissionOutcome::InstallLedger(recovered.to_bytes().into()))
     }
 
-    /// Prefers a voter to which this node is already connected.
-    fn request_attestation(&self, context: &mut Context) {
+    /// The first request prefers a voter to which this node is already connected.
+    fn request_attestation(&mut self, context: &mut Context) {
         let ledger = context.ledger;
+        let deadline = context.now + self.attestation_backoff.draw_delay(&mut context.environment.rng);
+        let is_first_request = self.attestation_deadline.replace(deadline).is_none();
+        self.attestation_backoff.increase_delay();
         let voters = ledger.admission.get_voters().iter().filter_map(|voter| ledger.find_member_id(voter));
         let get_rank = |voter: &MemberId| {
             let is_connected = context.get_link(*voter).is_some_and(|link| link.unreachable_duration.is_zero());
-            (ledger.is_available(*voter), is_connected && !context.is_registered())
+            (ledger.is_available(*voter), is_connected && is_first_request)
         };
         let best_rank = voters.clone().map(|voter| get_rank(&voter)).max();
         let best_voters: Vec<_> = voters.filter(|voter| Some(get_rank(voter)) == best_rank).collect();

@@ -140,7 +140,7 @@ impl Coordinator {
         }
         entry.append(&mut commands);
         let registrations = std::mem::take(&mut self.registrations).into_values();
-        entry.extend(registrations.filter(|registration| registration.is_next(ledger)).map(Command::Register));
+        entry.extend(registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger)));
         // Consensus drops an oversized entry, and with it the save. Proposers repeat whatever does not fit.
         let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
         entry.extend(self.queued_commands.drain(..).filter(|command| {

@@ -20,6 +20,10 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// A new lead gives members this long to find it before it reports them as silent.
 const TAKEOVER_GRACE: Duration = Duration::from_millis(2000);
 const FIRST_LEAD_CANDIDATE_COUNT: usize = 3;
+/// A new lead delays its first report by this much for each further better member that it has not heard. Otherwise
+/// every member of a stage that is still connecting would dial the voters and subscribe to the coordinator.
+const DELAY_PER_UNHEARD_MEMBER: Duration = Duration::from_millis(500);
+const MAX_REPORT_DELAY: Duration = Duration::from_secs(6);
 const PEER_RETENTION: Duration = Duration::from_secs(60);
 
 struct Peer {
@@ -137,11 +141,27 @@ impl StageGroup {
         if self.heartbeat_time.is_none_or(|time| context.now - time >= HEARTBEAT_INTERVAL) {
             self.send_heartbeats(context);
         }
-        if let Some(mut lead) = self.lead.take() {
+        let may_report = self.lead.as_ref().is_some_and(|lead| self.may_report(context, lead));
+        if let Some(mut lead) = self.lead.take_if(|_| may_report) {
             let view = self.get_stage_view(context, lead.get_age(context.now));
             lead.advance(context, &view, self.coordinator);
             self.lead = Some(lead);
         }
+    }
+
+    fn may_report(&self, context: &Context, lead: &Lead) -> bool {
+        let (ledger, age) = (context.ledger, lead.get_age(context.now));
+        if age >= MAX_REPORT_DELAY || lead.has_coordinator_contact(context.now) {
+            return true;
+        }
+        // Members that start together are unavailable until they have registered and caught up.
+        let is_starting = context.now - self.start_time < MAX_REPORT_DELAY;
+        let unheard_members = ledger.members.range(..context.member_id).filter(|(member_id, member)| {
+            member.stage_index == context.stage_index
+                && (member.is_available || (is_starting && ledger.admission.is_active(**member_id)))
+                && !self.peers.contains_key(member_id)
+        });
+        age >= DELAY_PER_UNHEARD_MEMBER * unheard_members.skip(FIRST_LEAD_CANDIDATE_COUNT).count() as u32
     }
 
     fn choose_lead(&mut self, context: &mut Context) {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::{
-    Command, Ledger, Member, MemberId, Plan, Refusal, Registration, Rotation, Save, SavedStage, SavedVersion,
-    Transition,
+    Command, Ledger, Member, MemberId, Plan, Refusal, Rotation, Save, SavedStage, SavedVersion, Transition,
+    are_addresses_bounded,
 };
 use crate::admission::Standing;
 use crate::encoding::{DecodeError, decode_versioned};
@@ -33,7 +33,9 @@ impl Ledger {
 
     fn apply_command(&mut self, command: &Command) -> Result<(), Refusal> {
         match command {
-            Command::Register(registration) => self.register_process(registration),
+            Command::Register { member_id, registration_count, incarnation, addresses } => {
+                self.register_process(*member_id, *registration_count, *incarnation, addresses.as_deref())
+            }
             Command::SetAvailability { member_id, incarnation, is_available } => {
                 if !self.is_replica(*member_id) || self.members[member_id].incarnation != *incarnation {
                     return Err(Refusal::UnknownMember(*member_id));
@@ -97,13 +99,19 @@ impl Ledger {
         }
     }
 
-    fn register_process(&mut self, registration: &Registration) -> Result<(), Refusal> {
-        let Registration { member_id, registration_count, incarnation, .. } = *registration;
-        let is_next = registration.is_next(self);
-        let member = self.members.get_mut(&member_id).filter(|_| is_next);
+    fn register_process(
+        &mut self,
+        member_id: MemberId,
+        registration_count: u64,
+        incarnation: u64,
+        addresses: Option<&[String]>,
+    ) -> Result<(), Refusal> {
+        let member = self.members.get_mut(&member_id).filter(|member| {
+            member.registration_count + 1 == registration_count && addresses.is_none_or(are_addresses_bounded)
+        });
         let member = member.ok_or(Refusal::InvalidRegistration { member_id, registration_count })?;
         member.registration_count = registration_count;
-        member.addresses.clone_from(&registration.addresses);
+        addresses.into_iter().for_each(|addresses| member.addresses = addresses.to_vec());
         if member.incarnation != incarnation {
             (member.incarnation, member.incarnation_index) = (incarnation, self.index);
             if let Some(saved) = &mut self.saved {

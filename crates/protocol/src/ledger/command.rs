@@ -15,7 +15,13 @@ use crate::version::{Digest, Position};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Makes a process the only one that acts for its identity, or updates its addresses.
-    Register(Registration),
+    Register {
+        member_id: MemberId,
+        registration_count: u64,
+        incarnation: u64,
+        /// `None` keeps the recorded addresses.
+        addresses: Option<Vec<String>>,
+    },
     SetAvailability {
         member_id: MemberId,
         incarnation: u64,
@@ -63,7 +69,7 @@ impl Command {
     /// Whether this changes the voters or their addresses, which a node needs to find a coordinator after a restart.
     pub(crate) fn changes_voters(&self, ledger: &Ledger) -> bool {
         match self {
-            Self::Register(registration) => ledger.get_member_stage(registration.member_id) == Some(0),
+            Self::Register { member_id, .. } => ledger.get_member_stage(*member_id) == Some(0),
             Self::SetReplicas { stage_index, .. } => *stage_index == 0,
             _ => false,
         }
@@ -105,6 +111,14 @@ impl Registration {
             .get(&self.member_id)
             .is_some_and(|member| member.registration_count + 1 == self.registration_count)
             && are_addresses_bounded(&self.addresses)
+    }
+
+    /// Omits the signature and unchanged addresses, which are most of the bytes when all nodes restart at once.
+    pub(crate) fn into_command(self, ledger: &Ledger) -> Command {
+        let Self { member_id, registration_count, incarnation, addresses, .. } = self;
+        let is_unchanged = ledger.members.get(&member_id).is_some_and(|member| member.addresses == addresses);
+        let addresses = (!is_unchanged).then_some(addresses);
+        Command::Register { member_id, registration_count, incarnation, addresses }
     }
 
     /// Only the coordinator checks the signature: on every copy, a restart of all nodes would cost quadratic time.

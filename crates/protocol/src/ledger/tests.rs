@@ -86,9 +86,10 @@ fn refuse_a_save_whose_holder_has_restarted() {
     let mut save = create_save(&ledger);
     save.stages[1].holders = list_members(3..6);
     let registration = Registration::new(&ledger, MemberId(3), 99, &[], &create_key(MemberId(3)));
-    apply_command(&mut ledger, Command::Register(registration.clone())).unwrap();
+    let command = registration.into_command(&ledger);
+    apply_command(&mut ledger, command.clone()).unwrap();
     assert!(matches!(apply_command(&mut ledger, Command::Save(save)), Err(Refusal::TooFewHolders { .. })));
-    assert!(apply_command(&mut ledger, Command::Register(registration)).is_err(), "a registration was replayed");
+    assert!(apply_command(&mut ledger, command).is_err(), "a registration was replayed");
 }
 
 #[test]

@@ -8,3 +8,4 @@ mod joining;
 mod ledger_driver;
 mod lying;
 mod run;
+mod surge;

@@ -1,0 +1,123 @@
+//! Many nodes start or restart at once. The tests count the messages, peers and bytes that this costs the voters.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::cluster::TestCluster;
+use super::run::create_config;
+use crate::admission::AdmissionMessage;
+use crate::control::ControlMessage;
+use crate::ledger::{Command, FeedMessage};
+use crate::message::Message;
+
+const VOTER_COUNT: usize = 3;
+
+/// Messages with their senders and recipients.
+type Recording = Rc<RefCell<Vec<(usize, usize, Message)>>>;
+
+/// Records every message, and delivers those that `is_delivered` selects.
+fn record_messages(
+    cluster: &mut TestCluster,
+    is_delivered: impl Fn(usize, usize, &Message) -> bool + 'static,
+) -> Recording {
+    let recording = Recording::default();
+    let messages = recording.clone();
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        messages.borrow_mut().push((sender, recipient, message.clone()));
+        is_delivered(sender, recipient, message)
+    });
+    recording
+}
+
+fn invite_all_nodes(cluster: &mut TestCluster) -> usize {
+    cluster.run.list_formation_vetting().into_iter().map(|is_vetted| cluster.invite_node(is_vetted)).count()
+}
+
+#[test]
+fn applicants_back_off_and_spread_their_retries_while_no_voter_answers() {
+    let mut cluster = TestCluster::start(create_config(4, 16));
+    let recording = record_messages(&mut cluster, |sender, _, _| sender < VOTER_COUNT);
+    let applicant_count = invite_all_nodes(&mut cluster);
+    let mut request_counts = Vec::new();
+    for _ in 0..240 {
+        cluster.run_for(Duration::from_millis(250));
+        request_counts.push(recording.take().iter().filter(|(sender, ..)| *sender >= VOTER_COUNT).count());
+    }
+    assert_eq!(request_counts[0], applicant_count);
+    assert!(request_counts[1..].iter().all(|count| *count < applicant_count / 2), "{request_counts:?}");
+    assert!(request_counts.iter().sum::<usize>() <= 12 * applicant_count, "{request_counts:?}");
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_for_steps(1);
+}
+
+#[test]
+fn applicant_that_starts_before_the_election_needs_one_voter_and_one_request() {
+    let mut cluster = TestCluster::start(create_config(8, 16));
+    let recording = record_messages(&mut cluster, |_, _, _| true);
+    let applicant_count = invite_all_nodes(&mut cluster);
+    cluster.wait_for_steps(1);
+
+    let (mut contacts, mut request_count, mut ledger_count) = (BTreeSet::new(), 0, 0);
+    for (sender, recipient, message) in recording.take() {
+        match message {
+            Message::Admission(AdmissionMessage::JoinRequest { .. }) => {
+                contacts.insert((sender, recipient));
+                request_count += 1;
+            }
+            Message::Admission(AdmissionMessage::Ledger(_)) => ledger_count += usize::from(sender < VOTER_COUNT),
+            _ => {}
+        }
+    }
+    assert_eq!((contacts.len(), request_count), (applicant_count, applicant_count));
+    // One copy for each later stage, and those of stage 0.
+    assert!(ledger_count <= 7 + 16 - VOTER_COUNT, "the voters sent {ledger_count} copies of the ledger");
+}
+
+#[test]
+fn few_replicas_of_a_stage_report_while_its_connections_are_slow_after_a_restart() {
+    let mut cluster = TestCluster::form(create_config(3, 24));
+    let recording = record_messages(&mut cluster, |_, _, message| {
+        !matches!(message, Message::Control(ControlMessage::Heartbeat(_)))
+    });
+    (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
+    cluster.run_for(Duration::from_millis(1400));
+
+    let mut reporters = BTreeMap::<_, BTreeSet<_>>::new();
+    for (sender, _, message) in recording.take() {
+        if matches!(message, Message::Control(ControlMessage::Report(_))) {
+            reporters.entry(cluster.nodes[sender].stage_index).or_default().insert(sender);
+        }
+    }
+    assert_eq!(reporters.len(), 3);
+    assert!(reporters.values().all(|senders| senders.len() <= 6), "{reporters:?}");
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn restart_costs_few_ledger_bytes_and_voters_receive_no_second_copy() {
+    let mut cluster = TestCluster::form(create_config(3, 16));
+    cluster.wait_until(|cluster| cluster.ledger.admission.get_voters().len() == 16);
+    let recording = record_messages(&mut cluster, |_, _, _| true);
+    (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
+    cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
+    cluster.wait_for_steps(2);
+
+    let mut registration_sizes = BTreeMap::new();
+    for (_, recipient, message) in recording.take() {
+        let Message::Feed(FeedMessage::Entries(entries)) = message else { continue };
+        assert_ne!(cluster.nodes[recipient].stage_index, Some(0));
+        let decode = |bytes| crate::encoding::decode_versioned::<Vec<Command>>(bytes).unwrap();
+        for command in entries.iter().flat_map(|entry| decode(&entry.bytes)) {
+            if let Command::Register { member_id, .. } = command {
+                registration_sizes.insert(member_id, postcard::experimental::serialized_size(&command).unwrap());
+            }
+        }
+    }
+    assert_eq!(registration_sizes.len(), cluster.nodes.len());
+    assert!(registration_sizes.values().all(|size| *size <= 16), "{registration_sizes:?}");
+}
