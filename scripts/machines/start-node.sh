@@ -2,6 +2,8 @@
 # Runs one node of a run that found-run.sh created. It also restarts a node, with or without its data. Environment:
 #   INITIAL_SEED        the equivalent of `local --seed`, for comparisons with `reference`
 #   HISTORY_DIRECTORY   keeps the event history outside DATA_DIRECTORY, so that it survives a wiped disk
+#   EMULATED_LINK       the link emulator's conditions as JSON, for several nodes on a machine; the voters' addresses
+#                       in the genesis must then start with emulated://
 set -euo pipefail
 if (($# < 4)); then
   echo "usage: $0 RUN_DIRECTORY NODE_NUMBER DATA_DIRECTORY IP:PORT [NODE_OPTION...]" >&2
@@ -12,15 +14,16 @@ shift 4
 
 if [[ ! -d $data_directory ]]; then
   mkdir -m 700 "$data_directory"
-  echo "{\"format_version\": 1, \"settings\": {\"supervision\": {\"seed\": ${INITIAL_SEED:-null}}}}" \
-    >"$data_directory/node.json"
+  supervision="{\"seed\": ${INITIAL_SEED:-null}, \"link\": ${EMULATED_LINK:-null}}"
+  echo "{\"format_version\": 1, \"settings\": {\"supervision\": $supervision}}" >"$data_directory/node.json"
   if [[ -n ${HISTORY_DIRECTORY:-} ]]; then
     mkdir -p "$HISTORY_DIRECTORY/$node_number"
     ln -s "$(realpath "$HISTORY_DIRECTORY")/$node_number/events.jsonl" "$data_directory/"
   fi
 fi
 
-options=(--data-dir "$data_directory" --listen "$address" --advertise "$address" --dataset "$run_directory/dataset")
+options=(--data-dir "$data_directory" --listen "$address" --dataset "$run_directory/dataset")
+[[ -n ${EMULATED_LINK:-} ]] || options+=(--advertise "$address")
 key_file=$run_directory/keys/$node_number
 if [[ -f $key_file ]]; then
   chmod 600 "$key_file"
