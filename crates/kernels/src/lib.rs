@@ -7,6 +7,7 @@
 mod attention;
 mod buffer;
 mod dispatch;
+mod fused;
 mod gemm;
 mod matrix;
 mod rope;
@@ -19,6 +20,7 @@ pub use attention::{
 };
 pub use buffer::Buffer;
 pub use dispatch::{InstructionSet, run_on_instruction_set, run_vectorized};
+pub use fused::{BlockShape, FusedBlock, FusedTape, FusedWeightTape, FusedWeights};
 pub use gemm::{
     PackedMatrix, Precision, Scalar, WriteMode, multiply_add_matrices, multiply_by_transpose, multiply_matrices,
     multiply_packed, multiply_symmetric, multiply_with_precision,

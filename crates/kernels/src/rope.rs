@@ -33,6 +33,12 @@ impl RopeTable {
         self.rotate_with_sign(rows, row_width, -1.0);
     }
 
+    /// Returns the cosines and sines of `position_count` positions, from index `first_position` on.
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) fn get_entries(&self, first_position: usize, position_count: usize) -> &[f32] {
+        &self.values[first_position * self.head_width..][..position_count * self.head_width]
+    }
+
     fn rotate_with_sign(&self, rows: &mut [f32], row_width: usize, sign: f32) {
         let half_width = self.head_width / 2;
         dispatch_vector!(V => {

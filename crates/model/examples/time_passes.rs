@@ -1,10 +1,12 @@
 //! Times a middle stage's training and decoding passes, and prints JSON. On a shared machine, the best round shows
 //! the code's speed and the median shows the contention.
 //!
-//! Usage: `time_passes MODEL_CONFIG_JSON [SEQUENCE_COUNT [IN_FLIGHT_COUNT [INSTRUCTION_SET [THREAD_COUNT [SECONDS]]]]]`
+//! Usage: `time_passes MODEL_CONFIG_JSON [SEQUENCE_COUNT [IN_FLIGHT_COUNT [INSTRUCTION_SET [THREAD_COUNT [SECONDS
+//! [COPY_COUNT]]]]]]`
 //!
-//! A round runs `IN_FLIGHT_COUNT` forward passes and then their backward passes, each on its own copy of the stage.
-//! A large count evicts weights, tapes and gradients from the caches, as the other processes of a busy machine do.
+//! A round runs `IN_FLIGHT_COUNT` forward passes, then their backward passes, then their weight gradients, as a
+//! busy replica does. Consecutive microbatches alternate between `COPY_COUNT` copies of the stage.
+//! Large counts evict weights, tapes and gradients from the caches, as the other processes of a busy machine do.
 
 use std::error::Error;
 use std::time::Instant;
@@ -45,15 +47,25 @@ fn add_elapsed_seconds<R>(seconds: &mut f64, operation: impl FnOnce() -> R) -> R
 }
 
 /// Returns the seconds per microbatch of the forward pass, the backward pass and the weight gradient.
-fn time_training(stages: &[&StageWeights], rows: &[f32], seconds: f64) -> Result<[[f64; 3]; 3], ModelError> {
-    let mut sums: Vec<_> = stages.iter().map(|weights| GradientSum::new(weights)).collect();
+fn time_training(
+    copies: &[&StageWeights],
+    in_flight_count: usize,
+    rows: &[f32],
+    seconds: f64,
+) -> Result<[[f64; 3]; 3], ModelError> {
+    let mut sums: Vec<_> = copies.iter().map(|weights| GradientSum::new(weights)).collect();
+    let stages: Vec<_> = copies.iter().cycle().take(in_flight_count).collect();
     measure_rounds(seconds, || {
         let (mut times, mut tapes) = ([0.0; 3], Vec::new());
-        for weights in stages {
+        for weights in &stages {
             tapes.push(add_elapsed_seconds(&mut times[0], || weights.forward(StageInput::Activations(rows)))?.1);
         }
-        for ((weights, tape), sum) in stages.iter().zip(tapes).zip(&mut sums) {
-            let (_, weight_tape) = add_elapsed_seconds(&mut times[1], || weights.backward(tape, rows))?;
+        let mut weight_tapes = Vec::new();
+        for (weights, tape) in stages.iter().zip(tapes) {
+            weight_tapes.push(add_elapsed_seconds(&mut times[1], || weights.backward(tape, rows))?.1);
+        }
+        for (index, (weights, weight_tape)) in stages.iter().zip(weight_tapes).enumerate() {
+            let sum = &mut sums[index % copies.len()];
             add_elapsed_seconds(&mut times[2], || weights.accumulate_gradient(weight_tape, sum));
         }
         Ok(times.map(|time| time / stages.len() as f64))
@@ -85,14 +97,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         .rfind(|set| instruction_set_name == "best" || format!("{set:?}").eq_ignore_ascii_case(instruction_set_name))
         .ok_or(format!("INSTRUCTION_SET {instruction_set_name} is not supported"))?;
     let (thread_count, seconds): (usize, f64) = (get_argument(5, "1").parse()?, get_argument(6, "2").parse()?);
+    let copy_count = get_argument(7, "1").parse::<std::num::NonZeroUsize>()?.get();
 
     let result = run_on_instruction_set(instruction_set, thread_count, || -> Result<_, ModelError> {
         let seed = Seed::derive_stage_seed(1, STAGE_INDEX);
-        let states: Vec<_> =
-            (0..in_flight_count).map(|_| StageState::initialize(&config, STAGE_INDEX, &seed)).collect();
+        let states: Vec<_> = (0..copy_count).map(|_| StageState::initialize(&config, STAGE_INDEX, &seed)).collect();
         let stages: Vec<_> = states.iter().map(StageState::get_weights).collect();
         let rows: Vec<f32> = (0..token_count * config.get_boundary_width()).map(|index| (index as f32).sin()).collect();
-        let [best_times, median_times, mean_times] = time_training(&stages, &rows, seconds)?;
+        let [best_times, median_times, mean_times] = time_training(&stages, in_flight_count, &rows, seconds)?;
         let [_, [decode_seconds], _] = time_decoding(stages[0], &rows, seconds / 10.0)?;
         let [best_seconds, median_seconds, mean_seconds]: [f64; 3] =
             [best_times, median_times, mean_times].map(|times| times.iter().sum());
@@ -108,6 +120,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             "best_tokens_per_second": (token_count as f64 / best_seconds).round(),
             "best_gflop_per_second": (2.0 * (work * token_count) as f64 / best_seconds / 1e9).round(),
             "best_pass_microseconds": best_times.map(|time| (time * 1e6).round()),
+            "mean_pass_microseconds": mean_times.map(|time| (time * 1e6).round()),
             "decode_microseconds": (decode_seconds * 1e7).round() / 10.0,
             "tape_bytes": stages[0].forward(StageInput::Activations(&rows))?.1.get_byte_count(),
         }))

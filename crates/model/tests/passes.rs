@@ -3,7 +3,7 @@
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
 use shapeshift_model::{
     GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights,
-    TrainingPrecision,
+    TrainingPrecision, compute_squared_norm,
 };
 
 /// A ragged shape with grouped-query attention, two blocks in the first stage and one in the second.
@@ -274,5 +274,31 @@ fn blocks_are_spread_evenly_and_in_order() {
         let ranges: Vec<_> = (0..stage_count).map(|stage_index| config.get_stage_blocks(stage_index)).collect();
         assert!(ranges.iter().all(|range| range.len() <= block_count.div_ceil(stage_count)));
         assert!(ranges.into_iter().flatten().eq(0..block_count));
+    }
+}
+
+#[test]
+fn bf16_gradients_of_tiled_shapes_are_close_to_f32() {
+    // Grouped queries with several sequences, heads of two and three panels, and a single band.
+    for (width, head_count, key_value_head_count, sequence_length, sequence_count) in
+        [(128, 4, 2, 96, 3), (128, 2, 1, 64, 2), (96, 1, 1, 160, 1), (32, 1, 1, 32, 1)]
+    {
+        let key_value_head_count = Some(key_value_head_count);
+        let config =
+            ModelConfig { width, ffn_width: 160, head_count, key_value_head_count, sequence_length, ..create_config() };
+        let tokens = generate_tokens(sequence_count * sequence_length, 0);
+        let model = TwoStageModel::new(&ModelConfig { training_precision: TrainingPrecision::Bf16, ..config });
+        let (loss, sums) = model.compute_gradients(&[&tokens, &tokens]);
+        let (expected_loss, expected_sums) = TwoStageModel::new(&config).compute_gradients(&[&tokens, &tokens]);
+        assert!((loss / expected_loss - 1.0).abs() < 1e-3, "loss {loss}, expected {expected_loss}");
+        for ((weights, sum), expected_sum) in model.get_stages().into_iter().zip(sums).zip(expected_sums) {
+            for matrix in weights.get_layout().get_trainable_matrices() {
+                let [actual, expected] = [&sum, &expected_sum].map(|sum| &sum.as_slice()[matrix.get_range()]);
+                let errors: Vec<f32> =
+                    actual.iter().zip(expected).map(|(actual, expected)| actual - expected).collect();
+                let error = (compute_squared_norm(&errors) / compute_squared_norm(expected)).sqrt();
+                assert!(error < 2e-2, "{} has relative error {error}, for {config:?}", matrix.name);
+            }
+        }
     }
 }

@@ -28,16 +28,16 @@ pub struct AttentionShape {
 }
 
 impl AttentionShape {
-    fn get_query_width(&self) -> usize {
+    pub(crate) fn get_query_width(&self) -> usize {
         self.head_count * self.head_width
     }
 
-    fn get_key_value_width(&self) -> usize {
+    pub(crate) fn get_key_value_width(&self) -> usize {
         self.key_value_head_count * self.head_width
     }
 
     /// Returns the number of query heads for each key and value head.
-    fn get_group_size(&self) -> usize {
+    pub(crate) fn get_group_size(&self) -> usize {
         self.head_count / self.key_value_head_count
     }
 
@@ -45,7 +45,7 @@ impl AttentionShape {
         head * self.head_width..(head + 1) * self.head_width
     }
 
-    fn get_score_scale(&self) -> f32 {
+    pub(crate) fn get_score_scale(&self) -> f32 {
         1.0 / (self.head_width as f32).sqrt()
     }
 }

@@ -154,6 +154,13 @@ impl PackedMatrix {
         Self { panels, panel_stride, depth, column_count, precision }
     }
 
+    /// Returns the panels. Panics unless they are in bf16 and have the given shape.
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) fn get_bf16_panels(&self, depth: usize, column_count: usize) -> &[f32] {
+        assert_eq!((self.precision.is_bf16, self.depth, self.column_count), (true, depth, column_count));
+        &self.panels
+    }
+
     pub(crate) fn get_view(&self) -> PackedView<'_, f32> {
         let Self { panel_stride, depth, column_count, precision, .. } = *self;
         PackedView { values: &self.panels, panel_stride, depth, column_count, precision }

@@ -2,7 +2,7 @@
 //! the weight gradients on a second tape.
 
 use shapeshift_kernels::{
-    Buffer, MatrixView, Precision, StoredValues, WriteMode, add_values, backpropagate_attention,
+    Buffer, FusedWeightTape, MatrixView, Precision, StoredValues, WriteMode, add_values, backpropagate_attention,
     backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy, multiply_with_precision,
 };
 
@@ -20,6 +20,8 @@ struct ProductRecord {
 pub struct WeightTape {
     row_count: usize,
     products: Vec<ProductRecord>,
+    /// Each fused block's operands, and its offset in the flat buffer.
+    pub(super) fused_blocks: Vec<(usize, FusedWeightTape)>,
     /// The tokens and the gradients of their embeddings.
     embedding: Option<(Vec<u32>, Buffer)>,
 }
@@ -73,6 +75,9 @@ impl BackwardPass<'_> {
         for (block, block_tape) in self.projector.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
             gradient = self.backpropagate_block(block, block_tape.convert_values(StoredValues::into_buffer), gradient);
         }
+        let fused_blocks = (self.projector.weights.list_blocks().rev().zip(tape.fused_blocks.into_iter().rev()))
+            .map(|(block, block_tape)| self.projector.backpropagate_fused_block(block, block_tape, &mut gradient))
+            .collect();
         let (input_gradient, embedding) = match tape.entry_input {
             Some(entry_input) => {
                 let input_gradient = self.projector.backpropagate_rows(&[(0, &gradient)]).to_vec();
@@ -82,7 +87,7 @@ impl BackwardPass<'_> {
             None if tape.stage_index == 0 => (Vec::new(), Some((tape.tokens, gradient))),
             None => (gradient.to_vec(), None),
         };
-        (input_gradient, WeightTape { row_count: tape.row_count, products: self.products, embedding })
+        (input_gradient, WeightTape { row_count: tape.row_count, products: self.products, fused_blocks, embedding })
     }
 }
 
@@ -132,6 +137,9 @@ impl StageWeights {
     pub fn accumulate_gradient(&self, tape: WeightTape, gradient_sum: &mut GradientSum) {
         let (row_count, precision) = (tape.row_count, self.get_training_precision());
         let sums = gradient_sum.as_mut_slice();
+        for (offset, block_tape) in tape.fused_blocks.into_iter().rev() {
+            block_tape.accumulate_gradient(&mut sums[offset..]);
+        }
         // The most recent records are the most likely to be cached.
         for ProductRecord { input, output_gradients } in tape.products.into_iter().rev() {
             for (index, output_gradient) in output_gradients {

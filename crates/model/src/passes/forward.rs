@@ -1,8 +1,8 @@
 //! The forward pass, and the tape that it records for the backward pass.
 
 use shapeshift_kernels::{
-    AttentionInputs, Buffer, Precision, RopeTable, StoredValues, add_values, apply_swiglu, compute_attention,
-    compute_rms_norm,
+    AttentionInputs, Buffer, FusedTape, Precision, RopeTable, StoredValues, add_values, apply_swiglu,
+    compute_attention, compute_rms_norm,
 };
 
 use super::projection::{BlockIndices, Projector};
@@ -66,7 +66,9 @@ pub struct Tape {
     /// Empty unless the stage has the embedding.
     pub(super) tokens: Vec<u32>,
     pub(super) entry_input: Option<Buffer>,
+    /// At most one of the two lists is non-empty.
     pub(super) blocks: Vec<BlockTape<StoredValues>>,
+    pub(super) fused_blocks: Vec<FusedTape>,
     /// Present if the exit is trainable.
     pub(super) exit_input: Option<Buffer>,
 }
@@ -76,6 +78,7 @@ impl Tape {
     pub fn get_byte_count(&self) -> usize {
         let boundary_inputs = self.entry_input.iter().chain(&self.exit_input).map(|buffer| size_of_val(&**buffer));
         size_of_val(&*self.tokens)
+            + self.fused_blocks.iter().map(FusedTape::get_byte_count).sum::<usize>()
             + self.blocks.iter().map(BlockTape::get_byte_count).chain(boundary_inputs).sum::<usize>()
     }
 }
@@ -154,17 +157,21 @@ impl Projector<'_> {
         let attend = |output: &mut [f32], projections: &[Buffer; 3]| {
             compute_attention(output, weights.get_attention_inputs(projections));
         };
-        let record_block = |block| {
-            let tape = self.apply_block(block, &mut residual, weights.get_rope_table(), attend);
-            tape.convert_values(|values| StoredValues::new(values, tape_precision))
-        };
-        let blocks = weights.list_blocks().map(record_block).collect();
+        let (mut blocks, mut fused_blocks) = (Vec::new(), Vec::new());
+        for block in weights.list_blocks() {
+            if let Some(fused) = self.select_fused_block() {
+                fused_blocks.push(self.apply_fused_block(fused, block, &mut residual));
+            } else {
+                let tape = self.apply_block(block, &mut residual, weights.get_rope_table(), attend);
+                blocks.push(tape.convert_values(|values| StoredValues::new(values, tape_precision)));
+            }
+        }
         let (tokens, entry_input) = match input {
             StageInput::Tokens(tokens) => (tokens.to_vec(), None),
             StageInput::Activations(values) => (Vec::new(), weights.has_entry().then(|| Buffer::copy_from(values))),
         };
-        let stage_index = weights.get_stage_index();
-        (residual, Tape { stage_index, row_count: self.row_count, tokens, entry_input, blocks, exit_input: None })
+        let (stage_index, row_count) = (weights.get_stage_index(), self.row_count);
+        (residual, Tape { stage_index, row_count, tokens, entry_input, blocks, fused_blocks, exit_input: None })
     }
 }
 

@@ -1,7 +1,9 @@
-//! The hand-written forward, backward and inference passes. All of them run the block code in `forward`.
+//! The hand-written forward, backward and inference passes. All of them run the block code in `forward`, except
+//! that small stages train in bf16 through `fused`.
 
 mod backward;
 mod forward;
+mod fused;
 mod inference;
 mod projection;
 

@@ -103,7 +103,7 @@ impl Projector<'_> {
         if is_backward == (matrix.role == MatrixRole::Head) { view } else { view.transpose() }
     }
 
-    fn get_packed_matrix(&self, index: usize, is_backward: bool) -> Arc<PackedMatrix> {
+    pub fn get_packed_matrix(&self, index: usize, is_backward: bool) -> Arc<PackedMatrix> {
         let cache = &self.weights.pass_cache;
         let (precision_index, direction_index) = (usize::from(self.precision.is_bf16()), usize::from(is_backward));
         let cached =
