@@ -9,6 +9,7 @@ mod buffer;
 mod dispatch;
 mod fused;
 mod gemm;
+mod inverse;
 mod matrix;
 mod rope;
 mod rows;
@@ -25,6 +26,7 @@ pub use gemm::{
     PackedMatrix, Precision, Scalar, WriteMode, multiply_add_matrices, multiply_by_transpose, multiply_matrices,
     multiply_packed, multiply_symmetric, multiply_with_precision,
 };
+pub use inverse::invert_shifted;
 pub use matrix::{MatrixView, MatrixViewMut};
 pub use rope::RopeTable;
 pub use rows::{

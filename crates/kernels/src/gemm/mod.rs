@@ -290,6 +290,17 @@ pub fn multiply_symmetric<T: Scalar>(mut output: MatrixViewMut<T>, left: MatrixV
     T::mirror_lower_triangle(output);
 }
 
+/// Computes the lower triangle of `output += left * right`, and leaves arbitrary values above the diagonal.
+pub(crate) fn multiply_add_lower_triangle(output: MatrixViewMut<f32>, left: MatrixView<f32>, right: MatrixView<f32>) {
+    let (right, precision) = (RightOperand::View(right), Precision::EXACT);
+    Product { output, left, right, precision, mode: WriteMode::Add, diagonal_offset: Some(0) }.compute();
+}
+
+/// Copies the lower triangle of a square `matrix` over its upper triangle.
+pub(crate) fn mirror_lower_triangle(matrix: MatrixViewMut<f32>) {
+    sealed::Element::mirror_lower_triangle(matrix);
+}
+
 /// Computes the symmetric `output = matrix * matrixᵀ`, with the bits of [`multiply_matrices`] and about half the work.
 pub fn multiply_by_transpose<T: Scalar>(output: MatrixViewMut<T>, matrix: MatrixView<T>) {
     multiply_symmetric(output, matrix, matrix.transpose());

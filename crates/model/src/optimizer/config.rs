@@ -20,8 +20,10 @@ pub struct OptimizerConfig {
     pub head_learning_rate: f32,
     /// Muon's Nesterov momentum.
     pub muon_momentum: f32,
-    /// The number of Newton-Schulz iterations in each Muon update.
-    pub newton_schulz_iteration_count: usize,
+    /// Orthogonalizes with this many Newton-Schulz iterations instead of a rational function. Five give the published
+    /// Muon. It is off because it takes three times the operations; turn it on to compare with other implementations
+    /// (`journal/optimizer.md`).
+    pub newton_schulz_iteration_count: Option<usize>,
     /// Orthogonalizes groups of at most this many attention or feed-forward units separately. That makes an update
     /// several times faster at widths above 1,000. It is off because it raises the loss; turn it on when updates
     /// dominate the step (`journal/optimizer.md`).
@@ -32,7 +34,7 @@ pub struct OptimizerConfig {
     pub adam_beta1: f32,
     /// The decay rate of Adam's second moment.
     pub adam_beta2: f32,
-    /// The norm to which each stage's gradient is clipped.
+    /// The norm to which each matrix's gradient is clipped.
     pub max_gradient_norm: f32,
     /// The fraction of the run over which rates rise linearly to their peak.
     pub warmup_fraction: f32,
@@ -48,7 +50,7 @@ impl Default for OptimizerConfig {
             embedding_learning_rate: 0.15,
             head_learning_rate: 3.0,
             muon_momentum: 0.8,
-            newton_schulz_iteration_count: 5,
+            newton_schulz_iteration_count: None,
             muon_group_size: None,
             weight_decay: 0.05,
             adam_beta1: 0.9,
@@ -81,10 +83,11 @@ impl OptimizerConfig {
             ModelError::check_config(range.contains(&value), parameter, value, requirement)?;
         }
         ModelError::check_config(self.muon_group_size != Some(0), "optimizer.muon_group_size", 0, "must be positive")?;
+        let iteration_count = self.newton_schulz_iteration_count.unwrap_or(MAX_ITERATION_COUNT);
         ModelError::check_config(
-            (1..=MAX_ITERATION_COUNT).contains(&self.newton_schulz_iteration_count),
+            (1..=MAX_ITERATION_COUNT).contains(&iteration_count),
             "optimizer.newton_schulz_iteration_count",
-            self.newton_schulz_iteration_count,
+            iteration_count,
             format!("must be between 1 and {MAX_ITERATION_COUNT}"),
         )
     }

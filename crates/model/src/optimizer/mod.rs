@@ -2,6 +2,7 @@
 
 mod config;
 mod newton_schulz;
+mod orthogonalization;
 
 use rayon::prelude::*;
 use shapeshift_kernels::{MatrixView, MatrixViewMut, run_vectorized};
@@ -9,7 +10,7 @@ use shapeshift_kernels::{MatrixView, MatrixViewMut, run_vectorized};
 use crate::numeric::{Bf16, compute_squared_norm, get_min_task_length, scale_values, split_buffer};
 use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
-use newton_schulz::add_orthogonalized;
+use orthogonalization::add_orthogonalized;
 
 const ADAM_EPSILON: f32 = 1e-10;
 /// The Frobenius norm below which a Muon direction counts as zero; its reciprocal must fit in f32.
@@ -44,7 +45,6 @@ impl OptimizerState {
         self.update_count = self.update_count.saturating_add(1);
         self.momentum.resize(gradient.len(), Bf16::default());
         self.second_moments.resize(matrices.iter().map(get_second_moment_count).sum(), 0.0);
-        let clip_factor = (f64::from(config.max_gradient_norm) / compute_squared_norm(gradient).sqrt()).min(1.0) as f32;
         let step = Step { config, learning_rate_scale, update_count: self.update_count };
         let min_task_length = get_min_task_length(gradient.len() / matrices.len().max(1));
         let get_lengths = || matrices.iter().map(|matrix| matrix.get_range().len());
@@ -58,7 +58,10 @@ impl OptimizerState {
             .into_par_iter()
             .with_min_len(min_task_length)
             .for_each(|(matrix, weights, gradient, momentum, second_moments)| {
-                scale_values(gradient, clip_factor);
+                let norm = compute_squared_norm(gradient).sqrt();
+                if norm > f64::from(config.max_gradient_norm) {
+                    scale_values(gradient, (f64::from(config.max_gradient_norm) / norm) as f32);
+                }
                 if second_moments.is_empty() {
                     step.apply_muon(matrix, weights, gradient, momentum);
                 } else {
