@@ -35,8 +35,23 @@ impl StoredValues {
         match self.0 {
             Storage::F32(values) => values,
             #[cfg(target_arch = "x86_64")]
+            Storage::Bf16 { value_count, .. } => {
+                let mut values = Buffer::allocate(value_count);
+                self.copy_to(&mut values);
+                values
+            }
+        }
+    }
+
+    /// Writes the stored values to the start of `output`. Panics if it is too short.
+    pub fn copy_to(&self, output: &mut [f32]) {
+        match &self.0 {
+            Storage::F32(values) => output[..values.len()].copy_from_slice(values),
+            #[cfg(target_arch = "x86_64")]
             // SAFETY: this variant implies the CPU features.
-            Storage::Bf16 { pairs, value_count } => unsafe { crate::gemm::bf16::widen_values(&pairs, value_count) },
+            Storage::Bf16 { pairs, value_count } => unsafe {
+                crate::gemm::bf16::widen_values(pairs, &mut output[..*value_count]);
+            },
         }
     }
 

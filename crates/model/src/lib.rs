@@ -2,6 +2,7 @@
 
 mod codec;
 mod config;
+mod digest;
 mod error;
 mod evaluation;
 mod initialization;
@@ -14,6 +15,7 @@ mod seed;
 mod snapshot;
 mod state;
 mod transform;
+mod update;
 mod weights;
 
 pub use codec::{CodecConfig, GradientCodec, decode_rows, encode_rows, get_encoded_byte_count};
@@ -23,9 +25,10 @@ pub use evaluation::{compute_log_probabilities, compute_mean_loss};
 pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use numeric::compute_squared_norm;
 pub use optimizer::OptimizerConfig;
-pub use passes::{InferenceRequest, KeyValueCache, StageInput, Tape, WeightTape};
+pub use passes::{GradientAccumulator, InferenceRequest, KeyValueCache, StageInput, Tape, WeightTape};
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_stages_repeatedly};
 pub use seed::Seed;
 pub use state::StageState;
 pub use transform::create_boundary_transform;
+pub use update::PartialUpdate;
 pub use weights::{GradientSum, StageWeights};

@@ -2,19 +2,15 @@
 
 use rayon::prelude::*;
 
+use crate::digest::{MatrixDigest, compute_matrix_digest, compute_state_digest};
 use crate::initialization::create_initial_weights;
 use crate::numeric::{Element, get_min_task_length, split_buffer};
 use crate::optimizer::OptimizerState;
 use crate::transform::Transform;
 use crate::{
-    Basis, CodecConfig, GradientCodec, Layout, MatrixLayout, ModelConfig, ModelError, OptimizerConfig, Seed,
+    Basis, CodecConfig, Layout, MatrixLayout, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, Seed,
     StageWeights,
 };
-
-const _: () = assert!(cfg!(target_endian = "little"), "digests and wire formats use the in-memory byte order");
-
-/// The size above which hashing on several threads pays.
-const PARALLEL_HASH_BYTE_COUNT: usize = 1 << 22;
 
 /// One immutable version of a stage: weights and optimizer state.
 ///
@@ -47,25 +43,25 @@ impl StageState {
         optimizer: OptimizerState,
         data_seed: [u8; 32],
     ) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("shapeshift v1 stage state");
-        let buffers: [&[u8]; 5] = [
-            &[weights.get_stage_index() as u64, optimizer.update_count].map(u64::to_le_bytes).concat(),
-            &data_seed,
-            master_copy.as_deref().map_or(bytemuck::cast_slice(weights.as_slice()), bytemuck::cast_slice),
-            bytemuck::cast_slice(&optimizer.momentum),
-            bytemuck::cast_slice(&optimizer.second_moments),
-        ];
-        for buffer in buffers {
-            // Hashing each buffer from offset 0 keeps BLAKE3's widest SIMD path available.
-            let mut buffer_hasher = blake3::Hasher::new();
-            if buffer.len() < PARALLEL_HASH_BYTE_COUNT {
-                buffer_hasher.update(buffer);
-            } else {
-                buffer_hasher.update_rayon(buffer);
-            }
-            hasher.update(buffer_hasher.finalize().as_bytes());
+        Self::from_hashed_parts(weights, master_copy, optimizer, data_seed, Vec::new())
+    }
+
+    /// `matrix_digests` are those of the leading matrices, as far as they are known.
+    pub(crate) fn from_hashed_parts(
+        weights: StageWeights,
+        master_copy: Option<Vec<f64>>,
+        optimizer: OptimizerState,
+        data_seed: [u8; 32],
+        mut matrix_digests: Vec<MatrixDigest>,
+    ) -> Self {
+        for matrix in &weights.get_layout().get_matrices()[matrix_digests.len()..] {
+            matrix_digests.push(match &master_copy {
+                Some(values) => compute_matrix_digest(matrix, values, &optimizer),
+                None => compute_matrix_digest(matrix, weights.as_slice(), &optimizer),
+            });
         }
-        Self { digest: hasher.finalize().into(), weights, master_copy, optimizer, data_seed }
+        let digest = compute_state_digest(weights.get_stage_index(), &data_seed, &optimizer, &matrix_digests);
+        Self { weights, master_copy, optimizer, data_seed, digest }
     }
 
     /// Returns the weights.
@@ -84,7 +80,7 @@ impl StageState {
     }
 
     /// Returns the state after one optimizer step. `encoded_gradient` holds all blocks of the stage's
-    /// [`GradientCodec`]. The result has no master copy.
+    /// [`crate::GradientCodec`]. The result has no master copy.
     pub fn apply_update(
         &self,
         optimizer_config: &OptimizerConfig,
@@ -92,15 +88,7 @@ impl StageState {
         learning_rate_scale: f32,
         encoded_gradient: &[u8],
     ) -> Result<Self, ModelError> {
-        let is_valid = (0.0..=1.0).contains(&learning_rate_scale);
-        ModelError::check_config(is_valid, "learning_rate_scale", learning_rate_scale, "must be between 0 and 1")?;
-        let codec = GradientCodec::new(self.weights.get_config(), self.weights.get_stage_index(), codec_config);
-        self.weights.release_packed_matrices();
-        let mut gradient = codec.decode(encoded_gradient)?;
-        let (mut values, mut optimizer) = (self.weights.as_slice().to_vec(), self.optimizer.clone());
-        let layout = self.weights.get_layout();
-        optimizer.apply_gradient(optimizer_config, learning_rate_scale, layout, &mut values, &mut gradient);
-        Ok(self.create_successor(values, None, optimizer))
+        PartialUpdate::new(self, optimizer_config, codec_config, learning_rate_scale)?.finish(encoded_gradient)
     }
 
     /// Returns the same function in new bases. `incoming` is the seed shared with the previous stage, or stage 0's

@@ -52,6 +52,11 @@ impl StageWeights {
     pub fn as_slice(&self) -> &[f32] {
         &self.values
     }
+
+    /// Returns the layout and the flat buffer of weights that no pass has used yet.
+    pub(crate) fn split_mut(&mut self) -> (&Layout, &mut [f32]) {
+        (&self.layout, &mut self.values)
+    }
 }
 
 /// Omits the values, which are secret.

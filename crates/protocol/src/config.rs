@@ -45,6 +45,9 @@ pub struct TrainingConfig {
     /// How many steps may run ahead of the saved step.
     pub max_unsaved_steps: u64,
     pub routing: Routing,
+    /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
+    /// one matrix overlap the transfer of others.
+    pub reduction_stripe_bytes: usize,
 }
 
 /// How microbatches are assigned to replicas.
@@ -67,6 +70,7 @@ impl Default for TrainingConfig {
             microbatch_sequences: 1,
             max_unsaved_steps: 2,
             routing: Routing::default(),
+            reduction_stripe_bytes: 2 << 20,
         }
     }
 }
@@ -156,6 +160,8 @@ impl RunConfig {
             max_unsaved_steps,
             "between 1 and 8",
         )?;
+        let stripe_bytes = self.training.reduction_stripe_bytes;
+        require(stripe_bytes >= 256, "training.reduction_stripe_bytes", stripe_bytes, "at least 256")?;
         let (digest_count, stage_count) = (self.imported_digests.len(), self.model.stage_count);
         let requirement = format!("0 or model.stage_count ({stage_count})");
         require(

@@ -54,6 +54,10 @@ impl Scenario {
         config.training.microbatch_sequences = rng.random_range(1..=2);
         config.training.max_unsaved_steps = rng.random_range(1..=3);
         config.training.steps = if rng.random_bool(0.15) { rng.random_range(1..20) } else { 400 };
+        // Half of the scenarios reduce their gradients of seven to nine blocks in stripes.
+        if config.training.batch_tokens.is_multiple_of(2 * SEQUENCE_LENGTH) {
+            config.training.reduction_stripe_bytes = 768;
+        }
         config.rotation.interval = draw_milliseconds(rng, 500..5000);
         config.membership.eviction_timeout = Duration::from_secs(*[3, 8, 600].choose(rng).expect("not empty"));
         config.placement.formation_sizes = (0..stage_count).map(|_| rng.random_range(2..=5)).collect();

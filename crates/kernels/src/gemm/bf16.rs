@@ -94,14 +94,12 @@ pub(crate) fn narrow_values(values: &[f32]) -> Buffer {
     pairs
 }
 
-/// Returns the first `value_count` values of the result of [`narrow_values`].
+/// Fills `values` from the result of [`narrow_values`].
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
-pub(crate) fn widen_values(pairs: &[f32], value_count: usize) -> Buffer {
-    let mut values = Buffer::allocate(value_count);
+pub(crate) fn widen_values(pairs: &[f32], values: &mut [f32]) {
     for (destination, source) in values.chunks_mut(LANE_COUNT).zip(pairs.as_chunks::<{ LANE_COUNT / 2 }>().0) {
         // SAFETY: both types are 32 bytes without invalid bit patterns.
         let words = _mm512_cvtepu16_epi32(unsafe { transmute::<[f32; LANE_COUNT / 2], __m256i>(*source) });
         Avx512Vector(_mm512_castsi512_ps(_mm512_slli_epi32::<16>(words))).store(destination);
     }
-    values
 }

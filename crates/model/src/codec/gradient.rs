@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use shapeshift_kernels::add_values;
+use shapeshift_kernels::{Buffer, add_values};
 
 use super::quantize::{dequantize_rows, get_row_byte_count, quantize_rows};
 use crate::numeric::{compute_squared_norm, get_min_task_length};
@@ -99,16 +99,32 @@ impl GradientCodec {
         squared_norms.sum::<Result<f64, _>>().map(f64::sqrt)
     }
 
+    /// Returns the blocks that hold the values at `value_indices`.
+    pub fn get_covering_blocks(&self, value_indices: Range<usize>) -> Range<usize> {
+        value_indices.start / BLOCK_LENGTH..value_indices.end.div_ceil(BLOCK_LENGTH)
+    }
+
+    /// Returns the indices of the values in `blocks`.
+    pub fn get_value_indices(&self, blocks: Range<usize>) -> Range<usize> {
+        let [start, end] = [blocks.start, blocks.end].map(|block| self.value_count.min(block * BLOCK_LENGTH));
+        start..end
+    }
+
     /// Decodes a whole gradient.
     pub fn decode(&self, bytes: &[u8]) -> Result<Vec<f32>, ModelError> {
         self.check_length(bytes, &(0..self.get_block_count()))?;
-        let mut values = vec![0.0; self.get_block_count() * BLOCK_LENGTH];
+        Ok(self.decode_blocks(bytes, 0..self.get_block_count())?[..self.value_count].to_vec())
+    }
+
+    /// Decodes `blocks`, with the padding. `bytes` starts at block 0 and must cover them.
+    pub(crate) fn decode_blocks(&self, bytes: &[u8], blocks: Range<usize>) -> Result<Buffer, ModelError> {
+        let bytes = &bytes[self.get_byte_count(0..blocks.start)..self.get_byte_count(0..blocks.end)];
+        let mut values = Buffer::allocate(blocks.len() * BLOCK_LENGTH);
         values
             .par_chunks_mut(BATCH_LENGTH)
             .zip(bytes.par_chunks(self.get_batch_byte_count()))
             .with_min_len(get_min_task_length(BATCH_LENGTH))
             .try_for_each(|(values, batch)| dequantize_rows(batch, BLOCK_LENGTH, self.bits, values))?;
-        values.truncate(self.value_count);
         Ok(values)
     }
 
@@ -130,7 +146,7 @@ impl GradientCodec {
         ModelError::check_config(blocks.end <= block_count, "blocks.end", blocks.end, requirement)
     }
 
-    fn check_length(&self, bytes: &[u8], blocks: &Range<usize>) -> Result<(), ModelError> {
+    pub(crate) fn check_length(&self, bytes: &[u8], blocks: &Range<usize>) -> Result<(), ModelError> {
         ModelError::check_length("encoded gradient", bytes.len(), self.get_byte_count(blocks.clone()))
     }
 }

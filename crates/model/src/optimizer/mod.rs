@@ -4,10 +4,9 @@ mod config;
 mod newton_schulz;
 mod orthogonalization;
 
-use rayon::prelude::*;
 use shapeshift_kernels::{MatrixView, MatrixViewMut, run_vectorized};
 
-use crate::numeric::{Bf16, compute_squared_norm, get_min_task_length, scale_values, split_buffer};
+use crate::numeric::{Bf16, compute_squared_norm, scale_values};
 use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
 use orthogonalization::add_orthogonalized;
@@ -32,53 +31,43 @@ pub(crate) fn get_second_moment_count(matrix: &MatrixLayout) -> usize {
 }
 
 impl OptimizerState {
-    /// Applies one step to `weights` and to this state, using the finite `gradient` as scratch space.
-    pub(crate) fn apply_gradient(
-        &mut self,
-        config: &OptimizerConfig,
-        learning_rate_scale: f32,
-        layout: &Layout,
-        weights: &mut [f32],
-        gradient: &mut [f32],
-    ) {
-        let matrices = layout.get_trainable_matrices();
-        self.update_count = self.update_count.saturating_add(1);
-        self.momentum.resize(gradient.len(), Bf16::default());
-        self.second_moments.resize(matrices.iter().map(get_second_moment_count).sum(), 0.0);
-        let step = Step { config, learning_rate_scale, update_count: self.update_count };
-        let min_task_length = get_min_task_length(gradient.len() / matrices.len().max(1));
-        let get_lengths = || matrices.iter().map(|matrix| matrix.get_range().len());
-        (
-            matrices,
-            split_buffer(weights, get_lengths()),
-            split_buffer(gradient, get_lengths()),
-            split_buffer(&mut self.momentum, get_lengths()),
-            split_buffer(&mut self.second_moments, matrices.iter().map(get_second_moment_count)),
-        )
-            .into_par_iter()
-            .with_min_len(min_task_length)
-            .for_each(|(matrix, weights, gradient, momentum, second_moments)| {
-                let norm = compute_squared_norm(gradient).sqrt();
-                if norm > f64::from(config.max_gradient_norm) {
-                    scale_values(gradient, (f64::from(config.max_gradient_norm) / norm) as f32);
-                }
-                if second_moments.is_empty() {
-                    step.apply_muon(matrix, weights, gradient, momentum);
-                } else {
-                    step.apply_adam(matrix, weights, gradient, momentum, second_moments);
-                }
-            });
+    /// Returns the state from which the next step starts: the same moments and a higher update count.
+    pub(crate) fn start_step(&self, layout: &Layout) -> Self {
+        let mut state = Self { update_count: self.update_count.saturating_add(1), ..self.clone() };
+        state.momentum.resize(layout.get_trainable_value_count(), Bf16::default());
+        state.second_moments.resize(layout.get_matrices().iter().map(get_second_moment_count).sum(), 0.0);
+        state
     }
 }
 
 /// The parameters shared by all matrices in one update.
-struct Step<'a> {
-    config: &'a OptimizerConfig,
-    learning_rate_scale: f32,
-    update_count: u64,
+pub(crate) struct Step<'a> {
+    pub(crate) config: &'a OptimizerConfig,
+    pub(crate) learning_rate_scale: f32,
+    pub(crate) update_count: u64,
 }
 
 impl Step<'_> {
+    /// Updates one matrix and its moments, using its finite `gradient` as scratch space. No other matrix affects it.
+    pub(crate) fn apply_gradient(
+        &self,
+        matrix: &MatrixLayout,
+        weights: &mut [f32],
+        gradient: &mut [f32],
+        momentum: &mut [Bf16],
+        second_moments: &mut [f32],
+    ) {
+        let (norm, max_norm) = (compute_squared_norm(gradient).sqrt(), f64::from(self.config.max_gradient_norm));
+        if norm > max_norm {
+            scale_values(gradient, (max_norm / norm) as f32);
+        }
+        if second_moments.is_empty() {
+            self.apply_muon(matrix, weights, gradient, momentum);
+        } else {
+            self.apply_adam(matrix, weights, gradient, momentum, second_moments);
+        }
+    }
+
     fn apply_muon(&self, matrix: &MatrixLayout, weights: &mut [f32], gradient: &mut [f32], momentum: &mut [Bf16]) {
         let decay_rate = self.config.muon_momentum;
         run_vectorized(

@@ -74,7 +74,12 @@ mod tests {
     use crate::transform::Transform;
 
     /// Orthogonalizes `U diag(singular_values) V` and returns the diagonal of the result in the bases `U` and `V`.
-    fn orthogonalize_spectrum(row_count: usize, column_count: usize, singular_values: &[f32], iteration_count: Option<usize>) -> Vec<f32> {
+    fn orthogonalize_spectrum(
+        row_count: usize,
+        column_count: usize,
+        singular_values: &[f32],
+        iteration_count: Option<usize>,
+    ) -> Vec<f32> {
         let create_rotated = |diagonal: &[f32]| {
             let mut values = vec![0.0; row_count * column_count];
             values.iter_mut().step_by(column_count + 1).zip(diagonal).for_each(|(value, entry)| *value = *entry);

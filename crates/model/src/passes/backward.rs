@@ -2,28 +2,28 @@
 //! the weight gradients on a second tape.
 
 use shapeshift_kernels::{
-    Buffer, FusedWeightTape, MatrixView, Precision, StoredValues, WriteMode, add_values, backpropagate_attention,
-    backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy, multiply_with_precision,
+    Buffer, FusedWeightTape, Precision, StoredValues, add_values, backpropagate_attention, backpropagate_rms_norm,
+    backpropagate_swiglu, compute_cross_entropy,
 };
 
 use super::forward::{BlockTape, NormalizedRows};
 use super::projection::{BlockIndices, Projector};
-use crate::{GradientSum, MatrixRole, ModelError, StageInput, StageWeights, Tape};
+use crate::{ModelError, StageInput, StageWeights, Tape};
 
 /// One input, and the output gradients of the matrices that read it, by layout index.
-struct ProductRecord {
-    input: Buffer,
-    output_gradients: Vec<(usize, Buffer)>,
+pub(super) struct ProductRecord {
+    pub input: Buffer,
+    pub output_gradients: Vec<(usize, Buffer)>,
 }
 
 /// The operands of one microbatch's weight gradients.
 pub struct WeightTape {
-    row_count: usize,
-    products: Vec<ProductRecord>,
+    pub(super) row_count: usize,
+    pub(super) products: Vec<ProductRecord>,
     /// Each fused block's operands, and its offset in the flat buffer.
     pub(super) fused_blocks: Vec<(usize, FusedWeightTape)>,
     /// The tokens and the gradients of their embeddings.
-    embedding: Option<(Vec<u32>, Buffer)>,
+    pub(super) embedding: Option<(Vec<u32>, Buffer)>,
 }
 
 /// The state of one backward pass.
@@ -131,38 +131,5 @@ impl StageWeights {
         let gradient = pass.backpropagate_normalized(head_input, vec![(self.get_output_index(), logits)]);
         let (input_gradient, weight_tape) = pass.backpropagate_stage(tape, gradient);
         Ok((loss, input_gradient, weight_tape))
-    }
-
-    /// Adds one microbatch's weight gradients to `gradient_sum`. Panics if either is from a stage of another shape.
-    pub fn accumulate_gradient(&self, tape: WeightTape, gradient_sum: &mut GradientSum) {
-        let (row_count, precision) = (tape.row_count, self.get_training_precision());
-        let sums = gradient_sum.as_mut_slice();
-        for (offset, block_tape) in tape.fused_blocks.into_iter().rev() {
-            block_tape.accumulate_gradient(&mut sums[offset..]);
-        }
-        // The most recent records are the most likely to be cached.
-        for ProductRecord { input, output_gradients } in tape.products.into_iter().rev() {
-            for (index, output_gradient) in output_gradients {
-                let matrix = &self.get_layout().get_matrices()[index];
-                let (left, right) = if matrix.role == MatrixRole::Head {
-                    (&output_gradient, &input)
-                } else {
-                    (&input, &output_gradient)
-                };
-                multiply_with_precision(
-                    matrix.get_view_mut(sums),
-                    MatrixView::new(left, row_count, matrix.row_count).transpose(),
-                    MatrixView::new(right, row_count, matrix.column_count),
-                    WriteMode::Add,
-                    precision,
-                );
-            }
-        }
-        if let Some((tokens, gradient)) = tape.embedding {
-            let width = self.get_config().width;
-            for (&token, row) in tokens.iter().zip(gradient.chunks_exact(width)) {
-                add_values(&mut sums[token as usize * width..][..width], row);
-            }
-        }
     }
 }

@@ -6,8 +6,10 @@ mod forward;
 mod fused;
 mod inference;
 mod projection;
+mod weight_gradient;
 
 pub use backward::WeightTape;
 pub use forward::{StageInput, Tape};
 pub use inference::{InferenceRequest, KeyValueCache};
 pub(crate) use projection::PassCache;
+pub use weight_gradient::GradientAccumulator;

@@ -53,6 +53,15 @@ impl StageWeights {
         self.pass_cache.lock_packed_matrices().clear();
     }
 
+    /// Makes the packed copies that training passes would otherwise make on first use.
+    pub fn pack_training_matrices(&self) {
+        let projector = Projector { weights: self, row_count: 0, precision: self.get_training_precision() };
+        let matrices = self.get_layout().get_matrices().iter().enumerate();
+        for (index, _) in matrices.filter(|(_, matrix)| matrix.role != MatrixRole::Embedding) {
+            drop([false, true].map(|is_backward| projector.get_packed_matrix(index, is_backward)));
+        }
+    }
+
     /// Returns the rotations for the positions of a training sequence.
     pub(super) fn get_rope_table(&self) -> &RopeTable {
         let config = self.get_config();

@@ -20,6 +20,7 @@ mod step;
 mod step_message;
 mod trainer;
 mod transfer;
+mod update;
 mod warm_up;
 
 use std::sync::Arc;

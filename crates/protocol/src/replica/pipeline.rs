@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
 use bytes::Bytes;
-use shapeshift_model::{GradientSum, Tape, WeightTape};
+use shapeshift_model::{GradientAccumulator, Tape, WeightTape};
 
 use super::pass::{BackwardResult, ForwardResult, Pass, PassError, PassInput};
+use super::reduction::list_stripes;
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{StepBody, TensorKind};
 use crate::context::Context;
@@ -21,8 +22,11 @@ use crate::ledger::MemberId;
 /// Bounds the size of one request.
 const MAX_REQUESTED_TENSOR_COUNT: usize = 1024;
 
+/// Bounds the operands of the weight gradients that wait for a striped reduction.
+const MAX_DEFERRED_BYTE_COUNT: usize = 512 << 20;
+
 /// The sum of this replica's weight gradients. The first job that adds to it allocates it.
-pub(super) type SharedSum = Arc<Mutex<Option<GradientSum>>>;
+pub(super) type SharedSum = Arc<Mutex<Option<GradientAccumulator>>>;
 
 #[derive(Default)]
 enum Progress {
@@ -88,6 +92,20 @@ pub(super) struct Pipeline {
 impl Pipeline {
     pub fn new() -> Self {
         Self { sum: Some(SharedSum::default()), ..Self::default() }
+    }
+
+    /// Packs a large stage's weights while its first input is still on the way.
+    pub fn prepare_weights(&self, context: &mut Context, scope: &StepScope) {
+        if let Some((_, state)) = scope.parent.clone()
+            && self.sum.is_some()
+            && !scope.routes.owned_indices.is_empty()
+            && list_stripes(context.ledger.get_config(), context.stage_index).len() > 1
+        {
+            scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, move || {
+                state.get_weights().pack_training_matrices();
+                StepJobOutput::Prepared
+            });
+        }
     }
 
     pub fn release_sum(&mut self) {
@@ -346,10 +364,13 @@ fn submit_accumulation(
     sum_generation: u32,
 ) {
     let Some((_, state)) = scope.parent.clone() else { return };
+    let (genesis, stage_index) = (context.ledger.genesis.clone(), context.stage_index);
     scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, move || {
-        let weights = state.get_weights();
-        let mut sum = sum.lock().unwrap_or_else(PoisonError::into_inner);
-        weights.accumulate_gradient(weight_tape, sum.get_or_insert_with(|| GradientSum::new(weights)));
+        let create_sum = || {
+            let is_striped = list_stripes(&genesis.config, stage_index).len() > 1;
+            GradientAccumulator::new(state, if is_striped { MAX_DEFERRED_BYTE_COUNT } else { 0 })
+        };
+        sum.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert_with(create_sum).add_microbatch(weight_tape);
         StepJobOutput::Pipeline(index, PipelineJobOutput::Accumulated { sum_generation })
     });
 }

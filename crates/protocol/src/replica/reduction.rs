@@ -2,20 +2,25 @@
 //!
 //! One `Reduction` exists per revision of the stage's plan, which is its immutable manifest. An owner encodes its
 //! shard once and every replica, the owner too, applies those bytes, so replicas stay bit-identical.
+//!
+//! A large gradient is divided into stripes, each with shards of every owner. They are sent in order, so that a matrix
+//! is in transit while later ones are computed and earlier ones are updated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::PoisonError;
+use std::sync::{Arc, PoisonError};
 use std::time::Instant;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use shapeshift_model::GradientCodec;
+use shapeshift_model::{GradientCodec, Layout, StageState};
 
 use super::pipeline::SharedSum;
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{GradientPart, StepBody};
+use super::update::StreamedUpdate;
 use crate::admission::ContainmentConfig;
+use crate::config::RunConfig;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
@@ -26,16 +31,20 @@ use crate::version::Digest;
 const MAX_SHARD_BYTES: usize = 512 << 10;
 
 pub(crate) enum ReductionJobOutput {
-    Encoded {
-        parts: Vec<Bytes>,
-        loss: f64,
-    },
+    /// This node's contributions to one stripe.
+    Encoded { first_shard_index: usize, parts: Vec<Bytes>, loss: f64 },
     /// An error names the contributor of an invalid part, if there is one.
-    Reduced {
-        shard_index: usize,
-        loss: f64,
-        result: Result<Bytes, (Option<MemberId>, String)>,
-    },
+    Reduced { shard_index: usize, loss: f64, result: Result<Bytes, (Option<MemberId>, String)> },
+}
+
+/// Divides a stage's gradient blocks evenly into one or more stripes.
+pub(super) fn list_stripes(config: &RunConfig, stage_index: usize) -> Vec<Range<usize>> {
+    let codec = GradientCodec::new(&config.model, stage_index, &config.codec);
+    let block_count = codec.get_block_count();
+    let max_stripe_blocks = (config.training.reduction_stripe_bytes / codec.get_byte_count(0..1)).max(1);
+    let stripe_count = block_count.div_ceil(max_stripe_blocks).max(1);
+    let get_start = |index: usize| (index as u64 * block_count as u64 / stripe_count as u64) as usize;
+    (0..stripe_count).map(|index| get_start(index)..get_start(index + 1)).collect()
 }
 
 /// Checks that `bytes` encodes finite values for `blocks`, within the run's norm limit.
@@ -72,6 +81,11 @@ pub(super) struct Reduction {
     codec: GradientCodec,
     contributors: BTreeSet<MemberId>,
     shards: Vec<Shard>,
+    /// The shard indices of each stripe.
+    stripes: Vec<Range<usize>>,
+    /// The end block of each matrix for whose update no job has been submitted. Empty with a single stripe.
+    matrix_ends: Vec<usize>,
+    update: Option<Arc<StreamedUpdate>>,
     /// Whether this node has sent or received a part, so that the missing ones are due.
     has_started: bool,
     has_contributed: bool,
@@ -83,10 +97,23 @@ impl Reduction {
         let codec = GradientCodec::new(&config.model, context.stage_index, &config.codec);
         let block_count = codec.get_block_count();
         let max_shard_blocks = MAX_SHARD_BYTES / codec.get_byte_count(0..block_count.min(1)).max(1);
-        let mut ranges = plan.get_shards(block_count, max_shard_blocks);
-        // A stage without trainable weights still needs one shard, to agree that the step is done.
-        if ranges.is_empty() {
-            ranges.extend(plan.get_active_shares().next().map(|share| (share.member_id, 0..0)));
+        let (mut ranges, mut stripes) = (Vec::new(), Vec::new());
+        for stripe in list_stripes(config, context.stage_index) {
+            let first_shard_index = ranges.len();
+            for (owner, blocks) in plan.get_shards(stripe.len(), max_shard_blocks) {
+                ranges.push((owner, stripe.start + blocks.start..stripe.start + blocks.end));
+            }
+            // A stage without trainable weights still needs one shard, to agree that the step is done.
+            if ranges.is_empty() {
+                ranges.extend(plan.get_active_shares().next().map(|share| (share.member_id, 0..0)));
+            }
+            stripes.push(first_shard_index..ranges.len());
+        }
+        let mut matrix_ends = Vec::new();
+        if stripes.len() > 1 {
+            let layout = Layout::new(&config.model, context.stage_index);
+            let matrices = layout.get_trainable_matrices().iter();
+            matrix_ends.extend(matrices.map(|matrix| codec.get_covering_blocks(matrix.get_range()).end));
         }
         let shards = ranges.into_iter().map(|(owner, blocks)| Shard {
             owner,
@@ -101,6 +128,9 @@ impl Reduction {
             codec,
             contributors: scope.routes.get_owners(context.stage_index).iter().copied().collect(),
             shards: shards.collect(),
+            stripes,
+            matrix_ends,
+            update: None,
             has_started: false,
             has_contributed: false,
         }
@@ -117,14 +147,20 @@ impl Reduction {
 
     pub fn contribute(&mut self, context: &mut Context, scope: &StepScope, sum: SharedSum, loss: f64) {
         self.has_contributed = true;
-        let (codec, revision) = (self.codec.clone(), self.revision);
-        let ranges: Vec<_> = self.shards.iter().map(|shard| shard.blocks.clone()).collect();
-        scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || {
-            let sum = sum.lock().unwrap_or_else(PoisonError::into_inner);
-            let sum = sum.as_ref().expect("a contributor has summed at least one microbatch");
-            let parts = ranges.into_iter().map(|blocks| codec.encode(sum, blocks).into()).collect();
-            StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { parts, loss })
-        });
+        for stripe in &self.stripes {
+            let (codec, revision, sum, first_shard_index) =
+                (self.codec.clone(), self.revision, sum.clone(), stripe.start);
+            let ranges: Vec<_> = self.shards[stripe.clone()].iter().map(|shard| shard.blocks.clone()).collect();
+            scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || {
+                let mut sum = sum.lock().unwrap_or_else(PoisonError::into_inner);
+                let sum = sum.as_mut().expect("a contributor has summed at least one microbatch");
+                let encode_shard = |blocks: Range<usize>| {
+                    codec.encode(sum.complete_values(codec.get_value_indices(blocks.clone())), blocks).into()
+                };
+                let parts = ranges.into_iter().map(encode_shard).collect();
+                StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { first_shard_index, parts, loss })
+            });
+        }
     }
 
     pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: ReductionJobOutput) {
@@ -132,10 +168,15 @@ impl Reduction {
         let revision = self.revision;
         let build_part = |shard_index, loss, bytes| GradientPart { revision, parent_digest, shard_index, loss, bytes };
         match output {
-            ReductionJobOutput::Encoded { parts, loss } => {
+            ReductionJobOutput::Encoded { first_shard_index, parts, loss } => {
                 self.has_started = true;
-                context.emit_event(Event::StepPhase { position: scope.tag.position, phase: StepPhase::Contributed });
-                for (shard_index, (shard, bytes)) in self.shards.iter_mut().zip(parts).enumerate() {
+                if first_shard_index == 0 {
+                    context
+                        .emit_event(Event::StepPhase { position: scope.tag.position, phase: StepPhase::Contributed });
+                }
+                for ((shard_index, shard), bytes) in
+                    self.shards.iter_mut().enumerate().skip(first_shard_index).zip(parts)
+                {
                     let part = build_part(shard_index, loss, bytes);
                     scope.send(context, shard.owner, StepBody::Contribution(part.clone()));
                     shard.own_contribution = Some((part, context.now));
@@ -233,6 +274,36 @@ impl Reduction {
             Ok(()) => (shard.sum, self.has_started) = (Some((part, context.now)), true),
             Err(error) => context.report_invalid_tensor(sender, error),
         }
+    }
+
+    /// Returns the update of `parent`, with the work that has been done on it.
+    pub fn resume_update(
+        &mut self,
+        context: &Context,
+        scope: &StepScope,
+        parent: &Arc<StageState>,
+    ) -> Arc<StreamedUpdate> {
+        let optimizer = &context.ledger.get_config().optimizer;
+        let scale = optimizer.get_learning_rate_scale(scope.tag.position.step, context.ledger.total_steps);
+        self.update.take_if(|update| !update.has_inputs(parent, scale));
+        self.update.get_or_insert_with(|| Arc::new(StreamedUpdate::new(parent.clone(), scale))).clone()
+    }
+
+    /// Starts to update the matrices that have just become complete, unless the whole gradient is.
+    pub fn update_finished_matrices(&mut self, context: &mut Context, scope: &StepScope) {
+        let Some(((parent, state), next_end)) = scope.parent.as_ref().zip(self.matrix_ends.first()) else { return };
+        let parts: Vec<_> = self.shards.iter().map_while(|shard| shard.get_sum(Some(parent.digest))).collect();
+        let end = self.shards.get(parts.len()).map(|missing| missing.blocks.start);
+        let Some(end) = end.filter(|end| end >= next_end) else { return };
+        let shards: Vec<_> = parts.iter().map(|part| part.bytes.clone()).collect();
+        self.matrix_ends.retain(|matrix_end| *matrix_end > end);
+        // The job does nothing if this reduction is replaced meanwhile. Sums for the peers go first.
+        let update = Arc::downgrade(&self.resume_update(context, scope, state));
+        let genesis = context.ledger.genesis.clone();
+        scope.submit_job(context, JobLane::State, JobPriority::Deferred, move || {
+            update.upgrade().inspect(|update| update.apply_shards(&genesis.config, &shards));
+            StepJobOutput::Prepared
+        });
     }
 
     /// The shards of the update and the step's summed loss, once all were computed at `parent_digest`.

@@ -8,8 +8,7 @@ use shapeshift_data::Dataset;
 use shapeshift_model::StageState;
 
 use super::ReplicaJobResult;
-use super::blob::Blob;
-use super::chain::{Chain, Derivation, Operation};
+use super::chain::{Chain, Derivation};
 use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
 use super::reduction::{Reduction, ReductionJobOutput};
@@ -31,6 +30,8 @@ pub(crate) enum StepJobOutput {
     Pipeline(u32, PipelineJobOutput),
     /// With the plan revision.
     Reduction(u64, ReductionJobOutput),
+    /// The job has done work in advance, whose result later jobs find in shared memory.
+    Prepared,
 }
 
 pub(crate) struct StepJobResult {
@@ -115,6 +116,9 @@ impl StepWork {
         if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_dataset) {
             return;
         }
+        if has_new_parent {
+            self.pipeline.prepare_weights(context, &self.scope);
+        }
         self.pipeline.advance_all(context, &self.scope);
         let stage_plan = &plan.stages[context.stage_index];
         if !self.is_update_known && self.reduction.as_ref().is_none_or(|old| old.revision != stage_plan.revision) {
@@ -167,6 +171,9 @@ impl StepWork {
             (StepBody::Shard(part), Some(reduction)) => {
                 (self.progress_time, self.last_shard_time) = (context.now, Some(context.now));
                 reduction.receive_sum(context, sender, part);
+                if !self.is_update_known {
+                    reduction.update_finished_matrices(context, scope);
+                }
             }
             (StepBody::ReductionRequest { revision, contribution_indices, shard_indices }, reduction) => {
                 self.successor_waiters.insert(sender);
@@ -185,6 +192,7 @@ impl StepWork {
                 self.pipeline.handle_job_output(context, &self.scope, index, output);
                 self.contribute_finished_sum(context);
             }
+            StepJobOutput::Prepared => {}
             StepJobOutput::Reduction(revision, output) => {
                 if let Some(reduction) = self.reduction.as_mut().filter(|reduction| reduction.revision == revision) {
                     reduction.handle_job_output(context, &self.scope, output);
@@ -204,24 +212,22 @@ impl StepWork {
     /// Applies the update once all shards are here and the chain's tip is the version at which they were computed.
     pub fn apply_finished_update(&mut self, context: &mut Context, chain: &mut Chain) {
         let StepTag { position, attempt } = self.scope.tag;
-        let parent = chain.get_tip_version().filter(|tip| tip.position == get_parent_position(position));
-        let Some((parent, reduction)) = parent.zip(self.reduction.as_ref()) else { return };
+        let parent = chain.iter().last().filter(|tip| tip.version.position == get_parent_position(position));
+        let Some((parent, reduction)) = parent.zip(self.reduction.as_mut()) else { return };
         if self.is_update_known || chain.is_deriving() {
             return;
         }
-        let Some((shards, loss)) = reduction.get_update(parent.digest) else { return };
+        let Some((shards, loss)) = reduction.get_update(parent.version.digest) else { return };
+        let update = reduction.resume_update(context, &self.scope, &parent.state);
         self.mark_update_known();
         context.emit_event(Event::StepPhase { position, phase: StepPhase::Gathered });
         let config = context.ledger.get_config();
         let is_last_stage = context.stage_index + 1 == config.model.stage_count;
         let training_loss = is_last_stage.then(|| (loss / config.training.batch_tokens as f64) as f32);
-        let learning_rate_scale = config.optimizer.get_learning_rate_scale(position.step, context.ledger.total_steps);
         let derivation =
             Derivation { position, attempt, seed_commitments: Vec::new(), training_loss, expected_digest: None };
-        chain.apply_operation(context, derivation, move || Operation::Update {
-            learning_rate_scale,
-            gradient: Blob::new(shards.concat().into()),
-        });
+        let genesis = context.ledger.genesis.clone();
+        chain.derive_version(context, derivation, move || update.finish(&genesis.config, &shards));
     }
 
     pub fn retry_missing_parts(&mut self, context: &mut Context) {

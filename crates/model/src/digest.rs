@@ -1,0 +1,43 @@
+//! The digest of a stage state. Each matrix is hashed by itself, so that an update can hash it as soon as it is done.
+
+use crate::MatrixLayout;
+use crate::numeric::Element;
+use crate::optimizer::OptimizerState;
+
+const _: () = assert!(cfg!(target_endian = "little"), "digests and wire formats use the in-memory byte order");
+
+/// The size above which hashing on several threads pays.
+const PARALLEL_HASH_BYTE_COUNT: usize = 1 << 22;
+
+/// The hashes of one matrix's weights and of its momentum.
+pub(crate) type MatrixDigest = [[u8; 32]; 2];
+
+/// Hashing each buffer from offset 0 keeps BLAKE3's widest SIMD path available.
+fn hash_values<T: Element>(values: &[T]) -> [u8; 32] {
+    let (mut hasher, bytes) = (blake3::Hasher::new(), bytemuck::cast_slice(values));
+    if bytes.len() < PARALLEL_HASH_BYTE_COUNT { hasher.update(bytes) } else { hasher.update_rayon(bytes) }
+        .finalize()
+        .into()
+}
+
+/// `weights` is the stage's whole buffer.
+pub(crate) fn compute_matrix_digest<T: Element>(
+    matrix: &MatrixLayout,
+    weights: &[T],
+    optimizer: &OptimizerState,
+) -> MatrixDigest {
+    let momentum = optimizer.momentum.get(matrix.get_range()).unwrap_or_default();
+    [hash_values(&weights[matrix.get_range()]), hash_values(momentum)]
+}
+
+pub(crate) fn compute_state_digest(
+    stage_index: usize,
+    data_seed: &[u8; 32],
+    optimizer: &OptimizerState,
+    matrix_digests: &[MatrixDigest],
+) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key("shapeshift v1 stage state");
+    hasher.update(bytemuck::cast_slice(&[stage_index as u64, optimizer.update_count])).update(data_seed);
+    hasher.update(&hash_values(&optimizer.second_moments)).update(bytemuck::cast_slice(matrix_digests));
+    hasher.finalize().into()
+}

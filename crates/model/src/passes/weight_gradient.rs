@@ -1,0 +1,121 @@
+//! Sums the weight gradients of microbatches, at once or matrix by matrix when the reduction needs them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use shapeshift_kernels::{Buffer, MatrixView, StoredValues, WriteMode, add_values, multiply_with_precision};
+
+use super::backward::ProductRecord;
+use crate::{GradientSum, MatrixLayout, MatrixRole, StageState, StageWeights, WeightTape};
+
+/// The rows of deferred microbatches that share one product, and thereby one pass over the sum.
+const BATCH_ROW_COUNT: usize = 1024;
+
+impl StageWeights {
+    /// Adds one microbatch's weight gradients to `gradient_sum`. Panics if either is from a stage of another shape.
+    pub fn accumulate_gradient(&self, tape: WeightTape, gradient_sum: &mut GradientSum) {
+        let sums = gradient_sum.as_mut_slice();
+        for (offset, block_tape) in tape.fused_blocks.into_iter().rev() {
+            block_tape.accumulate_gradient(&mut sums[offset..]);
+        }
+        // The most recent records are the most likely to be cached.
+        for ProductRecord { input, output_gradients } in tape.products.into_iter().rev() {
+            for (index, output_gradient) in output_gradients {
+                let matrix = &self.get_layout().get_matrices()[index];
+                self.add_product(matrix, order_operands(matrix, &input, &output_gradient), tape.row_count, sums);
+            }
+        }
+        if let Some((tokens, gradient)) = tape.embedding {
+            let width = self.get_config().width;
+            for (&token, row) in tokens.iter().zip(gradient.chunks_exact(width)) {
+                add_values(&mut sums[token as usize * width..][..width], row);
+            }
+        }
+    }
+
+    fn add_product(&self, matrix: &MatrixLayout, [left, right]: [&Buffer; 2], row_count: usize, sums: &mut [f32]) {
+        multiply_with_precision(
+            matrix.get_view_mut(sums),
+            MatrixView::new(left, row_count, matrix.row_count).transpose(),
+            MatrixView::new(right, row_count, matrix.column_count),
+            WriteMode::Add,
+            self.get_training_precision(),
+        );
+    }
+}
+
+/// Returns the operand that is as wide as `matrix` has rows, then the other one.
+fn order_operands<T>(matrix: &MatrixLayout, input: T, output_gradient: T) -> [T; 2] {
+    if matrix.role == MatrixRole::Head { [output_gradient, input] } else { [input, output_gradient] }
+}
+
+/// One microbatch's term of one matrix's gradient.
+struct DeferredProduct {
+    row_count: usize,
+    operands: [Arc<StoredValues>; 2],
+}
+
+/// A gradient sum whose products can wait until their matrix is needed, so that they overlap the transfer of others.
+pub struct GradientAccumulator {
+    state: Arc<StageState>,
+    sum: GradientSum,
+    /// By layout index.
+    deferred_products: Vec<Vec<DeferredProduct>>,
+    remaining_byte_count: usize,
+}
+
+impl GradientAccumulator {
+    /// Microbatches are deferred until their operands have taken `max_deferred_byte_count`; later ones are not.
+    pub fn new(state: Arc<StageState>, max_deferred_byte_count: usize) -> Self {
+        let weights = state.get_weights();
+        let deferred_products = weights.get_layout().get_matrices().iter().map(|_| Vec::new()).collect();
+        Self { sum: GradientSum::new(weights), state, deferred_products, remaining_byte_count: max_deferred_byte_count }
+    }
+
+    /// Adds one microbatch. Panics if it is from a stage of another shape.
+    pub fn add_microbatch(&mut self, mut tape: WeightTape) {
+        let weights = self.state.get_weights();
+        if self.remaining_byte_count > 0 {
+            let mut store_operand = |values| {
+                let stored = StoredValues::new(values, weights.get_training_precision());
+                self.remaining_byte_count = self.remaining_byte_count.saturating_sub(stored.get_byte_count());
+                Arc::new(stored)
+            };
+            for ProductRecord { input, output_gradients } in tape.products.drain(..) {
+                let input = store_operand(input);
+                for (index, output_gradient) in output_gradients {
+                    let matrix = &weights.get_layout().get_matrices()[index];
+                    let operands = order_operands(matrix, input.clone(), store_operand(output_gradient));
+                    self.deferred_products[index].push(DeferredProduct { row_count: tape.row_count, operands });
+                }
+            }
+        }
+        weights.accumulate_gradient(tape, &mut self.sum);
+    }
+
+    /// Returns the sum, in which the values at `value_indices` include every microbatch.
+    pub fn complete_values(&mut self, value_indices: Range<usize>) -> &GradientSum {
+        let weights = self.state.get_weights();
+        for (matrix, products) in weights.get_layout().get_matrices().iter().zip(&mut self.deferred_products) {
+            let is_needed = matrix.offset < value_indices.end && value_indices.start < matrix.get_range().end;
+            let Some(max_row_count) = products.iter().map(|product| product.row_count).max().filter(|_| is_needed)
+            else {
+                continue;
+            };
+            let batch_length = (BATCH_ROW_COUNT / max_row_count.max(1)).clamp(1, products.len());
+            let widths = [matrix.row_count, matrix.column_count];
+            let mut buffers = widths.map(|width| Buffer::allocate(batch_length * max_row_count * width));
+            for batch in std::mem::take(products).chunks(batch_length) {
+                let mut row_count = 0;
+                for product in batch {
+                    for ((operand, buffer), width) in product.operands.iter().zip(&mut buffers).zip(widths) {
+                        operand.copy_to(&mut buffer[row_count * width..]);
+                    }
+                    row_count += product.row_count;
+                }
+                weights.add_product(matrix, buffers.each_ref(), row_count, self.sum.as_mut_slice());
+            }
+        }
+        &self.sum
+    }
+}

@@ -1,0 +1,85 @@
+//! One optimizer step, applied matrix by matrix while the rest of its gradient is still in transit.
+
+use rayon::prelude::*;
+
+use crate::digest::{MatrixDigest, compute_matrix_digest};
+use crate::numeric::{get_min_task_length, split_buffer};
+use crate::optimizer::{OptimizerState, Step, get_second_moment_count};
+use crate::{CodecConfig, GradientCodec, MatrixLayout, ModelError, OptimizerConfig, StageState, StageWeights};
+
+/// A copy of a state in which the leading matrices are updated. The result does not depend on how the gradient was
+/// divided among the calls. After an error it must be discarded.
+pub struct PartialUpdate {
+    config: OptimizerConfig,
+    codec: GradientCodec,
+    learning_rate_scale: f32,
+    weights: StageWeights,
+    optimizer: OptimizerState,
+    data_seed: [u8; 32],
+    /// One for each matrix that is updated.
+    matrix_digests: Vec<MatrixDigest>,
+}
+
+impl PartialUpdate {
+    /// Copies `parent`, whose master copy is dropped.
+    pub fn new(
+        parent: &StageState,
+        optimizer_config: &OptimizerConfig,
+        codec_config: &CodecConfig,
+        learning_rate_scale: f32,
+    ) -> Result<Self, ModelError> {
+        let is_valid = (0.0..=1.0).contains(&learning_rate_scale);
+        ModelError::check_config(is_valid, "learning_rate_scale", learning_rate_scale, "must be between 0 and 1")?;
+        let weights = parent.get_weights();
+        weights.release_packed_matrices();
+        let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
+        Ok(Self {
+            config: optimizer_config.clone(),
+            codec: GradientCodec::new(model, stage_index, codec_config),
+            learning_rate_scale,
+            weights: StageWeights::new(model, stage_index, weights.as_slice().to_vec())?,
+            optimizer: parent.optimizer.start_step(weights.get_layout()),
+            data_seed: parent.get_data_seed(),
+            matrix_digests: Vec::new(),
+        })
+    }
+
+    /// Updates the matrices that lie within `encoded_prefix`, the first blocks of the gradient. Each call's
+    /// `encoded_prefix` must extend that of the previous one.
+    pub fn apply_prefix(&mut self, encoded_prefix: &[u8]) -> Result<(), ModelError> {
+        let Self { config, codec, learning_rate_scale, weights, optimizer, matrix_digests, .. } = self;
+        let (layout, values) = weights.split_mut();
+        let get_blocks = |matrix: &MatrixLayout| codec.get_covering_blocks(matrix.get_range());
+        let matrices = layout.get_trainable_matrices();
+        let is_covered = |matrix: &_| codec.get_byte_count(0..get_blocks(matrix).end) <= encoded_prefix.len();
+        let (matrices, finished_count) = (&matrices[..matrices.partition_point(is_covered)], matrix_digests.len());
+        let step = Step { config, learning_rate_scale: *learning_rate_scale, update_count: optimizer.update_count };
+        let get_lengths = || matrices.iter().map(|matrix| matrix.get_range().len());
+        (
+            matrices,
+            split_buffer(values, get_lengths()),
+            split_buffer(&mut optimizer.momentum, get_lengths()),
+            split_buffer(&mut optimizer.second_moments, matrices.iter().map(get_second_moment_count)),
+        )
+            .into_par_iter()
+            .skip(finished_count)
+            .with_min_len(get_min_task_length(get_lengths().sum::<usize>() / matrices.len().max(1)))
+            .try_for_each(|(matrix, weights, momentum, second_moments)| {
+                let mut gradient = codec.decode_blocks(encoded_prefix, get_blocks(matrix))?;
+                let offset = matrix.offset - codec.get_value_indices(get_blocks(matrix)).start;
+                let gradient = &mut gradient[offset..][..weights.len()];
+                step.apply_gradient(matrix, weights, gradient, momentum, second_moments);
+                Ok::<_, ModelError>(())
+            })?;
+        let updated_matrices = matrices.iter().skip(finished_count);
+        matrix_digests.extend(updated_matrices.map(|matrix| compute_matrix_digest(matrix, values, optimizer)));
+        Ok(())
+    }
+
+    /// Updates the remaining matrices from the whole `encoded_gradient`.
+    pub fn finish(mut self, encoded_gradient: &[u8]) -> Result<StageState, ModelError> {
+        self.codec.check_length(encoded_gradient, &(0..self.codec.get_block_count()))?;
+        self.apply_prefix(encoded_gradient)?;
+        Ok(StageState::from_hashed_parts(self.weights, None, self.optimizer, self.data_seed, self.matrix_digests))
+    }
+}
