@@ -3,6 +3,7 @@
 mod codec;
 mod determinism;
 mod fixtures;
+mod pipelining;
 mod rotation;
 mod snapshot;
 mod training;

@@ -92,11 +92,12 @@ fn train_every_stage() {
 
 #[test]
 fn commute_update_and_fold_with_grouped_orthogonalization() {
+    // bf16 passes round differently in each basis and only on some CPUs, which is not what this test measures.
+    let config = ModelConfig { training_precision: TrainingPrecision::F32, ..create_config() };
     let train_with = |muon_group_size, rotation_step_count| {
         let optimizer = OptimizerConfig { muon_group_size, ..OptimizerConfig::default() };
         let emulation = ClusterEmulation { rotation_step_count, ..ClusterEmulation::default() };
-        let mut trainer =
-            ReferenceTrainer::new(&create_config(), &optimizer, 0, 2).unwrap().with_emulation(emulation).unwrap();
+        let mut trainer = ReferenceTrainer::new(&config, &optimizer, 0, 2).unwrap().with_emulation(emulation).unwrap();
         for (inputs, targets) in [0, 1].map(|step| create_batch(step, 72)) {
             trainer.train_step(&inputs, &targets).unwrap();
         }
@@ -105,7 +106,7 @@ fn commute_update_and_fold_with_grouped_orthogonalization() {
     let expected = train_with(Some(7), 0);
     let [rotated, ungrouped] =
         [train_with(Some(7), 1), train_with(None, 0)].map(|probe| compute_max_difference(&probe, &expected));
-    assert!(rotated < 0.01 && ungrouped > 0.1, "rotation moves probes by {rotated}, grouping by {ungrouped}");
+    assert!(rotated < 0.003 && ungrouped > 0.1, "rotation moves probes by {rotated}, grouping by {ungrouped}");
 }
 
 #[test]
