@@ -35,12 +35,11 @@ impl StorageThread {
     }
 }
 
-/// Converts a directory's contents to the protocol's type.
-pub(crate) fn convert_contents(contents: Contents) -> StoredContents {
+/// Logs a warning for each log whose end was discarded.
+pub(crate) fn report_truncated_logs(contents: &Contents) {
     for name in &contents.truncated_logs {
         tracing::warn!(name, "discarded the invalid end of a log");
     }
-    StoredContents { files: contents.files, logs: contents.logs }
 }
 
 /// A store that counts the payload bytes of each file.
@@ -62,27 +61,16 @@ impl<F: FileSystem> LimitedStore<F> {
     }
 
     fn execute_request(&mut self, request: StorageRequest) -> Result<(), String> {
-        match request {
-            StorageRequest::WriteFile { name, contents } => {
-                self.check_limit(&name, contents.len() as u64)?;
-                self.store.write_file(&name, &contents).map_err(|error| error.to_string())?;
-                self.byte_counts.insert(name, contents.len() as u64);
-            }
-            StorageRequest::ReplaceLog { name, records } => {
-                self.check_limit(&name, count_bytes(&records))?;
-                self.store.replace_log(&name, &records).map_err(|error| error.to_string())?;
-                self.byte_counts.insert(name, count_bytes(&records));
-            }
-            StorageRequest::AppendLog { name, record, sync } => {
-                self.check_limit(&name, record.len() as u64)?;
-                self.store.append_log(&name, &record, sync).map_err(|error| error.to_string())?;
-                *self.byte_counts.entry(name).or_default() += record.len() as u64;
-            }
-            StorageRequest::Delete { name } => {
-                self.store.delete(&name).map_err(|error| error.to_string())?;
-                self.byte_counts.remove(&name);
-            }
-        }
+        let (name, added_bytes, is_append) = match &request {
+            StorageRequest::WriteFile { name, contents } => (name, Some(contents.len() as u64), false),
+            StorageRequest::ReplaceLog { name, records } => (name, Some(count_bytes(records)), false),
+            StorageRequest::AppendLog { name, record, .. } => (name, Some(record.len() as u64), true),
+            StorageRequest::Delete { name } => (name, None, false),
+        };
+        added_bytes.map(|added_bytes| self.check_limit(name, added_bytes)).transpose()?;
+        self.store.execute_request(&request).map_err(|error| error.to_string())?;
+        let kept_bytes = self.byte_counts.remove(name).filter(|_| is_append).unwrap_or(0);
+        self.byte_counts.extend(added_bytes.map(|added_bytes| (name.clone(), kept_bytes + added_bytes)));
         Ok(())
     }
 
@@ -109,7 +97,7 @@ mod tests {
     fn refuses_writes_beyond_the_limit_until_space_is_freed() {
         let directory = tempfile::tempdir().unwrap();
         let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
-        let mut store = LimitedStore::new(store, &convert_contents(contents), 100);
+        let mut store = LimitedStore::new(store, &contents.into(), 100);
         let create_write = |name: &str| StorageRequest::WriteFile { name: name.into(), contents: vec![0; 60].into() };
         store.execute_request(create_write("first")).unwrap();
         assert!(store.execute_request(create_write("second")).unwrap_err().contains("--max-disk"));

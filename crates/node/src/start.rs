@@ -19,7 +19,7 @@ use crate::capacity::get_tape_byte_limit;
 use crate::compute::ComputePool;
 use crate::control::{Listener, serve_control};
 use crate::directory::NodeDirectory;
-use crate::disk::{StorageThread, convert_contents};
+use crate::disk::{StorageThread, report_truncated_logs};
 use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
@@ -61,7 +61,8 @@ impl StartedNode {
         });
         let file_system = disk_emulator.wrap_file_system(OsFileSystem::open(directory.get_state_path())?);
         let (store, contents) = Store::open(file_system)?;
-        let contents = convert_contents(contents);
+        report_truncated_logs(&contents);
+        let contents = contents.into();
         let history_path = directory.get_history_path();
         let history = HistoryWriter::open(&history_path).map_err(NodeError::describe_io("open", &history_path))?;
         let listener = Listener::bind(&directory.0);

@@ -8,7 +8,6 @@ use shapeshift_protocol::version::Position;
 use shapeshift_storage::{OsFileSystem, read_contents, read_log};
 
 use crate::directory::NodeDirectory;
-use crate::disk::convert_contents;
 use crate::error::NodeError;
 
 /// What a stopped node last knew of its run.
@@ -41,7 +40,7 @@ impl StoppedNode {
         let missing = || NodeError::NoSavedStage(self.directory.0.clone());
         let stage_index = self.get_stage_index(identity).ok_or_else(missing)?;
         let version = self.ledger.get_saved_version(stage_index).ok_or_else(missing)?;
-        let contents = convert_contents(read_contents(&OsFileSystem::open(self.directory.get_state_path())?)?);
+        let contents = read_contents(&OsFileSystem::open(self.directory.get_state_path())?)?.into();
         let state =
             restore_stored_version(&contents, self.ledger.get_config(), stage_index, version).map_err(|error| {
                 NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() }

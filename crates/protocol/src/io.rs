@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use shapeshift_data::Dataset;
 use shapeshift_model::{Seed, StageState};
+use shapeshift_storage::Contents;
+pub use shapeshift_storage::StorageRequest;
 
 use crate::admission::{InvitationError, InvitationToken, Proposal};
 use crate::event::Event;
@@ -49,6 +51,12 @@ pub enum InitialWeights {
 pub struct StoredContents {
     pub files: BTreeMap<String, Bytes>,
     pub logs: BTreeMap<String, Vec<Bytes>>,
+}
+
+impl From<Contents> for StoredContents {
+    fn from(contents: Contents) -> Self {
+        Self { files: contents.files, logs: contents.logs }
+    }
 }
 
 impl StoredContents {
@@ -184,28 +192,6 @@ pub enum Priority {
     Serving,
     Tensor,
     Bulk,
-}
-
-/// A change to the node's directory. Names that end in `.log` are logs of checksummed records.
-pub enum StorageRequest {
-    /// Atomic and synced.
-    WriteFile {
-        name: String,
-        contents: Bytes,
-    },
-    /// Atomic and synced.
-    ReplaceLog {
-        name: String,
-        records: Vec<Bytes>,
-    },
-    AppendLog {
-        name: String,
-        record: Bytes,
-        sync: bool,
-    },
-    Delete {
-        name: String,
-    },
 }
 
 /// Jobs of one lane run one at a time. Lanes run in parallel, so that a long fold does not delay a forward pass.

@@ -13,7 +13,6 @@ use shapeshift_storage::{FileSystem, MemoryFileSystem, Store, read_contents};
 
 use crate::Options;
 use crate::invalid_input::WARM_UP_DURATION;
-use crate::machine::convert_contents;
 use crate::mutation::mutate_bytes;
 use crate::world::World;
 
@@ -72,5 +71,5 @@ fn decode_ledger_log(bytes: &[u8]) -> bool {
     disk.append_file("ledger.log", bytes).expect("the disk works");
     let Ok((_, mut contents)) = Store::open(disk) else { return false };
     contents.logs.entry("ledger.log".to_owned()).or_default().push(Bytes::copy_from_slice(bytes));
-    read_stored_ledger(&convert_contents(contents)).is_ok_and(|ledger| ledger.is_some())
+    read_stored_ledger(&contents.into()).is_ok_and(|ledger| ledger.is_some())
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use shapeshift_protocol::admission::InvitationToken;
 use shapeshift_protocol::io::{Job, JobLane, StorageRequest};
-use shapeshift_protocol::{Input, Node, PublicKey, SecretKey, StoredContents};
-use shapeshift_storage::{Contents, MemoryFileSystem, Store};
+use shapeshift_protocol::{Input, Node, PublicKey, SecretKey};
+use shapeshift_storage::{MemoryFileSystem, Store};
 
 pub(crate) type MachineIndex = usize;
 
@@ -43,18 +43,4 @@ impl Machine {
     pub fn is_running(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.paused_inputs.is_none())
     }
-}
-
-pub(crate) fn convert_contents(contents: Contents) -> StoredContents {
-    StoredContents { files: contents.files, logs: contents.logs }
-}
-
-pub(crate) fn execute_request(store: &mut Store<MemoryFileSystem>, request: StorageRequest) -> Result<(), String> {
-    let result = match request {
-        StorageRequest::WriteFile { name, contents } => store.write_file(&name, &contents),
-        StorageRequest::ReplaceLog { name, records } => store.replace_log(&name, &records),
-        StorageRequest::AppendLog { name, record, sync } => store.append_log(&name, &record, sync),
-        StorageRequest::Delete { name } => store.delete(&name),
-    };
-    result.map_err(|error| error.to_string())
 }

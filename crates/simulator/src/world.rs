@@ -16,7 +16,7 @@ use crate::checkers::{Checkers, Promise, Violation};
 use crate::consensus::Consensus;
 use crate::faults::{Faults, Repair};
 use crate::invalid_input::InvalidInput;
-use crate::machine::{Machine, MachineIndex, Process, convert_contents, execute_request};
+use crate::machine::{Machine, MachineIndex, Process};
 use crate::network::Network;
 use crate::planted_bug::Saboteur;
 use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
@@ -181,7 +181,7 @@ impl World {
         };
         let opened =
             Store::open(machine.disk.clone()).map_err(|error| error.to_string()).and_then(|(store, contents)| {
-                let node = Node::new(options, self.mutate_contents(convert_contents(contents)), self.origin + self.now);
+                let node = Node::new(options, self.mutate_contents(contents.into()), self.origin + self.now);
                 Ok((store, node.map_err(|error| error.to_string())?))
             });
         let (store, node) = match opened {
@@ -206,7 +206,7 @@ impl World {
         let Some(mut process) = machine.process.take() else { return };
         if let Some((_, request)) = process.storage_queue.pop_front() {
             machine.disk.set_operation_limit(Some(self.rng.random_range(0..6)));
-            execute_request(&mut process.store, request).ok();
+            process.store.execute_request(&request).ok();
             machine.disk.set_operation_limit(None);
         }
         if is_power_loss {
@@ -248,7 +248,8 @@ impl World {
             }
             ProcessTimer::StorageFinished => {
                 let Some((request_id, request)) = process.storage_queue.pop_front() else { return };
-                let result = execute_request(&mut process.store, self.saboteur.alter_storage_request(request));
+                let result = process.store.execute_request(&self.saboteur.alter_storage_request(request));
+                let result = result.map_err(|error| error.to_string());
                 if !process.storage_queue.is_empty() {
                     self.start_write(index);
                 }

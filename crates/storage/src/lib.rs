@@ -16,4 +16,4 @@ pub use error::StorageError;
 pub use file_system::FileSystem;
 pub use memory_file_system::MemoryFileSystem;
 pub use os_file_system::OsFileSystem;
-pub use store::{Contents, Store, read_contents, read_log};
+pub use store::{Contents, StorageRequest, Store, read_contents, read_log};

@@ -23,6 +23,18 @@ pub struct Contents {
     pub truncated_logs: BTreeSet<String>,
 }
 
+/// A change to a directory. Names that end in `.log` are logs of checksummed records.
+pub enum StorageRequest {
+    /// See [`Store::write_file`].
+    WriteFile { name: String, contents: Bytes },
+    /// See [`Store::replace_log`].
+    ReplaceLog { name: String, records: Vec<Bytes> },
+    /// See [`Store::append_log`].
+    AppendLog { name: String, record: Bytes, sync: bool },
+    /// See [`Store::delete`].
+    Delete { name: String },
+}
+
 /// What a log needs before the next append.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Repair {
@@ -131,6 +143,16 @@ impl<F: FileSystem> Store<F> {
         (contents, self.logs) = scan_directory(&self.file_system)?;
         self.sync_existing_files().map_err(|source| describe_error(&self.file_system, "sync", "", source))?;
         Ok(contents)
+    }
+
+    /// Calls the method that `request` names.
+    pub fn execute_request(&mut self, request: &StorageRequest) -> Result<(), StorageError> {
+        match request {
+            StorageRequest::WriteFile { name, contents } => self.write_file(name, contents),
+            StorageRequest::ReplaceLog { name, records } => self.replace_log(name, records),
+            StorageRequest::AppendLog { name, record, sync } => self.append_log(name, record, *sync),
+            StorageRequest::Delete { name } => self.delete(name),
+        }
     }
 
     /// Creates or replaces a file atomically and durably.

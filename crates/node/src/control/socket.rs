@@ -108,11 +108,6 @@ impl Connection {
         }
         Ok(bytes)
     }
-
-    /// Returns when the other end closes the connection or sends anything further.
-    pub async fn wait_for_close(&mut self) {
-        let _ = self.0.read_u8().await;
-    }
 }
 
 fn check_frame_length(byte_count: usize) -> io::Result<usize> {

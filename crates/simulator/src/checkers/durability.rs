@@ -9,7 +9,7 @@ use shapeshift_protocol::version::{Digest, Position, Version};
 use shapeshift_storage::read_contents;
 
 use super::Promise;
-use crate::machine::{MachineIndex, convert_contents};
+use crate::machine::MachineIndex;
 use crate::world::World;
 
 impl World {
@@ -18,7 +18,7 @@ impl World {
         let machine = &self.machines[index];
         let disk = machine.disk.duplicate_disk();
         disk.crash(&mut self.rng);
-        let contents = convert_contents(read_contents(&disk).ok()?);
+        let contents = read_contents(&disk).ok()?.into();
         restore_stored_version(&contents, &self.scenario.genesis.config, machine.stage_index?, version).ok()
     }
 
