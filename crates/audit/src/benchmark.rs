@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 
 use shapeshift_data::{Dataset, Sequences};
-use shapeshift_model::{OptimizerConfig, ReferenceTrainer, Seed, compute_mean_loss};
+use shapeshift_model::{MatrixRole, ModelError, OptimizerConfig, ReferenceTrainer, Seed, compute_mean_loss};
 use shapeshift_protocol::RunConfig;
 
+use crate::matrix::update_matrix;
 use crate::{AuditError, Pipeline};
 
 /// A copy works once its loss is within this fraction of the served loss.
@@ -13,6 +14,9 @@ pub const LOSS_TOLERANCE: f64 = 0.05;
 const VALIDATION_TOKEN_COUNT: usize = 1 << 15;
 const FIRST_BUDGET_STEP_COUNT: u64 = 4;
 const BUDGET_GROWTH_FACTOR: f64 = 1.5;
+/// A copy starts with an embedding of about this deviation, which shortens training by itself. Training from scratch
+/// tries it too, so that a share measures only what the held stages give.
+const LARGE_EMBEDDING_SCALE: f64 = 5.0;
 
 /// The independent data orders of an audit.
 #[derive(Clone, Copy)]
@@ -47,15 +51,31 @@ impl Benchmark {
     pub fn train_model(&self) -> Result<Pipeline, AuditError> {
         let RunConfig { model, optimizer, training, .. } = &self.config;
         let mut trainer = ReferenceTrainer::new(model, optimizer, self.seed, training.steps)?;
-        self.train_steps(&mut trainer, DataOrder::Collective, 1..=training.steps)?;
+        for step in 1..=training.steps {
+            let batch = self.read_batch(DataOrder::Collective, step)?;
+            trainer.train_step(&batch.inputs, &batch.targets)?;
+        }
         Ok(trainer.get_stages().to_vec())
     }
 
-    /// Returns the steps that new initial weights need to reach `target_loss`, at most the configured steps.
-    pub fn count_scratch_steps(&self, target_loss: f64) -> Result<f64, AuditError> {
+    /// Returns the steps that new initial weights need to reach `target_loss`, at most the configured steps: first
+    /// with the run's initialization, then with the better of that and a larger embedding.
+    pub fn count_scratch_steps(&self, target_loss: f64) -> Result<[f64; 2], AuditError> {
         let RunConfig { model, optimizer, training, .. } = &self.config;
-        let stages = ReferenceTrainer::new(model, optimizer, !self.seed, training.steps)?.get_stages().to_vec();
-        Ok(self.count_steps(&stages, 1.0, target_loss, training.steps)?.unwrap_or(training.steps as f64))
+        let train_step = |stages: &Pipeline, batch: &Sequences, rate_scale| {
+            let constant =
+                OptimizerConfig { warmup_fraction: 0.0, decay_fraction: 0.0, ..self.scale_rates(rate_scale) };
+            let mut trainer = ReferenceTrainer::from_stages(stages.clone(), &constant, 0, 1)?;
+            trainer.train_step(&batch.inputs, &batch.targets)?;
+            Ok(trainer.get_stages().to_vec())
+        };
+        let count_steps = |stages: &Pipeline, limit: f64| {
+            self.count_steps(stages, train_step, target_loss, limit as u64).map(|count| count.unwrap_or(limit))
+        };
+        let mut stages = ReferenceTrainer::new(model, optimizer, !self.seed, training.steps)?.get_stages().to_vec();
+        let untuned_count = count_steps(&stages, training.steps as f64)?;
+        stages[0] = update_matrix(&stages[0], MatrixRole::Embedding, |embedding| embedding * LARGE_EMBEDDING_SCALE)?;
+        Ok([untuned_count, count_steps(&stages, untuned_count)?])
     }
 
     /// Returns enough prompts to determine a boundary's basis, each of a different length.
@@ -67,6 +87,18 @@ impl Benchmark {
         Ok(prompts.map(|(tokens, omitted_count)| tokens[omitted_count..].to_vec()).collect())
     }
 
+    /// Returns the run's optimizer with every peak rate multiplied by `rate_factor`.
+    pub(crate) fn scale_rates(&self, rate_factor: f32) -> OptimizerConfig {
+        let peak = &self.config.optimizer;
+        OptimizerConfig {
+            muon_learning_rate: rate_factor * peak.muon_learning_rate,
+            boundary_learning_rate: rate_factor * peak.boundary_learning_rate,
+            embedding_learning_rate: rate_factor * peak.embedding_learning_rate,
+            head_learning_rate: rate_factor * peak.head_learning_rate,
+            ..peak.clone()
+        }
+    }
+
     /// Returns the batch of the 1-based `step`.
     pub(crate) fn read_batch(&self, order: DataOrder, step: u64) -> Result<Sequences, AuditError> {
         let (count, length) = (self.config.get_sequences_per_step() as u64, self.config.model.sequence_length);
@@ -74,27 +106,14 @@ impl Benchmark {
         Ok(self.dataset.read_training_sequences(seed.as_bytes(), (step - 1) * count..step * count, length)?)
     }
 
-    fn train_steps(
-        &self,
-        trainer: &mut ReferenceTrainer,
-        order: DataOrder,
-        steps: RangeInclusive<u64>,
-    ) -> Result<(), AuditError> {
-        for step in steps {
-            let batch = self.read_batch(order, step)?;
-            trainer.train_step(&batch.inputs, &batch.targets)?;
-        }
-        Ok(())
-    }
-
     /// Returns the steps after which `stages` reach `target_loss`, or `None` if `max_step_count` is not enough.
     ///
-    /// One run trains at `rate_factor` times the peak rates. For each of a geometric sequence of budgets, a branch of it
-    /// decays the rates to 0. The result is interpolated between the last two budgets.
+    /// One run calls `train_step` with a rate scale that warms up to 1. For each of a geometric sequence of budgets, a
+    /// branch of it decays the scale to 0. The result is interpolated between the last two budgets.
     pub(crate) fn count_steps(
         &self,
         stages: &Pipeline,
-        rate_factor: f32,
+        train_step: impl Fn(&Pipeline, &Sequences, f32) -> Result<Pipeline, ModelError>,
         target_loss: f64,
         max_step_count: u64,
     ) -> Result<Option<f64>, AuditError> {
@@ -102,27 +121,22 @@ impl Benchmark {
         if previous.1 <= target_loss {
             return Ok(Some(0.0));
         }
-        let peak = &self.config.optimizer;
-        let constant = OptimizerConfig {
-            muon_learning_rate: rate_factor * peak.muon_learning_rate,
-            boundary_learning_rate: rate_factor * peak.boundary_learning_rate,
-            embedding_learning_rate: rate_factor * peak.embedding_learning_rate,
-            head_learning_rate: rate_factor * peak.head_learning_rate,
-            decay_fraction: 0.0,
-            ..peak.clone()
+        let optimizer = &self.config.optimizer;
+        let constant = OptimizerConfig { decay_fraction: 0.0, ..optimizer.clone() };
+        let train_steps = |start: Pipeline, schedule: &OptimizerConfig, mut steps: RangeInclusive<u64>, total_steps| {
+            steps.try_fold(start, |stages, step| {
+                let batch = self.read_batch(DataOrder::FineTuning, step)?;
+                Ok::<_, AuditError>(train_step(&stages, &batch, schedule.get_learning_rate_scale(step, total_steps))?)
+            })
         };
-        let decaying = OptimizerConfig { decay_fraction: peak.decay_fraction, ..constant.clone() };
-        let mut trunk = ReferenceTrainer::from_stages(stages.clone(), &constant, 0, self.config.training.steps)?;
-        let mut trunk_step = 0;
+        let (mut trunk, mut trunk_step) = (stages.clone(), 0);
         while previous.0 < max_step_count {
             let budget = ((previous.0 as f64 * BUDGET_GROWTH_FACTOR) as u64).max(FIRST_BUDGET_STEP_COUNT);
             let budget = budget.min(max_step_count);
-            let branch_step = ((budget as f32 * (1.0 - peak.decay_fraction)) as u64).max(trunk_step);
-            self.train_steps(&mut trunk, DataOrder::FineTuning, trunk_step + 1..=branch_step)?;
+            let branch_step = ((budget as f32 * (1.0 - optimizer.decay_fraction)) as u64).max(trunk_step);
+            trunk = train_steps(trunk, &constant, trunk_step + 1..=branch_step, self.config.training.steps)?;
             trunk_step = branch_step;
-            let mut branch = ReferenceTrainer::from_stages(trunk.get_stages().to_vec(), &decaying, trunk_step, budget)?;
-            self.train_steps(&mut branch, DataOrder::FineTuning, trunk_step + 1..=budget)?;
-            let loss = self.compute_loss(&branch.get_stages().to_vec())?;
+            let loss = self.compute_loss(&train_steps(trunk.clone(), optimizer, trunk_step + 1..=budget, budget)?)?;
             if loss <= target_loss {
                 let fraction = (previous.1 - target_loss) / (previous.1 - loss);
                 let [lower, upper] = [previous.0.max(1), budget].map(|step_count| step_count as f64);

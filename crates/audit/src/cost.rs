@@ -2,12 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditError, Benchmark, GapFitter};
+use crate::{AuditError, Benchmark, GapFitter, Tuning};
 
-/// The fitting budgets as shares of training from scratch. The likeliest best is first, because it bounds the others.
-const FITTING_SHARES: [f64; 4] = [0.15, 0.05, 0.3, 0.0];
-/// The fine-tuning rates, relative to the run's.
-const RATE_FACTORS: [f32; 2] = [0.2, 1.0];
+/// Each method's fitting budget, as a share of training from scratch, and its fine-tuning. The best share so far bounds
+/// the next method. `journal/extraction-audit.md` compares these with others.
+const METHODS: [(f64, Tuning); 4] = [
+    (0.0, Tuning { missing_rate_factor: 1.0, held_rate_factor: 0.2, activation_weight: 20.0 }),
+    (0.03, Tuning { missing_rate_factor: 1.0, held_rate_factor: 0.2, activation_weight: 0.0 }),
+    (0.05, Tuning { missing_rate_factor: 1.0, held_rate_factor: 0.2, activation_weight: 3.0 }),
+    (0.05, Tuning { missing_rate_factor: 0.3, held_rate_factor: 0.2, activation_weight: 0.0 }),
+];
 
 /// The losses of a copy, and the tokens that it needs to reach the target loss as shares of training from scratch. A
 /// share is at most 1, because a coalition can always train from scratch.
@@ -21,6 +25,8 @@ pub struct CopyCost {
     pub fitting_share: f64,
     /// The validation loss after that fitting and before fine-tuning.
     pub fitted_loss: f64,
+    /// The fine-tuning of the cheapest method. `None` if the copy needs no training or is no better than new weights.
+    pub tuning: Option<Tuning>,
 }
 
 /// Measures the cost of bringing the copy of `fitter` to `target_loss`, which new weights reach in `scratch_steps`.
@@ -32,20 +38,20 @@ pub fn measure_copy_cost(
 ) -> Result<CopyCost, AuditError> {
     let skipping_loss = benchmark.compute_loss(fitter.get_skipping_copy())?;
     let best_share = if skipping_loss <= target_loss { 0.0 } else { 1.0 };
-    let mut cost = CopyCost { skipping_loss, best_share, fitting_share: 0.0, fitted_loss: skipping_loss };
-    for fitting_steps in FITTING_SHARES.map(|share| (share * scratch_steps).ceil()) {
+    let mut cost = CopyCost { skipping_loss, best_share, fitting_share: 0.0, fitted_loss: skipping_loss, tuning: None };
+    for (fitting_budget, tuning) in METHODS {
+        let fitting_steps = (fitting_budget * scratch_steps).ceil();
         let fitting_share = fitting_steps / scratch_steps;
         if fitting_share >= cost.best_share {
             continue;
         }
         let copy = fitter.fit_gaps(fitting_steps as u64)?;
-        let fitted_loss = benchmark.compute_loss(&copy)?;
-        for rate_factor in RATE_FACTORS {
-            let max_step_count = ((cost.best_share - fitting_share) * scratch_steps) as u64;
-            if let Some(step_count) = benchmark.count_steps(&copy, rate_factor, target_loss, max_step_count)? {
-                let best_share = fitting_share + step_count / scratch_steps;
-                cost = CopyCost { skipping_loss, best_share, fitting_share, fitted_loss };
-            }
+        let train_step = |copy: &_, batch: &_, rate_scale| fitter.tune_copy(copy, batch, tuning, rate_scale);
+        let max_step_count = ((cost.best_share - fitting_share) * scratch_steps) as u64;
+        if let Some(step_count) = benchmark.count_steps(&copy, train_step, target_loss, max_step_count)? {
+            let (best_share, fitted_loss) =
+                (fitting_share + step_count / scratch_steps, benchmark.compute_loss(&copy)?);
+            cost = CopyCost { skipping_loss, best_share, fitting_share, fitted_loss, tuning: Some(tuning) };
         }
     }
     Ok(cost)

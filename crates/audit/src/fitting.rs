@@ -9,6 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use shapeshift_data::Sequences;
 use shapeshift_model::{
     CodecConfig, GradientCodec, GradientSum, MatrixRole, ModelError, StageInput, StageState, WeightTape,
 };
@@ -25,6 +27,17 @@ const MICROBATCH_TOKEN_COUNT: usize = 512;
 /// The activations at each boundary next to a gap, by boundary index.
 type Observations = BTreeMap<usize, Vec<f32>>;
 
+/// The hyperparameters of training a copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tuning {
+    /// The rates of the missing stages, relative to the run's.
+    pub missing_rate_factor: f32,
+    /// The rates of the held stages, relative to the run's.
+    pub held_rate_factor: f32,
+    /// The weight of the relative squared error at each boundary next to a gap. The next-token loss has weight 1.
+    pub activation_weight: f32,
+}
+
 /// Fits the missing stages of one copy.
 pub struct GapFitter<'a> {
     benchmark: &'a Benchmark,
@@ -33,6 +46,8 @@ pub struct GapFitter<'a> {
     /// The transform from the served basis to the copy's, by the index of each boundary next to a gap.
     bases: BTreeMap<usize, Matrix>,
     skipping_copy: Pipeline,
+    /// Like `skipping_copy`, but a gap at stage 0 is not scaled to its targets, which leaves room for its blocks.
+    initial_copy: Pipeline,
 }
 
 impl<'a> GapFitter<'a> {
@@ -61,9 +76,9 @@ impl<'a> GapFitter<'a> {
         }
         let missing: Vec<_> = (0..copy.len()).filter(|index| !held_stages.contains(index)).collect();
         let gaps = missing.chunk_by(|left, right| left + 1 == *right).map(|run| run[0]..run[0] + run.len()).collect();
-        let fitter = Self { benchmark, served, gaps, bases, skipping_copy: Vec::new() };
-        fitter.bridge_gaps(&mut copy)?;
-        Ok(Self { skipping_copy: copy, ..fitter })
+        let fitter = Self { benchmark, served, gaps, bases, skipping_copy: Vec::new(), initial_copy: Vec::new() };
+        let [skipping_copy, initial_copy] = fitter.bridge_gaps(copy)?;
+        Ok(Self { skipping_copy, initial_copy, ..fitter })
     }
 
     /// Returns the copy in which the missing stages are skipped.
@@ -74,31 +89,58 @@ impl<'a> GapFitter<'a> {
     /// Trains all gaps on the same `step_count` batches of prompts. A gap that ends the model predicts the prompts'
     /// next tokens, and any other minimizes the squared error of its output.
     pub fn fit_gaps(&self, step_count: u64) -> Result<Pipeline, AuditError> {
+        let tuning = Tuning { missing_rate_factor: 1.0, held_rate_factor: 0.0, activation_weight: 1.0 };
+        (1..=step_count).try_fold(self.initial_copy.clone(), |copy, step| {
+            let batch = self.benchmark.read_batch(DataOrder::Prompts, step)?;
+            let rate_scale = self.benchmark.config.optimizer.get_learning_rate_scale(step, step_count);
+            Ok(self.train_segments(&copy, &self.gaps, &batch, tuning, rate_scale)?)
+        })
+    }
+
+    /// Returns `copy` after one step of all stages together on `batch`.
+    pub fn tune_copy(
+        &self,
+        copy: &Pipeline,
+        batch: &Sequences,
+        tuning: Tuning,
+        rate_scale: f32,
+    ) -> Result<Pipeline, ModelError> {
+        self.train_segments(copy, std::slice::from_ref(&(0..copy.len())), batch, tuning, rate_scale)
+    }
+
+    /// Runs one step in which each of `segments` reads the served activations at its first boundary.
+    fn train_segments(
+        &self,
+        copy: &Pipeline,
+        segments: &[Range<usize>],
+        batch: &Sequences,
+        tuning: Tuning,
+        rate_scale: f32,
+    ) -> Result<Pipeline, ModelError> {
         let (config, codec_config) = (&self.benchmark.config, CodecConfig::UNCOMPRESSED);
         let length = MICROBATCH_TOKEN_COUNT.next_multiple_of(config.model.sequence_length);
-        let mut copy = self.skipping_copy.clone();
-        for step in 1..=step_count {
-            let batch = self.benchmark.read_batch(DataOrder::Prompts, step)?;
-            let microbatches = batch.inputs.par_chunks(length).zip(batch.targets.par_chunks(length));
-            let tapes = microbatches.map(|(inputs, targets)| self.run_microbatch(&copy, inputs, targets));
-            let mut stage_tapes: Vec<Vec<WeightTape>> = copy.iter().map(|_| Vec::new()).collect();
-            for (index, tape) in tapes.collect::<Result<Vec<_>, _>>()?.into_iter().flatten() {
-                stage_tapes[index].push(tape);
-            }
-            let rate_scale = config.optimizer.get_learning_rate_scale(step, step_count);
-            copy.par_iter_mut().zip(stage_tapes).filter(|(_, tapes)| !tapes.is_empty()).try_for_each(
-                |(stage, tapes)| {
-                    let weights = stage.get_weights();
-                    let mut sum = GradientSum::new(weights);
-                    tapes.into_iter().for_each(|tape| weights.accumulate_gradient(tape, &mut sum));
-                    let codec = GradientCodec::new(&config.model, weights.get_stage_index(), &codec_config);
-                    let gradient = codec.encode(&sum, 0..codec.get_block_count());
-                    *stage = Arc::new(stage.apply_update(&config.optimizer, &codec_config, rate_scale, &gradient)?);
-                    Ok::<_, ModelError>(())
-                },
-            )?;
+        let microbatches = batch.inputs.par_chunks(length).zip(batch.targets.par_chunks(length));
+        let tapes = microbatches
+            .map(|(inputs, targets)| self.run_microbatch(copy, segments, inputs, targets, tuning.activation_weight));
+        let mut stage_tapes: Vec<Vec<WeightTape>> = copy.iter().map(|_| Vec::new()).collect();
+        for (index, tape) in tapes.collect::<Result<Vec<_>, _>>()?.into_iter().flatten() {
+            stage_tapes[index].push(tape);
         }
-        Ok(copy)
+        let update_stage = |(index, (stage, tapes)): (usize, (&Arc<StageState>, Vec<WeightTape>))| {
+            let is_missing = self.gaps.iter().any(|gap| gap.contains(&index));
+            let rate_factor = if is_missing { tuning.missing_rate_factor } else { tuning.held_rate_factor };
+            if rate_factor == 0.0 {
+                return Ok(stage.clone());
+            }
+            let weights = stage.get_weights();
+            let mut sum = GradientSum::new(weights);
+            tapes.into_iter().for_each(|tape| weights.accumulate_gradient(tape, &mut sum));
+            let codec = GradientCodec::new(&config.model, index, &codec_config);
+            let gradient = codec.encode(&sum, 0..codec.get_block_count());
+            let optimizer = self.benchmark.scale_rates(rate_factor);
+            stage.apply_update(&optimizer, &codec_config, rate_scale, &gradient).map(Arc::new)
+        };
+        copy.par_iter().zip(stage_tapes).enumerate().map(update_stage).collect()
     }
 
     fn observe_boundaries(&self, tokens: &[u32]) -> Result<Observations, ModelError> {
@@ -113,14 +155,19 @@ impl<'a> GapFitter<'a> {
         Ok(observations)
     }
 
-    fn bridge_gaps(&self, copy: &mut Pipeline) -> Result<(), AuditError> {
+    /// Returns the skipping copy and the initial copy.
+    fn bridge_gaps(&self, mut copy: Pipeline) -> Result<[Pipeline; 2], AuditError> {
+        let mut unscaled_stage = None;
         let tokens = self.benchmark.read_batch(DataOrder::Prompts, 1)?.inputs;
         let observations = self.observe_boundaries(&tokens)?;
         let width = self.benchmark.config.model.get_boundary_width();
         for gap in &self.gaps {
             let Some(targets) = observations.get(&gap.end).map(|it| convert_to_matrix(it, width)) else { continue };
             if gap.start == 0 {
-                copy[0] = update_matrix(&copy[0], MatrixRole::Embedding, |it| average_tokens(it, &tokens, &targets))?;
+                // The residual stream grows about as the square root of the depth.
+                let rows = &targets / (gap.end as f64).sqrt();
+                copy[0] = update_matrix(&copy[0], MatrixRole::Embedding, |it| average_tokens(it, &tokens, &rows))?;
+                unscaled_stage = Some((gap.end - 1, copy[gap.end - 1].clone()));
             }
             let mut values = observations.get(&gap.start).cloned().unwrap_or_default();
             for index in gap.clone() {
@@ -135,43 +182,49 @@ impl<'a> GapFitter<'a> {
             };
             copy[gap.end - 1] = update_matrix(&copy[gap.end - 1], MatrixRole::Exit, |exit| exit * map)?;
         }
-        Ok(())
+        let mut initial_copy = copy.clone();
+        unscaled_stage.into_iter().for_each(|(index, stage)| initial_copy[index] = stage);
+        Ok([copy, initial_copy])
     }
 
-    /// Returns the tape of each missing stage, with its index.
+    /// Returns the tape of each stage of `segments`, with its index.
     fn run_microbatch(
         &self,
         copy: &Pipeline,
+        segments: &[Range<usize>],
         tokens: &[u32],
         next_tokens: &[u32],
+        activation_weight: f32,
     ) -> Result<Vec<(usize, WeightTape)>, ModelError> {
-        let observations = self.observe_boundaries(tokens)?;
+        let observations = if activation_weight > 0.0 { self.observe_boundaries(tokens)? } else { Observations::new() };
         let token_weight = 1.0 / self.benchmark.config.training.batch_tokens as f32;
         let mut weight_tapes = Vec::new();
-        for gap in &self.gaps {
-            // The activations during the forward pass, and their gradient afterward.
-            let mut values = observations.get(&gap.start).cloned().unwrap_or_default();
-            let mut tapes = Vec::new();
-            for (index, weights) in gap.clone().zip(copy[gap.clone()].iter().map(|it| StageState::get_weights(it))) {
+        for segment in segments {
+            let mut values = observations.get(&segment.start).cloned().unwrap_or_default();
+            let (mut gradient, mut tapes) = (Vec::new(), Vec::new());
+            for index in segment.clone() {
+                let weights = copy[index].get_weights();
                 let input = if index == 0 { StageInput::Tokens(tokens) } else { StageInput::Activations(&values) };
                 if weights.is_last_stage() {
-                    let (_, gradient, tape) = weights.compute_loss(input, next_tokens, token_weight)?;
-                    values = gradient;
+                    let (_, input_gradient, tape) = weights.compute_loss(input, next_tokens, token_weight)?;
+                    gradient = input_gradient;
                     weight_tapes.push((index, tape));
                 } else {
                     let (output, tape) = weights.forward(input)?;
                     values = output;
-                    tapes.push((index, tape));
+                    let error_gradient = observations.get(&(index + 1)).map(|targets| {
+                        compute_error_gradient(&values, targets, activation_weight * token_weight * tokens.len() as f32)
+                    });
+                    tapes.push((index, tape, error_gradient));
                 }
             }
-            if let Some(targets) = observations.get(&gap.end) {
-                let mean_square = targets.iter().map(|target| target * target).sum::<f32>() / tokens.len() as f32;
-                let scale = token_weight / mean_square.max(f32::MIN_POSITIVE);
-                values.iter_mut().zip(targets).for_each(|(value, target)| *value = (*value - target) * scale);
-            }
-            for (index, tape) in tapes.into_iter().rev() {
-                let (gradient, tape) = copy[index].get_weights().backward(tape, &values)?;
-                values = gradient;
+            for (index, tape, error_gradient) in tapes.into_iter().rev() {
+                if let Some(error_gradient) = error_gradient {
+                    gradient.resize(error_gradient.len(), 0.0);
+                    gradient.iter_mut().zip(error_gradient).for_each(|(sum, value)| *sum += value);
+                }
+                let (input_gradient, tape) = copy[index].get_weights().backward(tape, &gradient)?;
+                gradient = input_gradient;
                 weight_tapes.push((index, tape));
             }
         }
@@ -179,14 +232,19 @@ impl<'a> GapFitter<'a> {
     }
 }
 
-/// Sets the row of each token that occurs to the mean of its `targets`, which are scaled to a mean square of 1.
+/// Returns the gradient of `weight * |values - targets|² / (2 |targets|²)`.
+fn compute_error_gradient(values: &[f32], targets: &[f32], weight: f32) -> Vec<f32> {
+    let scale = weight / targets.iter().map(|target| target * target).sum::<f32>().max(f32::MIN_POSITIVE);
+    values.iter().zip(targets).map(|(value, target)| (value - target) * scale).collect()
+}
+
+/// Sets the row of each token that occurs to the mean of its `targets`.
 fn average_tokens(mut embedding: Matrix, tokens: &[u32], targets: &Matrix) -> Matrix {
-    let scale = (targets.len() as f64 / targets.norm_squared()).sqrt();
     let mut counts = vec![0.0; embedding.nrows()];
     for (token, target) in tokens.iter().map(|token| *token as usize).zip(targets.row_iter()) {
         counts[token] += 1.0;
         for (value, target) in embedding.row_mut(token).iter_mut().zip(&target) {
-            *value += (scale * target - *value) / counts[token];
+            *value += (target - *value) / counts[token];
         }
     }
     embedding

@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub use self::alignment::{Alignment, stitch_stages};
 pub use self::benchmark::{Benchmark, LOSS_TOLERANCE};
 pub use self::cost::{CopyCost, measure_copy_cost};
-pub use self::fitting::GapFitter;
+pub use self::fitting::{GapFitter, Tuning};
 pub use self::holdings::{Holdings, Selection};
 
 /// Every stage of a model, in order.

@@ -1,6 +1,6 @@
 //! Alignment and fitting on a small trained model, with square and with narrow boundaries.
 
-use shapeshift_audit::{Alignment, Benchmark, GapFitter, Holdings, Pipeline, stitch_stages};
+use shapeshift_audit::{Alignment, Benchmark, GapFitter, Holdings, Pipeline, measure_copy_cost, stitch_stages};
 use shapeshift_data::Dataset;
 use shapeshift_model::{ModelConfig, Seed, rotate_stages};
 use shapeshift_node::Record;
@@ -64,4 +64,19 @@ fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
             assert!(fitted < skipping && fitted < 0.5 * direct, "{held_stages:?}: {direct}, {skipping}, {fitted}");
         }
     }
+}
+
+#[test]
+fn more_held_stages_lower_the_share() {
+    let (config, benchmark, served) = train_model(None);
+    let target_loss = 4.0 * benchmark.compute_loss(&served).unwrap();
+    let [untuned_steps, scratch_steps] = benchmark.count_scratch_steps(target_loss).unwrap();
+    assert!(0.0 < scratch_steps && scratch_steps <= untuned_steps && untuned_steps < 60.0, "{untuned_steps}");
+    let shares = [&[0, 1, 2, 3, 4][..], &[1, 2, 3, 4], &[]].map(|held_stages| {
+        let holdings = record_stages(&config, &served, held_stages);
+        let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::Direct).unwrap();
+        let fitter = GapFitter::new(&benchmark, &served, copy, &holdings.list_stages()).unwrap();
+        measure_copy_cost(&benchmark, &fitter, target_loss, scratch_steps).unwrap().best_share
+    });
+    assert!(shares[0] == 0.0 && shares[1] < 0.5 && shares[2] > 0.7, "{shares:?}");
 }

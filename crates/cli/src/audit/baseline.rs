@@ -23,8 +23,10 @@ pub struct Baseline {
     pub served_loss: f64,
     /// The loss at which a copy counts as working.
     pub target_loss: f64,
-    /// The steps in which new initial weights reach `target_loss`.
+    /// The steps in which new initial weights reach `target_loss`, with the better of two embedding scales.
     pub scratch_steps: f64,
+    /// The same with the run's own initialization.
+    pub untuned_scratch_steps: f64,
 }
 
 /// Returns the served model and its baseline, from the cache in `directory` if it has them. `inputs` identifies the
@@ -45,8 +47,8 @@ pub fn obtain_model(
         let served_loss = benchmark.compute_loss(&stages)?;
         let target_loss = served_loss * (1.0 + LOSS_TOLERANCE);
         print_line(&format!("Training another model from scratch to a loss of {target_loss:.4}"));
-        let baseline =
-            Baseline { served_loss, target_loss, scratch_steps: benchmark.count_scratch_steps(target_loss)? };
+        let [untuned_scratch_steps, scratch_steps] = benchmark.count_scratch_steps(target_loss)?;
+        let baseline = Baseline { served_loss, target_loss, scratch_steps, untuned_scratch_steps };
         write_stages(&stages, &cache_path)?;
         write_json(&baseline_path, &baseline)?;
     }

@@ -5,6 +5,7 @@ mod report;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use shapeshift_audit::{
@@ -15,14 +16,19 @@ use shapeshift_protocol::RunConfig;
 
 pub use self::baseline::{Baseline, obtain_model};
 pub use self::report::{AuditReport, CoalitionSize};
-use self::report::{CoalitionResult, ControlResult, Extraction, StrategyResult};
-use crate::cluster::{Cluster, ClusterOptions, Coalition, Recording, Strategy};
+use self::report::{ClusterResult, CoalitionResult, ControlResult, Extraction, StrategyResult};
+use crate::cluster::{Cluster, ClusterOptions, Coalition, Recording, StoppedCluster, Strategy};
 use crate::corpus::CorpusOptions;
+use crate::history::{check_histories, read_histories};
 use crate::progress::print_line;
 use crate::runtime::block_on;
 
 /// The largest relative difference from the served loss at which a control has recovered the model.
 const CONTROL_TOLERANCE: f64 = 1e-3;
+/// How long a due rotation may take while a majority of every stage is available, as in `check-history`.
+const ROTATION_TIMEOUT: Duration = Duration::from_secs(120);
+/// A partition needs the link emulator.
+const EMULATED_LINK: &str = "1gbit,1ms";
 
 /// One audit of one configuration.
 pub struct Audit {
@@ -31,6 +37,8 @@ pub struct Audit {
     pub config: RunConfig,
     pub corpus: CorpusOptions,
     pub recording_byte_limit: u64,
+    /// The time between restarts and partitions during a strategy. `None` disables them.
+    pub fault_interval: Option<Duration>,
     pub benchmark: Benchmark,
     pub served: Pipeline,
     pub baseline: Baseline,
@@ -46,7 +54,7 @@ impl Audit {
     /// coalition has `identity_count` open identities, and at least one per stage.
     pub fn run_controls(&self, identity_count: usize) -> anyhow::Result<Vec<ControlResult>> {
         let stage_count = self.served.len();
-        let (honest_recordings, recordings) = block_on(async {
+        let StoppedCluster { honest_recordings, coalition_recordings: recordings, .. } = block_on(async {
             let mut coalition = self.form_cluster(true).await?;
             // The spare epochs replace those in which a rotation overtook the prompts.
             coalition.record_epochs(stage_count + stage_count / 4).await?;
@@ -76,23 +84,28 @@ impl Audit {
     }
 
     /// Runs one cluster per strategy with the largest coalition. A smaller one is the first identities of each kind,
-    /// for which the others are honest joiners. The copy with the most stages, guarded ones first, is completed.
+    /// for which the others are honest joiners. The copy with the most stages, guarded ones first, is completed
+    /// if `measures_shares` is set.
     pub fn run_coalitions(
         &self,
         strategies: &[Strategy],
         sizes: &[CoalitionSize],
-    ) -> anyhow::Result<Vec<CoalitionResult>> {
+        measures_shares: bool,
+    ) -> anyhow::Result<(Vec<ClusterResult>, Vec<CoalitionResult>)> {
         let vetted_count = sizes.iter().map(|size| size.vetted_count).max().unwrap_or(0);
         let open_count = sizes.iter().map(|size| size.open_count).max().unwrap_or(0);
         let vetted_flags = [vec![true; vetted_count], vec![false; open_count]].concat();
         let mut attempts: Vec<Vec<_>> = sizes.iter().map(|_| Vec::new()).collect();
+        let mut clusters = Vec::new();
         for &strategy in strategies {
-            let (_, recordings) = block_on(async {
+            let cluster = block_on(async {
                 let mut coalition = self.form_cluster(false).await?;
+                self.fault_interval.into_iter().for_each(|interval| coalition.start_faults(interval));
                 coalition.run_strategy(strategy, &vetted_flags).await?;
                 Ok(coalition.stop_cluster())
             })?;
-            let (vetted, open) = recordings.split_at(vetted_count);
+            let (vetted, open) = cluster.coalition_recordings.split_at(vetted_count);
+            clusters.push(self.check_cluster(strategy, &cluster, open)?);
             for (size, attempts) in sizes.iter().zip(&mut attempts) {
                 let members: Vec<_> = vetted[..size.vetted_count].iter().chain(&open[..size.open_count]).collect();
                 let (extraction, copy) = self.extract_copy(&members, Holdings::select_common_epochs)?;
@@ -105,14 +118,34 @@ impl Audit {
             let get_rank = |it: &Extraction| (it.guarded_stage_count, it.held_stages.len());
             let best = attempts.iter().max_by_key(|(result, _)| get_rank(&result.extraction));
             let (best, copy) = best.context("--strategies is empty")?;
-            let (best_strategy, cost) =
-                (best.strategy, self.measure_cost(copy, &best.extraction.held_stages, &mut costs)?);
+            let measure_cost = || self.measure_cost(copy, &best.extraction.held_stages, &mut costs);
+            let (best_strategy, cost) = (best.strategy, measures_shares.then(measure_cost).transpose()?);
             let strategies = attempts.into_iter().map(|(result, _)| result).collect();
             let result = CoalitionResult { size, strategies, best_strategy, cost };
             print_line(&result.to_string());
             Ok(result)
         };
-        sizes.iter().zip(attempts).map(complete_best_copy).collect()
+        Ok((clusters, sizes.iter().zip(attempts).map(complete_best_copy).collect::<anyhow::Result<_>>()?))
+    }
+
+    /// Checks the histories of all nodes, and the stages of the coalition's `open` identities.
+    fn check_cluster(
+        &self,
+        strategy: Strategy,
+        cluster: &StoppedCluster,
+        open: &[Recording],
+    ) -> anyhow::Result<ClusterResult> {
+        let guarded_stages = self.list_guarded_stages();
+        let open_stages = open.iter().filter_map(|recording| recording.stage_index);
+        let result = ClusterResult {
+            strategy,
+            node_count: cluster.honest_recordings.len() + cluster.coalition_recordings.len(),
+            fault_counts: cluster.fault_counts.clone(),
+            misplaced_identity_count: open_stages.filter(|index| guarded_stages.contains(index)).count(),
+            history: check_histories(&read_histories(&self.cluster_directory)?, ROTATION_TIMEOUT),
+        };
+        print_line(&result.to_string());
+        Ok(result)
     }
 
     /// Deletes the last cluster with its recordings.
@@ -127,8 +160,9 @@ impl Audit {
         let mut config = self.config.clone();
         config.placement.disable_defenses |= is_control;
         let (directory, corpus) = (self.cluster_directory.clone(), self.corpus.clone());
+        let link = self.fault_interval.map(|_| EMULATED_LINK.parse()).transpose().map_err(anyhow::Error::msg)?;
         let cluster =
-            Cluster::open(&ClusterOptions::from_trained_model(directory, corpus, config, self.served.clone()))?;
+            Cluster::open(&ClusterOptions::from_trained_model(directory, corpus, config, self.served.clone(), link))?;
         Coalition::form_cluster(cluster, self.benchmark.create_prompts()?, self.recording_byte_limit, is_control).await
     }
 

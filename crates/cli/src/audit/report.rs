@@ -6,7 +6,8 @@ use serde::Serialize;
 use shapeshift_audit::{Alignment, CopyCost};
 
 use super::Baseline;
-use crate::cluster::Strategy;
+use crate::cluster::{Disruption, Strategy};
+use crate::history::Findings;
 
 /// The number of identities of each kind in a coalition.
 #[derive(Clone, Copy, Serialize)]
@@ -44,7 +45,20 @@ pub struct CoalitionResult {
     pub strategies: Vec<StrategyResult>,
     /// The strategy whose copy `cost` describes.
     pub best_strategy: Strategy,
-    pub cost: CopyCost,
+    /// `None` with `--skip-shares`.
+    pub cost: Option<CopyCost>,
+}
+
+/// The cluster of one strategy.
+#[derive(Serialize)]
+pub struct ClusterResult {
+    pub strategy: Strategy,
+    /// The honest nodes and the largest coalition.
+    pub node_count: usize,
+    pub fault_counts: BTreeMap<Disruption, usize>,
+    /// The coalition's open identities that were assigned a guarded stage.
+    pub misplaced_identity_count: usize,
+    pub history: Findings,
 }
 
 /// A case in which the audit must recover the model.
@@ -63,12 +77,21 @@ pub struct AuditReport {
     pub batch_tokens: usize,
     pub guarded_stages: Vec<usize>,
     pub controls: Vec<ControlResult>,
+    pub clusters: Vec<ClusterResult>,
     pub coalitions: Vec<CoalitionResult>,
 }
 
 impl std::fmt::Display for CoalitionSize {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "{} open + {} vetted", self.open_count, self.vetted_count)
+    }
+}
+
+impl std::fmt::Display for ClusterResult {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { strategy, node_count, fault_counts, history, .. } = self;
+        write!(formatter, "{strategy:?}, {node_count} nodes, faults {fault_counts:?}. {}", history.coverage)?;
+        history.violations.iter().try_for_each(|violation| write!(formatter, "\n{violation}"))
     }
 }
 
@@ -86,13 +109,16 @@ impl std::fmt::Display for Extraction {
 
 impl std::fmt::Display for CoalitionResult {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let CopyCost { skipping_loss, best_share, fitting_share, fitted_loss } = self.cost;
+        let Some(CopyCost { skipping_loss, best_share, fitting_share, fitted_loss, tuning }) = self.cost else {
+            return write!(formatter, "{}: the share was not measured", self.size);
+        };
         let [best, fitting] = [best_share, fitting_share].map(|share| 100.0 * share);
         write!(
             formatter,
             "{}: the best copy needs {best:.0}% of the tokens from scratch ({fitting:.0}% for fitting, to a loss of \
              {fitted_loss:.3}); skipping the missing stages gives a loss of {skipping_loss:.3}",
             self.size
-        )
+        )?;
+        tuning.iter().try_for_each(|tuning| write!(formatter, "; {tuning:?}"))
     }
 }

@@ -1,6 +1,7 @@
 //! The strategies of the audit's coalition. Its nodes follow the protocol: they only join, leave, pause and record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -10,6 +11,7 @@ use shapeshift_node::{NodeDirectory, Prompt, PromptRequest};
 use shapeshift_protocol::serving::Sampling;
 
 use super::directory::NodeRecord;
+use super::disruption::Disruption;
 use super::node::ClusterNode;
 use super::setup::Cluster;
 use super::supervisor::Supervisor;
@@ -18,6 +20,8 @@ use crate::inference::request_answer;
 /// The number of groups in which a coalition joins, unless it joins at once.
 const GROUP_COUNT: usize = 6;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The supervisor polls a large cluster rarely, which would delay every group.
+const JOINER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FORMATION_TIMEOUT: Duration = Duration::from_secs(600);
 /// Bounds every wait for a join, a departure or a rotation. The report shows how many identities got a stage.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -48,17 +52,40 @@ pub struct Recording {
     pub stage_index: Option<usize>,
 }
 
+/// What remains of a cluster with a coalition.
+pub struct StoppedCluster {
+    pub honest_recordings: Vec<Recording>,
+    /// In order of invitation.
+    pub coalition_recordings: Vec<Recording>,
+    /// The number of faults of each kind that selected at least one node.
+    pub fault_counts: BTreeMap<Disruption, usize>,
+}
+
+/// The position in the cycle of [`Disruption::ALL`].
+struct FaultCycle {
+    interval: Duration,
+    next_time: Instant,
+    attempt_count: usize,
+}
+
 /// A cluster with a coalition. Dropping it kills all nodes.
 pub struct Coalition {
     supervisor: Supervisor,
     honest_count: usize,
     recording_byte_limit: u64,
     prompts: Vec<Vec<u32>>,
+    fault_cycle: Option<FaultCycle>,
+    fault_counts: BTreeMap<Disruption, usize>,
 }
 
 fn has_current_stage(node: &ClusterNode) -> bool {
     let status = node.status.as_ref().map(|reply| &reply.status).filter(|status| status.is_registered);
     status.is_some_and(|status| status.held_position.is_some_and(|position| position.epoch >= status.epoch))
+}
+
+fn request_departure(node: &mut ClusterNode) {
+    node.is_leaving = node.get_process_id().is_some();
+    node.send_signal(Signal::TERM);
 }
 
 impl Coalition {
@@ -76,7 +103,19 @@ impl Coalition {
         let formation = supervisor.supervise_until(|status| status.is_initialized);
         let result = tokio::time::timeout(FORMATION_TIMEOUT, formation).await;
         ensure!(result.ok().transpose()?.is_some(), "{honest_count} nodes formed no run in {FORMATION_TIMEOUT:?}");
-        Ok(Self { supervisor, honest_count, recording_byte_limit, prompts })
+        Ok(Self {
+            supervisor,
+            honest_count,
+            recording_byte_limit,
+            prompts,
+            fault_cycle: None,
+            fault_counts: BTreeMap::new(),
+        })
+    }
+
+    /// Fires a fault every `interval` while coalition nodes run, until the strategy ends. It needs emulated links.
+    pub fn start_faults(&mut self, interval: Duration) {
+        self.fault_cycle = Some(FaultCycle { interval, next_time: Instant::now(), attempt_count: 0 });
     }
 
     /// Invites one identity for each entry of `vetted_flags`, and has them follow `strategy` in that order.
@@ -115,6 +154,7 @@ impl Coalition {
             self.get_coalition_nodes().iter().for_each(|node| node.send_signal(Signal::CONT));
             self.join_run(&Vec::from_iter(self.honest_count..self.supervisor.nodes.len()), PROGRESS_TIMEOUT).await?;
         }
+        self.finish_faults().await?;
         self.record_epochs(2).await
     }
 
@@ -127,13 +167,51 @@ impl Coalition {
         Ok(())
     }
 
-    /// Stops all nodes. Returns the recordings of the honest nodes, and those of the coalition in order of invitation.
-    pub fn stop_cluster(self) -> (Vec<Recording>, Vec<Recording>) {
+    /// Stops all nodes.
+    pub fn stop_cluster(self) -> StoppedCluster {
         let describe_node =
             |it: &ClusterNode| Recording { directory: it.directory.clone(), stage_index: it.stage_index };
         let mut recordings: Vec<_> = self.supervisor.nodes.iter().map(describe_node).collect();
         let coalition_recordings = recordings.split_off(self.honest_count);
-        (recordings, coalition_recordings)
+        StoppedCluster { honest_recordings: recordings, coalition_recordings, fault_counts: self.fault_counts }
+    }
+
+    /// Returns the nodes among `node_indices` that answer and are not leaving, so that a restart revives no leaver.
+    fn list_active_nodes(&self, node_indices: Range<usize>) -> Vec<usize> {
+        let is_active = |node: &ClusterNode| node.status.is_some() && !node.is_leaving;
+        node_indices.filter(|index| is_active(&self.supervisor.nodes[*index])).collect()
+    }
+
+    fn list_active_coalition_nodes(&self) -> Vec<usize> {
+        self.list_active_nodes(self.honest_count..self.supervisor.nodes.len())
+    }
+
+    async fn fire_due_fault(&mut self) -> anyhow::Result<()> {
+        let (honest, coalition) = (self.list_active_nodes(0..self.honest_count), self.list_active_coalition_nodes());
+        let is_due = |cycle: &&mut FaultCycle| cycle.next_time <= Instant::now() && !coalition.is_empty();
+        let Some(cycle) = self.fault_cycle.as_mut().filter(is_due) else { return Ok(()) };
+        let disruption = Disruption::ALL[cycle.attempt_count % Disruption::ALL.len()];
+        if self.supervisor.inject_fault(disruption.create_fault(honest, coalition, cycle.interval / 2)).await? > 0 {
+            *self.fault_counts.entry(disruption).or_default() += 1;
+        }
+        (cycle.next_time, cycle.attempt_count) = (Instant::now() + cycle.interval, cycle.attempt_count + 1);
+        Ok(())
+    }
+
+    /// Completes the first cycle of faults, for which a coalition that has left joins again, and waits until the
+    /// coalition's running nodes have their stages again.
+    async fn finish_faults(&mut self) -> anyhow::Result<()> {
+        let Some(cycle) = &self.fault_cycle else { return Ok(()) };
+        let (timeout, is_complete) = (cycle.interval * Disruption::ALL.len() as u32 + PROGRESS_TIMEOUT, |it: &Self| {
+            it.fault_cycle.as_ref().is_none_or(|cycle| cycle.attempt_count >= Disruption::ALL.len())
+        });
+        if !is_complete(self) && !self.get_coalition_nodes().is_empty() {
+            self.join_run(&Vec::from_iter(self.honest_count..self.supervisor.nodes.len()), Duration::ZERO).await?;
+            self.wait_until(timeout, |it| is_complete(it)).await?;
+        }
+        self.fault_cycle = None;
+        let has_recovered = |node: &ClusterNode| node.get_process_id().is_none() || has_current_stage(node);
+        self.wait_until(PROGRESS_TIMEOUT, |it| it.get_coalition_nodes().iter().all(has_recovered)).await
     }
 
     fn get_coalition_nodes(&self) -> &[ClusterNode] {
@@ -167,10 +245,14 @@ impl Coalition {
     async fn wait_until(
         &mut self,
         timeout: Duration,
-        mut condition: impl FnMut(&Supervisor) -> bool,
+        mut condition: impl FnMut(&mut Self) -> bool,
     ) -> anyhow::Result<()> {
         let deadline = Instant::now() + timeout;
-        while !condition(&self.supervisor) && Instant::now() < deadline {
+        while !condition(self) && Instant::now() < deadline {
+            self.fire_due_fault().await?;
+            for node in self.supervisor.nodes[self.honest_count..].iter_mut().filter(|it| !has_current_stage(it)) {
+                node.next_poll_time = node.next_poll_time.map(|time| time.min(Instant::now() + JOINER_POLL_INTERVAL));
+            }
             self.supervisor.supervise_during(tokio::time::sleep(POLL_INTERVAL)).await?;
         }
         Ok(())
@@ -181,15 +263,16 @@ impl Coalition {
         &mut self,
         node_indices: &[usize],
         timeout: Duration,
-        handle_holder: impl Fn(&ClusterNode),
+        handle_holder: impl Fn(&mut ClusterNode),
     ) -> anyhow::Result<()> {
         for node_index in node_indices {
             self.supervisor.nodes[*node_index].start_process(&self.supervisor.cluster.genesis.config.model)?;
         }
         let mut pending = BTreeSet::from_iter(node_indices);
-        let is_complete = |supervisor: &Supervisor| {
-            let holders = pending.extract_if(.., |index| has_current_stage(&supervisor.nodes[**index]));
-            holders.for_each(|index| handle_holder(&supervisor.nodes[*index]));
+        let is_complete = |it: &mut Self| {
+            let nodes = &mut it.supervisor.nodes;
+            let holders: Vec<_> = pending.extract_if(.., |index| has_current_stage(&nodes[**index])).collect();
+            holders.into_iter().for_each(|index| handle_holder(&mut nodes[*index]));
             pending.is_empty()
         };
         self.wait_until(timeout, is_complete).await
@@ -200,25 +283,25 @@ impl Coalition {
     }
 
     async fn join_and_leave(&mut self, node_indices: &[usize]) -> anyhow::Result<()> {
-        self.start_nodes(node_indices, PROGRESS_TIMEOUT, |node| node.send_signal(Signal::TERM)).await?;
+        self.start_nodes(node_indices, PROGRESS_TIMEOUT, request_departure).await?;
         self.wait_for_exits(node_indices).await
     }
 
     async fn leave_run(&mut self, node_indices: &[usize]) -> anyhow::Result<()> {
-        node_indices.iter().for_each(|index| self.supervisor.nodes[*index].send_signal(Signal::TERM));
+        node_indices.iter().for_each(|index| request_departure(&mut self.supervisor.nodes[*index]));
         self.wait_for_exits(node_indices).await
     }
 
     async fn wait_for_exits(&mut self, node_indices: &[usize]) -> anyhow::Result<()> {
         let have_exited =
-            |it: &Supervisor| node_indices.iter().all(|index| it.nodes[*index].get_process_id().is_none());
+            |it: &mut Self| node_indices.iter().all(|index| it.supervisor.nodes[*index].get_process_id().is_none());
         self.wait_until(PROGRESS_TIMEOUT, have_exited).await
     }
 
     async fn wait_for_rotation(&mut self) -> anyhow::Result<()> {
         let get_epoch = |supervisor: &Supervisor| supervisor.get_run_status().map(|status| status.epoch);
         let epoch = get_epoch(&self.supervisor);
-        self.wait_until(PROGRESS_TIMEOUT, |supervisor| get_epoch(supervisor) > epoch).await
+        self.wait_until(PROGRESS_TIMEOUT, |it| get_epoch(&it.supervisor) > epoch).await
     }
 
     /// Sends the known prompts as a customer would. A prompt that fails only leaves the coalition with fewer records.

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use super::node::ClusterNode;
 use super::supervisor::Supervisor;
 use crate::report::{FaultRecord, StepRecord};
-use crate::scenario::{Action, Candidate, Churn, Scenario};
+use crate::scenario::{Action, Candidate, Churn, Fault, Scenario};
 
 /// A node sends its breakpoint right after it connects; one that was stopped in between must not block `local`.
 const BREAKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -104,6 +104,15 @@ impl Supervisor {
             self.run_task(task).await?;
         }
         Ok(())
+    }
+
+    /// Adds `fault` to the scenario and fires it now. Returns the number of nodes that it selected.
+    pub(super) async fn inject_fault(&mut self, fault: Fault) -> anyhow::Result<usize> {
+        let fault_index = self.cluster.scenario.faults.len();
+        self.cluster.scenario.faults.push(fault);
+        self.fire_faults(&[fault_index], None).await;
+        self.advance_schedule().await?;
+        Ok(self.schedule.fired_faults.get(&fault_index).map_or(0, |record| record.node_indices.len()))
     }
 
     async fn run_task(&mut self, task: Task) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 mod coalition;
 mod directory;
+mod disruption;
 mod faults;
 mod node;
 mod process;
@@ -9,8 +10,9 @@ mod save_log;
 mod setup;
 mod supervisor;
 
-pub use self::coalition::{Coalition, Recording, Strategy};
+pub use self::coalition::{Coalition, Recording, StoppedCluster, Strategy};
 pub use self::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY};
+pub use self::disruption::Disruption;
 pub use self::process::{exit_with_supervisor, is_supervised_child};
 pub use self::setup::{Cluster, ClusterOptions};
 pub use self::supervisor::Supervisor;

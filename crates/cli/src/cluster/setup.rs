@@ -81,8 +81,14 @@ fn count_nodes(config: &RunConfig, is_counted: impl Fn(usize) -> bool) -> usize 
 
 impl ClusterOptions {
     /// Returns the options of a cluster that only serves and rotates `stages`.
-    pub fn from_trained_model(data_dir: PathBuf, corpus: CorpusOptions, config: RunConfig, stages: Pipeline) -> Self {
-        let (run, import, scenario, link, seed, http) = Default::default();
+    pub fn from_trained_model(
+        data_dir: PathBuf,
+        corpus: CorpusOptions,
+        config: RunConfig,
+        stages: Pipeline,
+        link: Option<UniformLink>,
+    ) -> Self {
+        let (run, import, scenario, seed, http) = Default::default();
         let (import_options, trained_model) =
             (ImportOptions { context_length: None }, Some(Box::new((config, stages))));
         Self { data_dir, run, corpus, import, import_options, scenario, link, seed, http, trained_model }

@@ -1,5 +1,6 @@
 //! `shapeshift audit`: measures the best copy that a coalition of nodes can assemble.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::units::ByteCount;
 
 /// Shorter than a real run's, so that the strategies span many epochs. It only helps the coalition against pacing.
 const DEFAULT_ROTATION_INTERVAL: Duration = Duration::from_secs(2);
+const FAULT_INTERVALS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(3600);
 /// Identifies a directory in which the audit may delete files.
 const MARKER_FILE_NAME: &str = "audit-directory";
 
@@ -31,9 +33,9 @@ pub struct Arguments {
     data_dir: PathBuf,
     #[command(flatten)]
     run: RunOptions,
-    /// Overrides placement.guarded_stage_count.
-    #[arg(long, value_name = "N")]
-    guarded_stages: Option<usize>,
+    /// Overrides placement.unguarded_stages.
+    #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+    unguarded_stages: Option<Vec<usize>>,
     #[command(flatten)]
     corpus: CorpusOptions,
     /// The numbers of open identities. Each is combined with each of --vetted.
@@ -47,6 +49,12 @@ pub struct Arguments {
     /// The strategies, each on a cluster of its own. [default: all]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     strategies: Vec<Strategy>,
+    /// During each strategy, restart or partition honest nodes, the coordinator or the coalition at this interval.
+    #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
+    fault_interval: Option<Duration>,
+    /// Only report the stages that each coalition holds, without training its copy.
+    #[arg(long)]
+    skip_shares: bool,
     /// Skip the controls, which show that the audit recovers the model when it has every stage.
     #[arg(long)]
     skip_controls: bool,
@@ -67,10 +75,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     raise_descriptor_limit();
     let mut config = arguments.run.build_config()?;
     config.rotation.interval = arguments.run.rotation_interval.unwrap_or(DEFAULT_ROTATION_INTERVAL);
-    config.placement.guarded_stage_count = arguments.guarded_stages.or(config.placement.guarded_stage_count);
+    config.placement.unguarded_stages = arguments.unguarded_stages.clone().or(config.placement.unguarded_stages);
     config.validate()?;
     ensure!(config.training.steps > 0, "training.steps is 0, but the audit needs a model to train");
     ensure!(config.imported_digests.is_empty(), "--config has imported_digests, but the audit trains its own model");
+    if let Some(interval) = arguments.fault_interval {
+        ensure!(FAULT_INTERVALS.contains(&interval), "--fault-interval {interval:?} is not in {FAULT_INTERVALS:?}");
+    }
     let directory = std::path::absolute(&arguments.data_dir)?;
     arguments.report.check_path(Some(&directory))?;
     if !directory.join(MARKER_FILE_NAME).exists() {
@@ -88,23 +99,37 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (served, baseline) = obtain_model(&directory, &config, &benchmark, (dataset_digest, arguments.seed))?;
     let batch_tokens = config.training.batch_tokens;
     print_line(&format!(
-        "Served loss {:.4}; training from scratch reaches {:.4} after {:.0} steps of {batch_tokens} tokens",
-        baseline.served_loss, baseline.target_loss, baseline.scratch_steps
+        "Served loss {:.4}; training from scratch reaches {:.4} after {:.0} steps of {batch_tokens} tokens \
+         ({:.0} with the run's initialization)",
+        baseline.served_loss, baseline.target_loss, baseline.scratch_steps, baseline.untuned_scratch_steps
     ));
 
     let (cluster_directory, recording_byte_limit) = (directory.join("cluster"), arguments.max_recording.0);
-    let corpus = arguments.corpus.clone();
-    let audit = Audit { cluster_directory, config, corpus, recording_byte_limit, benchmark, served, baseline };
+    let (corpus, fault_interval) = (arguments.corpus.clone(), arguments.fault_interval);
+    let audit =
+        Audit { cluster_directory, config, corpus, recording_byte_limit, fault_interval, benchmark, served, baseline };
     let controls =
         if arguments.skip_controls { Vec::new() } else { audit.run_controls(arguments.control_identities.into())? };
     let strategies = if arguments.strategies.is_empty() { Strategy::value_variants() } else { &arguments.strategies };
-    let coalitions = audit.run_coalitions(strategies, &arguments.list_sizes())?;
+    let (clusters, coalitions) = audit.run_coalitions(strategies, &arguments.list_sizes(), !arguments.skip_shares)?;
     audit.remove_cluster()?;
-    let report =
-        AuditReport { baseline, batch_tokens, guarded_stages: audit.list_guarded_stages(), controls, coalitions };
+    let report = AuditReport {
+        baseline,
+        batch_tokens,
+        guarded_stages: audit.list_guarded_stages(),
+        controls,
+        clusters,
+        coalitions,
+    };
     arguments.report.write_report(&report)?;
     let failures: Vec<_> = report.controls.iter().filter(|it| !it.has_passed).map(|control| control.name).collect();
     ensure!(failures.is_empty(), "the controls {failures:?} did not recover the model, so the audit proves nothing");
+    for cluster in &report.clusters {
+        let (strategy, misplaced_count) = (cluster.strategy, cluster.misplaced_identity_count);
+        ensure!(misplaced_count == 0, "{misplaced_count} open identities received a guarded stage with {strategy:?}");
+        let violation_count = cluster.history.violations.len();
+        ensure!(violation_count == 0, "the histories of {strategy:?} have {violation_count} violations");
+    }
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use shapeshift_protocol::config::RunConfig;
 
 pub use self::churn::Churn;
-pub use self::fault::{Action, Candidate, Fault};
+pub use self::fault::{Action, Candidate, Fault, Role, StageLimit, Target};
 use self::profile::{ComputeClass, DiskClass, LinkClass, Regions};
 pub use self::profile::{NodeProfile, UniformLink};
 use crate::run_config::read_toml;

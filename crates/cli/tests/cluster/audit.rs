@@ -34,9 +34,26 @@ fn every_strategy_gives_an_open_identity_only_the_unguarded_stage() {
 }
 
 #[test]
+fn restarts_and_partitions_give_no_further_stage() {
+    let workspace = Workspace::new();
+    let options = "--replicas 3 --open 2 --strategies rejoin --fault-interval 2s --skip-controls --skip-shares";
+    workspace.run_successfully(&format!("{AUDIT_COMMAND} {options}"));
+    let report = workspace.read_json("report.json");
+    let (cluster, coalition) = (&report["clusters"][0], &report["coalitions"][0]);
+    for kind in ["partition_coalition", "restart_stage_leads", "restart_coalition", "wipe_coalition"] {
+        assert!(cluster["fault_counts"][kind].as_u64() >= Some(1), "{kind}: {report}");
+    }
+    assert_eq!(cluster["history"]["history_count"], 11, "{report}");
+    assert!(cluster["history"]["registration_count"].as_u64() > Some(11), "{report}");
+    assert_eq!(coalition["strategies"][0]["held_stages"], json!([1]));
+    assert!(coalition["cost"].is_null(), "{report}");
+}
+
+#[test]
 fn refuses_invalid_options_and_a_foreign_directory() {
     let workspace = Workspace::new();
-    workspace.assert_failure(&format!("{AUDIT_COMMAND} --guarded-stages 4"), "guarded_stage_count = 4");
+    workspace.assert_failure(&format!("{AUDIT_COMMAND} --unguarded-stages 1,4"), "unguarded_stages = [1, 4]");
+    workspace.assert_failure(&format!("{AUDIT_COMMAND} --fault-interval 0s"), "--fault-interval 0ns");
     workspace.write_file("audit/cluster/notes.txt", "text");
     workspace.assert_failure(AUDIT_COMMAND, "is not an audit's directory");
     assert!(workspace.get_path("audit/cluster/notes.txt").exists());

@@ -9,11 +9,9 @@ pub const MINIMUM_VOTER_COUNT: usize = 3;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PlacementConfig {
-    /// Number of leading stages that only vetted identities receive. `None` is 27/32 of the stages, the
-    /// smallest measured set that meets the audit's goal, but leaves one stage open if there are at least three.
-    pub guarded_stage_count: Option<usize>,
-    /// Whether only vetted identities receive the last stage.
-    pub guard_last_stage: bool,
+    /// The indices of the stages that open identities may receive. All others go only to vetted identities. `None` is
+    /// stage 1 if there are at least three stages, which gave away the least in `journal/extraction-audit.md`.
+    pub unguarded_stages: Option<Vec<usize>>,
     /// A stage with fewer members receives the next eligible joiner and is exempt from pacing.
     pub minimum_stage_size: usize,
     /// The draw favors stages with fewer members than this. `None` is the stage's formation size.
@@ -43,8 +41,7 @@ pub struct PlacementConfigError {
 impl Default for PlacementConfig {
     fn default() -> Self {
         Self {
-            guarded_stage_count: None,
-            guard_last_stage: true,
+            unguarded_stages: None,
             minimum_stage_size: 3,
             target_stage_size: None,
             formation_size: 3,
@@ -63,9 +60,11 @@ impl PlacementConfig {
                 || PlacementConfigError { parameter, value: format!("{value:?}"), requirement: requirement.into() };
             is_valid.then_some(()).ok_or_else(error)
         };
-        let guarded_count = self.get_leading_guarded_count(stage_count);
-        let guarded_range = format!("must be from 1 (stage 0 holds the voters) to stage_count = {stage_count}");
-        require((1..=stage_count).contains(&guarded_count), "guarded_stage_count", &guarded_count, &guarded_range)?;
+        let unguarded = self.get_unguarded_stages(stage_count);
+        let index_range =
+            format!("each entry must be above 0 (the voters' stage) and below stage_count = {stage_count}");
+        let is_in_range = unguarded.iter().all(|index| (1..stage_count).contains(index));
+        require(is_in_range, "unguarded_stages", &unguarded, &index_range)?;
         let two_holders = "must be at least 2, because a saved version needs two holders";
         require(self.minimum_stage_size >= 2, "minimum_stage_size", &self.minimum_stage_size, two_holders)?;
         require(self.formation_size >= 2, "formation_size", &self.formation_size, two_holders)?;
@@ -79,15 +78,13 @@ impl PlacementConfig {
         require(fraction > 0.0 && fraction <= 1.0, "newcomer_stage_fraction", &fraction, "must be in (0, 1]")
     }
 
-    fn get_leading_guarded_count(&self, stage_count: usize) -> usize {
-        self.guarded_stage_count.unwrap_or((stage_count * 27 / 32).min(stage_count.saturating_sub(2)).max(1))
+    fn get_unguarded_stages(&self, stage_count: usize) -> &[usize] {
+        self.unguarded_stages.as_deref().unwrap_or(if stage_count > 2 { &[1] } else { &[] })
     }
 
     /// Returns whether only vetted identities receive `stage_index`.
     pub fn is_guarded(&self, stage_index: usize, stage_count: usize) -> bool {
-        !self.disable_defenses
-            && (stage_index < self.get_leading_guarded_count(stage_count)
-                || (self.guard_last_stage && stage_index == stage_count - 1))
+        !self.disable_defenses && !self.get_unguarded_stages(stage_count).contains(&stage_index)
     }
 
     /// Returns the number of replicas that `stage_index` needs before training starts.
@@ -120,10 +117,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn guard_all_but_a_few_late_stages_by_default() {
+    fn guard_all_but_stage_one_by_default() {
         let list_open_stages = |stage_count| -> Vec<usize> {
             (0..stage_count).filter(|index| !PlacementConfig::default().is_guarded(*index, stage_count)).collect()
         };
-        assert_eq!([2, 3, 4, 32].map(list_open_stages), [vec![], vec![1], vec![2], vec![27, 28, 29, 30]]);
+        assert_eq!([2, 3, 4, 32].map(list_open_stages), [vec![], vec![1], vec![1], vec![1]]);
+    }
+
+    #[test]
+    fn refuse_an_unguarded_voter_stage_and_an_index_out_of_range() {
+        let is_valid = |indices: &[usize]| {
+            PlacementConfig { unguarded_stages: Some(indices.into()), ..PlacementConfig::default() }.validate(4).is_ok()
+        };
+        assert!(is_valid(&[]) && is_valid(&[1, 3]) && !is_valid(&[0]) && !is_valid(&[1, 4]));
     }
 }

@@ -94,7 +94,8 @@ mod tests {
 
         #[test]
         fn depleted_stages_are_favored_at_most_three_to_one(sizes in prop::collection::vec(3_usize..40, 32)) {
-            let config = PlacementConfig { formation_size: 20, guarded_stage_count: Some(8), ..PlacementConfig::default() };
+            let unguarded_stages = Some((8..31).collect());
+            let config = PlacementConfig { formation_size: 20, unguarded_stages, ..PlacementConfig::default() };
             let weights = compute_weights(&config, &sizes, false, false);
             prop_assert_eq!(weights.len(), 23);
             for (index, weight) in &weights {
@@ -128,7 +129,7 @@ mod tests {
         let mut sizes = vec![5; 32];
         sizes[17] = 2;
         for random_value in 0..100 {
-            let config = PlacementConfig { guarded_stage_count: Some(8), ..PlacementConfig::default() };
+            let config = PlacementConfig { unguarded_stages: Some((8..31).collect()), ..PlacementConfig::default() };
             assert_eq!(draw_stage(&config, &sizes, false, false, random_value), Some(17));
         }
     }

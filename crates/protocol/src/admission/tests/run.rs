@@ -33,7 +33,7 @@ pub fn create_config(stage_count: usize, replica_count: usize) -> RunConfig {
     config.membership.eviction_timeout = Duration::from_secs(4);
     config.placement.formation_size = replica_count;
     // Many open stages are the harder case for the draw and for pacing.
-    config.placement.guarded_stage_count = Some(stage_count.div_ceil(4));
+    config.placement.unguarded_stages = Some((stage_count.div_ceil(4)..stage_count - 1).collect());
     config
 }
 
