@@ -9,13 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::endpoint::Incoming;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time,
 };
 
-use crate::network::Shared;
+use crate::{endpoint::Handshake, network::Shared};
 
 /// The number of queued handshakes that run at once.
 const HANDSHAKE_WINDOW: usize = 64;
@@ -34,13 +33,13 @@ const QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) async fn accept_connections(shared: Arc<Shared>) {
     let window = Arc::new(Semaphore::new(HANDSHAKE_WINDOW));
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
-    let mut queue = VecDeque::<(Instant, Incoming)>::new();
+    let mut queue = VecDeque::<(Instant, Handshake)>::new();
     loop {
         tokio::select! {
             biased;
-            incoming = shared.endpoint.accept() => {
+            incoming = shared.endpoint.wait_for_handshake() => {
                 let Some(incoming) = incoming else { return };
-                if shared.dialed_addresses.contains(&incoming.remote_addr().into()) {
+                if shared.dialed_addresses.contains(&incoming.get_remote_address()) {
                     start_handshake(&shared, incoming, &handshake_permits, None);
                 } else {
                     queue.push_back((Instant::now(), incoming));
@@ -60,7 +59,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
 
 fn start_handshake(
     shared: &Arc<Shared>,
-    incoming: Incoming,
+    incoming: Handshake,
     handshake_permits: &Arc<Semaphore>,
     window_permit: Option<OwnedSemaphorePermit>,
 ) {
@@ -73,7 +72,7 @@ fn start_handshake(
             time::sleep(HANDSHAKE_TIMEOUT - WINDOW_TIMEOUT).await;
         };
         tokio::select! {
-            result = incoming => match result {
+            result = task_shared.endpoint.accept(incoming) => match result {
                 Ok(connection) => task_shared.peers.add_session(&task_shared, connection),
                 Err(error) => tracing::debug!(%error, "inbound handshake failed"),
             },

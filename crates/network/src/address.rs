@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use iroh::{RelayUrl, TransportAddr};
 
-use crate::{NetworkError, emulator};
+use crate::NetworkError;
 
 /// The number of addresses retained per peer.
 pub(crate) const MAX_ADDRESS_COUNT: usize = 16;
@@ -50,7 +50,7 @@ pub(crate) fn parse_relay_url(address: &str) -> Result<RelayUrl, NetworkError> {
 }
 
 /// Resolves `HOST:PORT`. Only a host name, not an IP address, causes a query to the system's resolver.
-pub(crate) async fn resolve_socket_addresses(address: &str) -> Result<Vec<SocketAddr>, NetworkError> {
+async fn resolve_socket_addresses(address: &str) -> Result<Vec<SocketAddr>, NetworkError> {
     let address = address.strip_prefix(EMULATED_PREFIX).unwrap_or(address);
     match tokio::time::timeout(RESOLUTION_TIMEOUT, tokio::net::lookup_host(address)).await {
         Ok(Ok(resolved)) => Ok(resolved.take(MAX_ADDRESS_COUNT).collect()),
@@ -59,23 +59,22 @@ pub(crate) async fn resolve_socket_addresses(address: &str) -> Result<Vec<Socket
     }
 }
 
-/// Converts `addresses` for dialing, and skips those that do not resolve.
-pub(crate) async fn resolve_transport_addresses(addresses: &[String], is_emulated: bool) -> Vec<TransportAddr> {
-    let convert = |address| {
-        if is_emulated { TransportAddr::Custom(emulator::encode_address(address)) } else { TransportAddr::Ip(address) }
-    };
+/// Resolves the `addresses` that are not relays, and skips those that do not resolve.
+pub(crate) async fn resolve_udp_addresses(addresses: &[String]) -> Vec<SocketAddr> {
     let mut resolved = Vec::new();
-    for address in addresses {
-        let result = if is_relay_url(address) {
-            parse_relay_url(address).map(|url| resolved.push(TransportAddr::Relay(url)))
-        } else {
-            resolve_socket_addresses(address).await.map(|sockets| resolved.extend(sockets.into_iter().map(convert)))
-        };
-        if let Err(error) = result {
-            tracing::debug!(%error, "skipping a peer address");
+    for address in addresses.iter().filter(|address| !is_relay_url(address)) {
+        match resolve_socket_addresses(address).await {
+            Ok(socket_addresses) => resolved.extend(socket_addresses),
+            Err(error) => tracing::debug!(%error, "skipping an address"),
         }
     }
     resolved
+}
+
+/// Converts `addresses` for dialing, and skips those that do not resolve.
+pub(crate) async fn resolve_transport_addresses(addresses: &[String]) -> Vec<TransportAddr> {
+    let relays = addresses.iter().filter_map(|url| parse_relay_url(url).ok()).map(TransportAddr::Relay);
+    resolve_udp_addresses(addresses).await.into_iter().map(TransportAddr::Ip).chain(relays).collect()
 }
 
 fn build_error(address: &str, reason: impl ToString) -> NetworkError {

@@ -6,11 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::{EndpointAddr, EndpointId, TransportAddr};
+use iroh::TransportAddr;
 use parking_lot::Mutex;
 use tokio::time;
 
-use crate::{PeerId, address, endpoint::ALPN, network::Shared};
+use crate::{PeerId, address, network::Shared};
 
 /// A peer counts as unreachable once a dial has taken this long.
 pub(crate) const EXPECTED_DIAL_DURATION: Duration = Duration::from_millis(800);
@@ -75,11 +75,9 @@ pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId) {
 }
 
 async fn attempt_connection(shared: &Arc<Shared>, id: PeerId, addresses: &[String], timeout: Duration) {
-    let Ok(endpoint_id) = EndpointId::from_bytes(&id) else { return time::sleep(timeout).await };
-    let addresses = address::resolve_transport_addresses(addresses, shared.emulator.is_some()).await;
+    let addresses = address::resolve_transport_addresses(addresses).await;
     let _guard = shared.dialed_addresses.insert(&addresses);
-    let target = EndpointAddr::from_parts(endpoint_id, addresses.iter().cloned());
-    match time::timeout(timeout, shared.endpoint.connect(target, ALPN)).await {
+    match time::timeout(timeout, shared.endpoint.connect(id, &addresses)).await {
         Ok(Ok(connection)) => {
             shared.peers.add_session(shared, connection);
             time::sleep(REDIAL_DELAY).await;

@@ -9,7 +9,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use iroh::Endpoint;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -24,7 +23,7 @@ use crate::{
     congestion::{self, UplinkEstimator},
     dialer::DialedAddresses,
     emulator::Emulator,
-    endpoint,
+    endpoint::Endpoint,
     hello::Hello,
     peer::PeerTable,
     scheduler::Scheduler,
@@ -78,11 +77,11 @@ impl Network {
         let emulator = emulator.transpose().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
         let estimator = Arc::new(Mutex::new(UplinkEstimator::new(Instant::now())));
         let controller_factory = congestion::build_controller_factory(config.congestion_control, estimator.clone());
-        let endpoint = endpoint::bind_endpoint(&config, emulator.clone(), controller_factory).await?;
+        let endpoint = Endpoint::bind(&config, emulator.as_ref(), controller_factory).await?;
         let estimator = (config.congestion_control == CongestionControl::SharedUplink).then_some(estimator);
         let (incoming, receiver) = mpsc::channel(INCOMING_CHANNEL_CAPACITY);
         let shared = Arc::new(Shared {
-            peers: PeerTable::new(*endpoint.id().as_bytes()),
+            peers: PeerTable::new(endpoint.get_local_id()),
             dialed_addresses: DialedAddresses::default(),
             endpoint,
             emulator,
@@ -105,7 +104,7 @@ impl Network {
 
     /// Returns this node's public key.
     pub fn get_local_id(&self) -> PeerId {
-        *self.shared.endpoint.id().as_bytes()
+        self.shared.endpoint.get_local_id()
     }
 
     /// Returns the addresses at which peers can reach this node: the advertised or else the detected UDP addresses,
@@ -114,10 +113,11 @@ impl Network {
         let shared = &self.shared;
         let mut addresses = shared.advertised_addresses.clone();
         if addresses.is_empty() {
-            match &shared.emulator {
-                Some(emulator) => addresses.push(address::format_emulated_address(emulator.get_local_address())),
-                None => addresses.extend(shared.endpoint.addr().ip_addrs().map(ToString::to_string)),
-            }
+            let format_address = |address| match shared.emulator {
+                Some(_) => address::format_emulated_address(address),
+                None => address.to_string(),
+            };
+            addresses.extend(shared.endpoint.get_udp_addresses().into_iter().map(format_address));
         }
         addresses.truncate(MAX_ADDRESS_COUNT - 1);
         addresses.extend(shared.relay_url.clone());

@@ -7,11 +7,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use iroh::endpoint::Connection;
 use parking_lot::Mutex;
 
 use crate::{
     Incompatibility, LinkStatistics, MAX_MESSAGE_BYTES, PeerId, Priority, Traffic, dialer,
+    endpoint::Connection,
     network::Shared,
     queue::{Outgoing, SendQueue},
     session::Session,
@@ -84,7 +84,7 @@ impl Peer {
             return;
         };
         self.unreachable_since.get_or_insert(unresponsive_since);
-        let has_alternatives = self.addresses.len() > 1 || current.has_relay_path();
+        let has_alternatives = self.addresses.len() > 1 || current.connection.has_relay_path();
         if self.has_new_addresses || (has_alternatives && now - unresponsive_since >= ALTERNATIVE_ADDRESS_TIMEOUT) {
             self.sessions.iter().for_each(|session| session.close("unresponsive"));
         }
@@ -316,7 +316,7 @@ impl PeerTable {
         let state = self.state.lock();
         let describe_link = |peer: &Peer| {
             let current = peer.sessions.first();
-            let path_state = current.and_then(|session| session.get_path_state());
+            let path_state = current.and_then(|session| session.connection.get_path_state());
             let queued_tensor_bytes = peer.queues[Priority::Tensor as usize].get_payload_bytes()
                 + current.map_or(0, |session| session.get_unwritten_tensor_bytes());
             LinkStatistics {

@@ -8,12 +8,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::endpoint::{Connection, ConnectionError, VarInt};
+use noq::{ConnectionError, VarInt};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::JoinSet};
 
 use crate::{
     PeerId, Priority,
+    endpoint::Connection,
     hello::{Hello, MAX_HELLO_BYTES},
     network::Shared,
     stream::{self, StreamError},
@@ -74,7 +75,7 @@ impl Session {
             is_unresponsive: false,
         };
         Arc::new(Self {
-            peer: *connection.remote_id().as_bytes(),
+            peer: connection.get_remote_id(),
             connection,
             remote_start_time: OnceLock::new(),
             wakeups: Default::default(),
@@ -133,17 +134,6 @@ impl Session {
         self.activity.lock().last_write_time.is_some()
     }
 
-    /// Returns the round-trip time of the path in use, and whether that path is relayed.
-    pub fn get_path_state(&self) -> Option<(Duration, bool)> {
-        let paths = self.connection.paths();
-        let path = paths.iter().min_by_key(|path| (!path.is_selected(), path.is_relay()))?;
-        Some((path.rtt(), path.is_relay()))
-    }
-
-    pub fn has_relay_path(&self) -> bool {
-        self.connection.paths().iter().any(|path| path.is_relay())
-    }
-
     /// Returns since when the peer has not replied, as of the last `update_responsiveness`.
     pub fn get_unresponsive_since(&self) -> Option<Instant> {
         let activity = self.activity.lock();
@@ -172,9 +162,9 @@ impl Session {
         }
         activity.received_datagram_count = statistics.udp_rx.datagrams;
         activity.sent_frame_count = sent_frame_count;
-        activity.is_unresponsive = activity
-            .unanswered_since
-            .is_some_and(|time| now - time >= RESPONSE_TIMEOUT + 2 * self.get_path_state().unwrap_or_default().0);
+        activity.is_unresponsive = activity.unanswered_since.is_some_and(|time| {
+            now - time >= RESPONSE_TIMEOUT + 2 * self.connection.get_path_state().unwrap_or_default().0
+        });
     }
 
     /// Runs the session until its connection closes, then removes it from the peer table.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::Incompatibility;
+use crate::{Incompatibility, endpoint::Connection};
 
 /// The state of the link to one peer.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -46,7 +46,7 @@ pub struct Traffic {
 pub(crate) const DATAGRAM_OVERHEAD_BYTES: u64 = 28;
 
 impl Traffic {
-    pub(crate) fn add_connection(&mut self, connection: &iroh::endpoint::Connection) {
+    pub(crate) fn add_connection(&mut self, connection: &Connection) {
         let statistics = connection.stats();
         self.wire_sent_bytes += statistics.udp_tx.bytes + statistics.udp_tx.datagrams * DATAGRAM_OVERHEAD_BYTES;
         self.wire_received_bytes += statistics.udp_rx.bytes + statistics.udp_rx.datagrams * DATAGRAM_OVERHEAD_BYTES;

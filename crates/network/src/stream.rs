@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use bytes::Bytes;
-use iroh::endpoint::{ConnectionError, ReadError, ReadExactError, RecvStream, SendStream, WriteError};
+use noq::{ConnectionError, ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 use tokio::time::Instant;
 
 use crate::{Incoming, MAX_MESSAGE_BYTES, Priority, network::Shared, session::Session};

@@ -13,12 +13,11 @@ mod uplink;
 
 use std::sync::Arc;
 
-use iroh::endpoint::ControllerFactory;
-use noq_proto::congestion::{Bbr3Config, CubicConfig};
+use noq::congestion::{Bbr3Config, CubicConfig};
 use parking_lot::Mutex;
 pub(crate) use uplink::UplinkEstimator;
 
-use crate::CongestionControl;
+use crate::{CongestionControl, endpoint::ControllerFactory};
 
 /// The initial window of the per-connection algorithms.
 const INITIAL_WINDOW_BYTES: u64 = 256 << 10;
@@ -26,7 +25,7 @@ const INITIAL_WINDOW_BYTES: u64 = 256 << 10;
 pub(crate) fn build_controller_factory(
     algorithm: CongestionControl,
     estimator: Arc<Mutex<UplinkEstimator>>,
-) -> Arc<dyn ControllerFactory + Send + Sync> {
+) -> ControllerFactory {
     match algorithm {
         CongestionControl::SharedUplink => Arc::new(path::PathControllerFactory { estimator }),
         CongestionControl::Bbr => {

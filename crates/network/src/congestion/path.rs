@@ -16,6 +16,8 @@ use super::UplinkEstimator;
 use crate::statistics::DATAGRAM_OVERHEAD_BYTES;
 
 const MIN_WINDOW_BYTES: f64 = 6000.0;
+/// A jumbo frame alone can exceed `MIN_WINDOW_BYTES`.
+const MIN_WINDOW_PACKET_COUNT: u64 = 3;
 /// The window covers the base round-trip time plus this margin for queueing and scheduling delays.
 const WINDOW_MARGIN: Duration = Duration::from_millis(80);
 const WINDOW_GAIN: f64 = 1.5;
@@ -37,11 +39,12 @@ pub(super) struct PathControllerFactory {
 }
 
 impl ControllerFactory for PathControllerFactory {
-    fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         let mut controller = PathController {
             path_id: rand::random(),
             estimator: self.estimator.clone(),
             window: 0,
+            mtu,
             reduction: None,
             min_rtts: [None; 2],
             rtt_window_start_time: now,
@@ -73,6 +76,7 @@ pub(super) struct PathController {
     path_id: u64,
     estimator: Arc<Mutex<UplinkEstimator>>,
     window: u64,
+    mtu: u16,
     /// The time and the resulting window of the last reduction.
     reduction: Option<(Instant, f64)>,
     min_rtts: [Option<Duration>; 2],
@@ -153,10 +157,12 @@ impl Controller for PathController {
     /// Loss is evaluated per round, and a queue that sets ECN marks also shows as delay.
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: bool, _: u64, _: u64) {}
 
-    fn on_mtu_update(&mut self, _mtu: u16) {}
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.mtu = mtu;
+    }
 
     fn window(&self) -> u64 {
-        self.window
+        self.window.max(MIN_WINDOW_PACKET_COUNT * u64::from(self.mtu))
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -10,6 +10,7 @@ use std::{
     io::{self, IoSlice, IoSliceMut},
     net::{SocketAddr, UdpSocket},
     num::NonZeroUsize,
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll},
     time::{Duration, Instant, SystemTime},
@@ -17,16 +18,17 @@ use std::{
 
 use bytes::Bytes;
 pub use conditions::LinkConditions;
-use iroh::endpoint::transports::{CustomEndpoint, CustomSender, CustomTransport, RecvInfo, Transmit};
-use iroh_base::CustomAddr;
 use link::{Batch, Downlink, Uplink};
+use noq::{
+    AsyncUdpSocket, UdpSender,
+    udp::{RecvMeta, Transmit},
+};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use timer::Timer;
 use tunnel::TunnelSocket;
 
-const TRANSPORT_ID: u64 = u64::from_be_bytes(*b"shapeshf");
 const FORMAT_VERSION: u8 = 1;
 const MAX_SEGMENT_COUNT: NonZeroUsize = NonZeroUsize::new(10).unwrap();
 const MAX_TUNNEL_DATAGRAM_BYTES: usize = 16 << 10;
@@ -47,12 +49,6 @@ struct Header {
     queueing_delay: u32,
     /// Microseconds between the departures of the first and the last datagram.
     duration: u16,
-}
-
-pub(crate) fn encode_address(address: SocketAddr) -> CustomAddr {
-    let mut buffer = [0; 32];
-    let bytes = postcard::to_slice(&address, &mut buffer).expect("a socket address takes at most 20 bytes");
-    CustomAddr::from_parts(TRANSPORT_ID, bytes)
 }
 
 fn get_unix_microseconds() -> u64 {
@@ -83,28 +79,22 @@ impl Emulator {
         Ok(Arc::new(Self { local_address: socket.local_addr()?, socket, conditions: RwLock::new(conditions), uplink }))
     }
 
-    pub fn get_local_address(&self) -> SocketAddr {
-        self.local_address
-    }
-
     pub fn set_conditions(&self, conditions: LinkConditions) {
         *self.conditions.write() = conditions;
     }
-}
 
-impl CustomSender for Emulator {
-    fn is_valid_send_addr(&self, address: &CustomAddr) -> bool {
-        address.id() == TRANSPORT_ID
+    /// Returns the socket on which QUIC runs.
+    pub fn create_socket(self: &Arc<Self>) -> io::Result<Box<dyn AsyncUdpSocket>> {
+        Ok(Box::new(Receiver {
+            emulator: self.clone(),
+            socket: TunnelSocket::new(self.socket.try_clone()?)?,
+            downlink: Downlink::new(Instant::now(), rand::random()),
+            timer: Timer::new()?,
+            buffer: vec![0; MAX_TUNNEL_DATAGRAM_BYTES],
+        }))
     }
 
-    fn poll_send(
-        &self,
-        _: &mut Context,
-        destination: &CustomAddr,
-        _: Option<&CustomAddr>,
-        transmit: &Transmit,
-    ) -> Poll<io::Result<()>> {
-        let destination: SocketAddr = postcard::from_bytes(destination.data()).map_err(io::Error::other)?;
+    fn send_datagrams(&self, transmit: &Transmit) -> io::Result<()> {
         let segment_size = transmit.segment_size.unwrap_or(transmit.contents.len()).max(1);
         let conditions = self.conditions.read();
         let mut uplink = self.uplink.lock();
@@ -122,26 +112,26 @@ impl CustomSender for Emulator {
             let mut buffer = [0; 32];
             let header = postcard::to_slice(&header, &mut buffer).map_err(io::Error::other)?;
             let parts = [IoSlice::new(header), IoSlice::new(&transmit.contents[departure.byte_range])];
-            SockRef::from(&self.socket).send_to_vectored(&parts, &destination.into())?;
+            SockRef::from(&self.socket).send_to_vectored(&parts, &transmit.destination.into())?;
         }
-        Poll::Ready(Ok(()))
+        Ok(())
     }
 }
 
-/// Registers an [`Emulator`] with iroh.
 #[derive(Debug)]
-pub(crate) struct EmulatedTransport(pub Arc<Emulator>);
+struct Sender(Arc<Emulator>);
 
-impl CustomTransport for EmulatedTransport {
-    fn bind(&self) -> io::Result<Box<dyn CustomEndpoint>> {
-        Ok(Box::new(Receiver {
-            emulator: self.0.clone(),
-            socket: TunnelSocket::new(self.0.socket.try_clone()?)?,
-            local_addresses: n0_watcher::Watchable::new(vec![encode_address(self.0.local_address)]),
-            downlink: Downlink::new(Instant::now(), rand::random()),
-            timer: Timer::new()?,
-            buffer: vec![0; MAX_TUNNEL_DATAGRAM_BYTES],
-        }))
+impl UdpSender for Sender {
+    fn poll_send(self: Pin<&mut Self>, transmit: &Transmit, _: &mut Context) -> Poll<io::Result<()>> {
+        // An error would end the connection, but a datagram that cannot be sent is only lost.
+        if let Err(error) = self.0.send_datagrams(transmit) {
+            tracing::debug!(destination = %transmit.destination, %error, "cannot send a tunnel datagram");
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn max_transmit_segments(&self) -> NonZeroUsize {
+        MAX_SEGMENT_COUNT
     }
 }
 
@@ -149,7 +139,6 @@ impl CustomTransport for EmulatedTransport {
 struct Receiver {
     emulator: Arc<Emulator>,
     socket: TunnelSocket,
-    local_addresses: n0_watcher::Watchable<Vec<CustomAddr>>,
     downlink: Downlink,
     timer: Timer,
     buffer: Vec<u8>,
@@ -193,21 +182,20 @@ impl Receiver {
     }
 }
 
-impl CustomEndpoint for Receiver {
-    fn watch_local_addrs(&self) -> n0_watcher::Direct<Vec<CustomAddr>> {
-        self.local_addresses.watch()
+impl AsyncUdpSocket for Receiver {
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.emulator.local_address)
     }
 
-    fn create_sender(&self) -> Arc<dyn CustomSender> {
-        self.emulator.clone()
+    fn create_sender(&self) -> Pin<Box<dyn UdpSender>> {
+        Box::pin(Sender(self.emulator.clone()))
     }
 
     fn poll_recv(
         &mut self,
         context: &mut Context,
         buffers: &mut [IoSliceMut<'_>],
-        metadata: &mut [noq_udp::RecvMeta],
-        sources: &mut [RecvInfo],
+        metadata: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
         let emulator = self.emulator.clone();
         let conditions = emulator.conditions.read();
@@ -221,7 +209,7 @@ impl CustomEndpoint for Receiver {
             buffer.copy_from_slice(&datagram);
             metadata[count].len = datagram.len();
             metadata[count].stride = datagram.len();
-            sources[count] = RecvInfo::new(encode_address(source), None);
+            metadata[count].addr = source;
             count += 1;
         }
         if count > 0 {
@@ -232,9 +220,5 @@ impl CustomEndpoint for Receiver {
             self.timer.schedule_wakeup(context, deadline)?;
         }
         Poll::Pending
-    }
-
-    fn max_transmit_segments(&self) -> NonZeroUsize {
-        MAX_SEGMENT_COUNT
     }
 }

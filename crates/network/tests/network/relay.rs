@@ -33,3 +33,24 @@ async fn relayed_connection_becomes_direct() {
     relay.shut_down().await;
     first.deliver_text(&mut second, "direct").await;
 }
+
+#[tokio::test]
+async fn nodes_with_and_without_a_relay_dial_each_other_by_udp_address() {
+    let relay = start_relay().await;
+    for dialer_index in 0..2 {
+        let with_relay = NetworkConfig { relay: Some(relay.get_url()), ..build_config(2 * dialer_index + 1) };
+        let (first, second) = tokio::join!(Node::start(with_relay), Node::start(build_config(2 * dialer_index + 2)));
+        let (mut dialer, mut listener) = if dialer_index == 0 { (first, second) } else { (second, first) };
+        let udp_address = listener.network.get_local_addresses().remove(0);
+        dialer.network.set_peer_addresses(listener.id, vec![udp_address]);
+        dialer.deliver_text(&mut listener, "request").await;
+        listener.network.send(dialer.id, Priority::Bulk, vec![5; 4 << 20].into());
+        assert!(dialer.receive_message().await.bytes == vec![5; 4 << 20]);
+        dialer.network.send(listener.id, Priority::Bulk, vec![6; 4 << 20].into());
+        assert!(listener.receive_message().await.bytes == vec![6; 4 << 20]);
+        for (node, peer) in [(&dialer, &listener), (&listener, &dialer)] {
+            let link = node.get_link(peer.id);
+            assert!(link.round_trip_time.is_some() && !link.is_relayed, "{link:?}");
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! An established connection of either endpoint.
+
+use std::time::Duration;
+
+use noq::{AcceptUni, ConnectionError, ConnectionStats, OpenUni, PathId, Side, VarInt};
+
+use crate::PeerId;
+
+pub(crate) enum Connection {
+    /// With the authenticated key of the remote side.
+    Direct(noq::Connection, PeerId),
+    Traversing(iroh::endpoint::Connection),
+}
+
+/// Defines methods that both kinds of connection have under the same name.
+macro_rules! delegate_methods {
+    ($($name:ident($($argument:ident: $type:ty),*) -> $output:ty;)*) => {$(
+        pub fn $name(&self, $($argument: $type),*) -> $output {
+            match self {
+                Self::Direct(connection, _) => connection.$name($($argument),*),
+                Self::Traversing(connection) => connection.$name($($argument),*),
+            }
+        }
+    )*};
+}
+
+impl Connection {
+    delegate_methods! {
+        open_uni() -> OpenUni<'_>;
+        accept_uni() -> AcceptUni<'_>;
+        close(code: VarInt, reason: &[u8]) -> ();
+        close_reason() -> Option<ConnectionError>;
+        side() -> Side;
+        stats() -> ConnectionStats;
+    }
+
+    pub fn get_remote_id(&self) -> PeerId {
+        match self {
+            Self::Direct(_, peer) => *peer,
+            Self::Traversing(connection) => *connection.remote_id().as_bytes(),
+        }
+    }
+
+    /// Returns the round-trip time of the path in use, and whether that path is relayed.
+    pub fn get_path_state(&self) -> Option<(Duration, bool)> {
+        match self {
+            Self::Direct(connection, _) => Some((connection.rtt(PathId::ZERO)?, false)),
+            Self::Traversing(connection) => {
+                let paths = connection.paths();
+                let path = paths.iter().min_by_key(|path| (!path.is_selected(), path.is_relay()))?;
+                Some((path.rtt(), path.is_relay()))
+            }
+        }
+    }
+
+    pub fn has_relay_path(&self) -> bool {
+        matches!(self, Self::Traversing(connection) if connection.paths().iter().any(|path| path.is_relay()))
+    }
+}

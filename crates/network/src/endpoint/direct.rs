@@ -1,0 +1,179 @@
+//! Plain QUIC on one UDP socket or on the link emulator.
+
+use std::{
+    io,
+    net::{SocketAddr, UdpSocket},
+    sync::Arc,
+};
+
+use iroh::TransportAddr;
+use noq::{ClientConfig, EndpointConfig, MtuDiscoveryConfig, Runtime, ServerConfig, TokioRuntime, TransportConfig};
+use socket2::SockRef;
+use tokio::task::JoinSet;
+
+use super::{Connection, ControllerFactory, DialError, KEEP_ALIVE_INTERVAL, apply_transport_settings, tls};
+use crate::{NetworkConfig, PeerId, emulator::Emulator};
+
+/// The UDP payload of a 1,500-byte IPv6 packet.
+const EMULATED_MTU: u16 = 1452;
+/// The largest UDP payload on a route with jumbo frames. Ten of them, noq's largest batch, fit one system call.
+const JUMBO_MTU: u16 = 6500;
+const SOCKET_BUFFER_BYTES: usize = 7 << 20;
+
+/// The configurations for the paths of one kind.
+struct PathConfig {
+    transport: Arc<TransportConfig>,
+    server: Arc<ServerConfig>,
+}
+
+pub(super) struct DirectEndpoint {
+    pub endpoint: noq::Endpoint,
+    credentials: tls::Credentials,
+    standard_path: PathConfig,
+    /// `None` on the emulator.
+    jumbo_path: Option<PathConfig>,
+}
+
+impl DirectEndpoint {
+    pub fn bind(
+        config: &NetworkConfig,
+        local_id: &PeerId,
+        emulator: Option<&Arc<Emulator>>,
+        controller_factory: &ControllerFactory,
+    ) -> io::Result<Self> {
+        let credentials = tls::Credentials::new(&config.secret_key, local_id);
+        let build_path_config = |configure_mtu: &dyn Fn(&mut TransportConfig)| {
+            let mut transport = TransportConfig::default();
+            apply_transport_settings!(transport, controller_factory).keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
+            configure_mtu(&mut transport);
+            let (transport, mut server) =
+                (Arc::new(transport), ServerConfig::with_crypto(credentials.build_server_config()));
+            server.transport_config(transport.clone());
+            PathConfig { transport, server: Arc::new(server) }
+        };
+        let mut endpoint_config = EndpointConfig::default();
+        let (socket, standard_path, jumbo_path) = if let Some(emulator) = emulator {
+            let path = build_path_config(&|transport| {
+                transport.initial_mtu(EMULATED_MTU).min_mtu(EMULATED_MTU).mtu_discovery_config(None);
+            });
+            (emulator.create_socket()?, path, None)
+        } else {
+            let socket = UdpSocket::bind(config.listen)?;
+            // Some systems refuse a size above their limit instead of capping it. The default size also works.
+            let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES);
+            let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES);
+            endpoint_config.max_udp_payload_size(JUMBO_MTU).map_err(io::Error::other)?;
+            let jumbo_path = build_path_config(&|transport| {
+                transport.mtu_discovery_config(Some(MtuDiscoveryConfig::default().upper_bound(JUMBO_MTU).clone()));
+            });
+            (TokioRuntime.wrap_udp_socket(socket)?, build_path_config(&|_| {}), Some(jumbo_path))
+        };
+        let server_config = Some((*standard_path.server).clone());
+        let endpoint =
+            noq::Endpoint::new_with_abstract_socket(endpoint_config, server_config, socket, Arc::new(TokioRuntime))?;
+        Ok(Self { endpoint, credentials, standard_path, jumbo_path })
+    }
+
+    /// A search for the path MTU from `JUMBO_MTU` down loses a dozen probes on an ordinary link, so it runs only
+    /// where the first hop carries larger frames.
+    fn select_path_config(&self, remote: SocketAddr) -> &PathConfig {
+        let has_jumbo_route = || get_route_mtu(remote).is_ok_and(|mtu| mtu > 1500);
+        self.jumbo_path.as_ref().filter(|_| has_jumbo_route()).unwrap_or(&self.standard_path)
+    }
+
+    /// Dials all `addresses` at once, and returns the first connection to `peer`.
+    pub async fn connect(&self, peer: PeerId, addresses: &[TransportAddr]) -> Result<Connection, DialError> {
+        let mut config = ClientConfig::new(self.credentials.build_client_config(peer));
+        let mut attempts = JoinSet::new();
+        let mut error = DialError::from("the peer has no usable address");
+        for address in addresses {
+            let TransportAddr::Ip(address) = *address else { continue };
+            config.transport_config(self.select_path_config(address).transport.clone());
+            match self.endpoint.connect_with(config.clone(), address, "peer.invalid") {
+                Ok(connecting) => drop(attempts.spawn(connecting)),
+                Err(reason) => error = reason.into(),
+            }
+        }
+        while let Some(result) = attempts.join_next().await {
+            match result? {
+                Ok(connection) => return Ok(Connection::Direct(connection, peer)),
+                Err(reason) => error = reason.into(),
+            }
+        }
+        Err(error)
+    }
+
+    pub async fn accept(&self, incoming: noq::Incoming) -> Result<Connection, DialError> {
+        let config = self.select_path_config(incoming.remote_address()).server.clone();
+        let connection = incoming.accept_with(config)?.await?;
+        let peer = tls::get_remote_id(&connection).ok_or("the client presented no key")?;
+        Ok(Connection::Direct(connection, peer))
+    }
+}
+
+/// Returns the MTU that the kernel knows for its route to `remote`. Nothing is sent.
+#[cfg(target_os = "linux")]
+fn get_route_mtu(remote: SocketAddr) -> io::Result<u32> {
+    use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
+
+    let socket = socket2::Socket::new(socket2::Domain::for_address(remote), socket2::Type::DGRAM, None)?;
+    socket.connect(&remote.into())?;
+    Ok(if remote.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn get_route_mtu(_: SocketAddr) -> io::Result<u32> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use noq::{PathId, congestion::CubicConfig};
+
+    use super::*;
+
+    fn get_id(seed: u8) -> PeerId {
+        *iroh::SecretKey::from_bytes(&[seed; 32]).public().as_bytes()
+    }
+
+    /// Binds an endpoint that has the key of `seed`, and presents the public key of `claimed_seed`.
+    fn bind_endpoint(seed: u8, claimed_seed: u8) -> DirectEndpoint {
+        let controller_factory: ControllerFactory = Arc::new(CubicConfig::default());
+        let config = NetworkConfig::new([seed; 32], [0; 32], 1);
+        DirectEndpoint::bind(&config, &get_id(claimed_seed), None, &controller_factory).unwrap()
+    }
+
+    /// Returns the client's and the server's result.
+    async fn run_handshake(client: &DirectEndpoint, server: &DirectEndpoint, peer: PeerId) -> [Option<Connection>; 2] {
+        let addresses = [TransportAddr::Ip(server.endpoint.local_addr().unwrap())];
+        let accept = async { server.accept(server.endpoint.accept().await.unwrap()).await };
+        let (outbound, inbound) = tokio::join!(client.connect(peer, &addresses), accept);
+        [outbound.ok(), inbound.ok()]
+    }
+
+    #[tokio::test]
+    async fn each_side_must_own_the_key_that_it_is_taken_for() {
+        let (client, server, impostor) = (bind_endpoint(1, 1), bind_endpoint(2, 2), bind_endpoint(3, 2));
+        let remote_ids = run_handshake(&client, &server, get_id(2)).await.map(|side| side.unwrap().get_remote_id());
+        assert_eq!(remote_ids, [get_id(2), get_id(1)]);
+        assert!(run_handshake(&client, &server, get_id(3)).await[0].is_none(), "another key was accepted");
+        assert!(run_handshake(&client, &impostor, get_id(2)).await[0].is_none(), "an impostor server was accepted");
+        assert!(run_handshake(&impostor, &client, get_id(1)).await[1].is_none(), "an impostor client was accepted");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn loopback_connection_discovers_jumbo_frames() {
+        let (client, server) = (bind_endpoint(1, 1), bind_endpoint(2, 2));
+        let connections = run_handshake(&client, &server, get_id(2)).await;
+        for connection in &connections {
+            let Some(Connection::Direct(connection, _)) = connection else { panic!("the handshake failed") };
+            // The search stops within 20 bytes of the limit. Probes and keep-alive packets both count as pings.
+            while connection.path_stats(PathId::ZERO).unwrap().current_mtu < JUMBO_MTU - 40 {
+                let statistics = connection.stats();
+                assert!(statistics.frame_tx.ping < 20, "{statistics:?}");
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        }
+    }
+}

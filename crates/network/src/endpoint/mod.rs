@@ -1,0 +1,161 @@
+//! Binds the node's QUIC endpoint, and opens authenticated connections on it.
+//!
+//! A node with a fixed address and no relay uses plain QUIC, which costs less CPU time and can use jumbo frames. Any
+//! other node uses iroh, which follows address changes and traverses NAT. Either kind can dial the other.
+
+mod connection;
+mod direct;
+mod tls;
+mod traversing;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+pub(crate) use connection::Connection;
+use direct::DirectEndpoint;
+use iroh::{EndpointAddr, EndpointId, TransportAddr};
+use tokio::sync::OnceCell;
+
+use crate::{NetworkConfig, NetworkError, PeerId, Priority, emulator::Emulator};
+
+/// The same in every protocol version; the version is negotiated in the hello message.
+const ALPN: &[u8] = b"shapeshift";
+/// A connection that receives nothing for this long is closed.
+const IDLE_TIMEOUT_MILLISECONDS: u32 = 15_000;
+/// iroh's fixed interval, which plain connections also use.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Covers a retransmission at 200 Mbit/s and 120 ms.
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// One stream per priority, and one for the hello message.
+const STREAM_COUNT: u32 = Priority::ALL.len() as u32 + 1;
+
+pub(crate) type ControllerFactory = Arc<dyn noq::congestion::ControllerFactory + Send + Sync>;
+/// Why an inbound or outbound handshake failed.
+pub(crate) type DialError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Configures noq's or iroh's transport builder. They have the same methods, but no common trait.
+///
+/// The ACK frequency extension stays off: noq 1.7 panics when it retransmits that frame in a small loss probe.
+macro_rules! apply_transport_settings {
+    ($builder:expr, $controller_factory:expr) => {
+        $builder
+            .congestion_controller_factory($controller_factory.clone())
+            .initial_rtt(std::time::Duration::from_millis(100))
+            .max_idle_timeout(Some(noq::VarInt::from_u32(super::IDLE_TIMEOUT_MILLISECONDS).into()))
+            .max_concurrent_bidi_streams(0_u32.into())
+            .max_concurrent_uni_streams(super::STREAM_COUNT.into())
+            .stream_receive_window(super::STREAM_WINDOW_BYTES.into())
+            // Only the stream windows may block a write. A shared limit would let tensors block control messages.
+            .send_window(u64::from(super::STREAM_COUNT * super::STREAM_WINDOW_BYTES))
+            .datagram_receive_buffer_size(None)
+    };
+}
+use apply_transport_settings;
+
+/// A connection attempt that has not been answered yet.
+pub(crate) enum Handshake {
+    Direct(Box<noq::Incoming>),
+    Traversing(Box<iroh::endpoint::Incoming>),
+}
+
+impl Handshake {
+    pub fn get_remote_address(&self) -> TransportAddr {
+        match self {
+            Self::Direct(incoming) => TransportAddr::Ip(incoming.remote_address()),
+            Self::Traversing(incoming) => incoming.remote_addr().into(),
+        }
+    }
+
+    /// Sends no reply, so that the client retransmits.
+    pub fn ignore(self) {
+        match self {
+            Self::Direct(incoming) => incoming.ignore(),
+            Self::Traversing(incoming) => incoming.ignore(),
+        }
+    }
+}
+
+pub(crate) struct Endpoint {
+    local_id: PeerId,
+    direct: Option<DirectEndpoint>,
+    /// Beside `direct`, it is bound to a free port when a peer with a relay is first dialed, and accepts nothing.
+    traversing: OnceCell<iroh::Endpoint>,
+    config: NetworkConfig,
+    controller_factory: ControllerFactory,
+}
+
+impl Endpoint {
+    pub async fn bind(
+        config: &NetworkConfig,
+        emulator: Option<&Arc<Emulator>>,
+        controller_factory: ControllerFactory,
+    ) -> Result<Self, NetworkError> {
+        let local_id = *iroh::SecretKey::from_bytes(&config.secret_key).public().as_bytes();
+        let has_fixed_address = !config.advertise.is_empty() || !config.listen.ip().is_unspecified();
+        let (mut direct, mut traversing) = (None, None);
+        if emulator.is_some() || (has_fixed_address && config.relay.is_none()) {
+            let endpoint = DirectEndpoint::bind(config, &local_id, emulator, &controller_factory);
+            direct = Some(endpoint.map_err(|error| NetworkError::from_bind_error(config.listen, &error))?);
+        } else {
+            traversing = Some(traversing::bind_endpoint(config, &controller_factory).await?);
+        }
+        Ok(Self {
+            local_id,
+            direct,
+            traversing: OnceCell::new_with(traversing),
+            config: config.clone(),
+            controller_factory,
+        })
+    }
+
+    pub fn get_local_id(&self) -> PeerId {
+        self.local_id
+    }
+
+    /// Returns the bound address, or else the detected ones.
+    pub fn get_udp_addresses(&self) -> Vec<SocketAddr> {
+        match &self.direct {
+            Some(direct) => direct.endpoint.local_addr().into_iter().collect(),
+            None => self.traversing.get().map_or(Vec::new(), |endpoint| endpoint.addr().ip_addrs().copied().collect()),
+        }
+    }
+
+    pub async fn connect(&self, peer: PeerId, addresses: &[TransportAddr]) -> Result<Connection, DialError> {
+        let needs_relay = self.config.emulated_link.is_none() && addresses.iter().any(TransportAddr::is_relay);
+        if let Some(direct) = self.direct.as_ref().filter(|_| !needs_relay) {
+            return direct.connect(peer, addresses).await;
+        }
+        let bind_free_port = async || {
+            let listen = SocketAddr::new(self.config.listen.ip(), 0);
+            let config = NetworkConfig { listen, advertise: Vec::new(), ..self.config.clone() };
+            traversing::bind_endpoint(&config, &self.controller_factory).await
+        };
+        let target = EndpointAddr::from_parts(EndpointId::from_bytes(&peer)?, addresses.iter().cloned());
+        Ok(Connection::Traversing(self.traversing.get_or_try_init(bind_free_port).await?.connect(target, ALPN).await?))
+    }
+
+    /// Returns `None` once the endpoint is closed.
+    pub async fn wait_for_handshake(&self) -> Option<Handshake> {
+        Some(match &self.direct {
+            Some(direct) => Handshake::Direct(Box::new(direct.endpoint.accept().await?)),
+            None => Handshake::Traversing(Box::new(self.traversing.get()?.accept().await?)),
+        })
+    }
+
+    pub async fn accept(&self, handshake: Handshake) -> Result<Connection, DialError> {
+        match handshake {
+            Handshake::Direct(incoming) => self.direct.as_ref().ok_or("no direct endpoint")?.accept(*incoming).await,
+            Handshake::Traversing(incoming) => Ok(Connection::Traversing((*incoming).await?)),
+        }
+    }
+
+    /// Closes all connections, and waits until the peers have been told.
+    pub async fn close(&self) {
+        if let Some(direct) = &self.direct {
+            direct.endpoint.close(0_u32.into(), b"shutdown");
+            direct.endpoint.wait_all_draining().await;
+        }
+        if let Some(endpoint) = self.traversing.get() {
+            endpoint.close().await;
+        }
+    }
+}
