@@ -10,7 +10,7 @@ use crate::context::Environment;
 use crate::encoding::DecodeError;
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, Input, NodeOptions, Output, StoredContents};
-use crate::ledger::{Ledger, read_stored_ledger};
+use crate::ledger::{Ledger, read_endorsed_ledger};
 use crate::message::Message;
 use crate::participant::Participant;
 use crate::status::Status;
@@ -41,7 +41,8 @@ pub struct Node {
 impl Node {
     pub fn new(options: NodeOptions, contents: StoredContents, now: Instant) -> Result<Self, StartError> {
         let mut environment = Environment::new(&options, now);
-        let ledger = read_stored_ledger(&contents)?.or_else(|| options.genesis.map(Ledger::new));
+        let ledger =
+            read_endorsed_ledger(&contents)?.or_else(|| options.genesis.map(|genesis| Ledger::new(genesis).into()));
         let identity = environment.public_key;
         let stored_invitation = read_stored_invitation(&contents);
         let stored_terms = stored_invitation.as_ref().map(InvitationToken::get_terms);
@@ -51,7 +52,7 @@ impl Node {
             return Ok(Self { environment, applicant: None, participant });
         };
         if let Some(run_id) =
-            ledger.as_ref().map(|ledger| ledger.genesis.get_run_id()).filter(|id| *id != invitation.run_id)
+            ledger.as_ref().map(|stored| stored.ledger.genesis.get_run_id()).filter(|id| *id != invitation.run_id)
         {
             return Err(StartError::WrongRun {
                 invitation_run_id: hex::encode(invitation.run_id),
@@ -64,7 +65,7 @@ impl Node {
         }
         // A new invitation leads a member back to its run after every peer in its stored ledger has gone.
         let is_replaced = stored_terms.is_some_and(|terms| terms != redemption.terms);
-        match ledger.filter(|ledger| !is_replaced && ledger.find_member_id(&identity).is_some()) {
+        match ledger.filter(|stored| !is_replaced && stored.ledger.find_member_id(&identity).is_some()) {
             Some(ledger) => {
                 let participant = Participant::new(&mut environment, ledger, contents, Some(redemption));
                 Ok(Self { environment, applicant: None, participant })

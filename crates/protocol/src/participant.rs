@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use shapeshift_model::StageState;
 
-use crate::admission::{AdmissionOutcome, AdmissionRole, Redemption};
+use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
-use crate::control::{
-    BrokenLinks, CloneDetector, ControlMessage, Coordinator, CoordinatorHint, DelayMonitor, StageGroup,
-};
+use crate::control::{BrokenLinks, CloneDetector, ControlMessage, Coordinator, DelayMonitor, StageGroup};
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
-use crate::ledger::{Command, Entry, FeedMessage, Ledger, LedgerFeed, MemberId, Registration};
+use crate::ledger::{
+    Command, EndorsedLedger, Endorsement, Entry, EntryBatch, FeedMessage, Ledger, LedgerFeed, MemberId, Registration,
+    Snapshot,
+};
 use crate::message::Message;
 use crate::replica::Replica;
 use crate::serving::Serving;
@@ -63,7 +64,6 @@ pub(crate) struct Participant {
     /// The `registration_count` of each member when its addresses were last given to the transport.
     announced_members: BTreeMap<MemberId, u64>,
     witnessed_index: u64,
-    witnessed_term: u64,
     /// The number of committed rotations, and when this process saw it change.
     last_rotation: (Option<u64>, Instant),
     delay_monitor: DelayMonitor,
@@ -73,18 +73,20 @@ pub(crate) struct Participant {
 }
 
 impl Participant {
-    /// Returns `None` if `ledger` does not name this node.
+    /// Returns `None` if the ledger in `endorsed` does not name this node.
     pub fn new(
         environment: &mut Environment,
-        ledger: Ledger,
+        endorsed: EndorsedLedger,
         contents: StoredContents,
         redemption: Option<Redemption>,
     ) -> Option<Self> {
+        let ledger = &endorsed.ledger;
         let member_id = ledger.find_member_id(&environment.public_key)?;
         let stage_index = ledger.members[&member_id].stage_index;
         environment.outputs.push_back(Output::Admitted { genesis: ledger.genesis.clone(), stage_index });
         let incarnation = environment.rng.random_range(1..=u64::MAX);
-        let process = Process { feed: LedgerFeed::new(environment, ledger), member_id, stage_index, incarnation };
+        let process =
+            Process { feed: LedgerFeed::new(environment, member_id, endorsed), member_id, stage_index, incarnation };
         let mut participant = Self {
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             replica: Replica::new(contents),
@@ -97,7 +99,6 @@ impl Participant {
             registration: None,
             announced_members: BTreeMap::new(),
             witnessed_index: 0,
-            witnessed_term: 0,
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
             clone_detector: CloneDetector::default(),
@@ -137,6 +138,7 @@ impl Participant {
                 if self.clone_detector.check_supersession(context, has_contact) {
                     return self.exit(environment, ExitReason::Fenced);
                 }
+                self.group.hints.renew_hint(context);
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
@@ -191,8 +193,14 @@ impl Participant {
     fn handle_admission_outcome(&mut self, environment: &mut Environment, outcome: Option<AdmissionOutcome>) {
         match outcome {
             Some(AdmissionOutcome::Removed) => self.exit(environment, ExitReason::Removed),
-            Some(AdmissionOutcome::InstallLedger(bytes)) => {
-                self.install_snapshot(environment, environment.public_key, &bytes)
+            Some(AdmissionOutcome::InstallLedger(ledger)) => self.install_ledger(environment, (*ledger).into()),
+            Some(AdmissionOutcome::InstallSnapshot(peer, snapshot)) => {
+                self.install_snapshot(environment, peer, *snapshot)
+            }
+            Some(AdmissionOutcome::SendSnapshot(recipient)) => {
+                if let Some(snapshot) = self.process.feed.create_snapshot(environment) {
+                    self.process.get_context(environment).send(recipient, AdmissionMessage::Ledger(snapshot).into());
+                }
             }
             None => {}
         }
@@ -215,25 +223,23 @@ impl Participant {
             }
             ControlMessage::Report(report) if context.stage_index == 0 => {
                 let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue());
-                let (ledger_index, coordinator) = (context.ledger.index, self.group.coordinator);
-                let reply = ControlMessage::ReportReply { ledger_index, coordinator, is_accepted };
+                self.group.hints.answer_version(context, sender, report.hint_version);
+                let (ledger_index, hint_version) = (context.ledger.index, self.group.hints.get_version(context));
+                let reply = ControlMessage::ReportReply { ledger_index, hint_version, is_accepted };
                 context.send(sender, Message::Control(reply));
-                if report.coordinator_term > self.witnessed_term {
-                    self.witnessed_term = report.coordinator_term;
-                    let request = ConsensusRequest::SetWitnessedTerm(report.coordinator_term);
-                    context.environment.outputs.push_back(Output::Consensus(request));
-                }
                 let peer_index = report.ledger_index;
                 if let Some(coordinator) = &mut self.coordinator {
                     coordinator.handle_report(context, sender, *report);
                     self.advance_coordinator(environment);
                 }
-                self.record_witness(environment, peer_index);
+                // An index counts as witnessed only once the lead has supplied the endorsed ledger that has it.
+                self.process.feed.observe_peer_index(environment, peer, peer_index);
             }
-            ControlMessage::ReportReply { ledger_index, coordinator, is_accepted } if sender_stage == 0 => {
-                self.group.handle_report_reply(context, coordinator, is_accepted);
+            ControlMessage::ReportReply { ledger_index, hint_version, is_accepted } if sender_stage == 0 => {
+                self.group.handle_report_reply(context, sender, hint_version, is_accepted);
                 self.process.feed.observe_peer_index(environment, peer, ledger_index);
             }
+            ControlMessage::Hint(hint) => self.group.hints.handle_hint(context, sender, *hint),
             ControlMessage::Proposals(commands) => {
                 if let Some(coordinator) = &mut self.coordinator {
                     let unix_time = context.environment.get_unix_time().as_secs();
@@ -255,30 +261,37 @@ impl Participant {
     ) {
         let sender_stage = self.get_ledger().members[&sender].stage_index;
         match message {
-            FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, index),
-            _ if sender_stage != 0 && sender_stage != self.process.stage_index => {
+            FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
+            FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
+            _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {
                 environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
             }
-            FeedMessage::Entries(entries) => {
-                let peer_index = entries.last().map_or(0, |entry| entry.index);
-                entries.into_iter().for_each(|entry| self.append_entry(environment, entry));
-                self.process.feed.observe_peer_index(environment, peer, peer_index);
+            FeedMessage::Entries(batch) => {
+                if let Some(batch) = self.process.feed.verify_batch(environment, peer, *batch) {
+                    self.append_entries(environment, batch.entries, Some(batch.endorsement));
+                }
             }
-            FeedMessage::Snapshot(bytes) => self.install_snapshot(environment, peer, &bytes),
+            FeedMessage::Snapshot(snapshot) => self.install_snapshot(environment, peer, *snapshot),
         }
     }
 
     fn handle_consensus_event(&mut self, environment: &mut Environment, event: ConsensusEvent) {
         match event {
-            ConsensusEvent::Committed(entry) => self.append_entry(environment, entry),
-            ConsensusEvent::Restored(bytes) => self.install_snapshot(environment, environment.public_key, &bytes),
+            ConsensusEvent::Committed(entry) if entry.follows_index(self.get_ledger().index) => {
+                self.append_entries(environment, vec![entry], None);
+            }
+            ConsensusEvent::Committed(_) => {}
+            ConsensusEvent::Restored(bytes) => match Ledger::from_bytes(&bytes) {
+                Ok(ledger) => self.install_ledger(environment, ledger.into()),
+                Err(error) => environment.reject_message(environment.public_key, error),
+            },
             // A late event from the generation that a founders' recovery has ended.
             ConsensusEvent::Leader { term, .. } if term < self.get_ledger().get_generation().first_index => {}
             ConsensusEvent::Leader { peer, term } => {
                 let ledger = self.process.feed.get_ledger();
                 let member_id = peer.and_then(|peer| ledger.find_member_id(&peer));
-                let hint = member_id.map(|member_id| CoordinatorHint { term, member_id });
-                self.group.coordinator = self.group.coordinator.max(hint);
+                let leader = member_id.map(|member_id| (term, member_id));
+                self.group.hints.set_consensus_leader(&self.process.get_context(environment), leader);
                 self.coordinator = (member_id == Some(self.process.member_id)).then(|| {
                     environment.emit_event(Event::BecameCoordinator { term });
                     Coordinator::new(ledger, environment.now, self.last_rotation.1)
@@ -288,34 +301,40 @@ impl Participant {
         }
     }
 
-    fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, bytes: &[u8]) {
-        let generation_number = self.get_ledger().get_generation_number();
-        match self.process.feed.install_snapshot(environment, bytes) {
-            Ok(true) => {
-                self.coordinator
-                    .take_if(|_| self.process.feed.get_ledger().get_generation_number() != generation_number);
-                self.handle_ledger_change(environment);
-            }
-            Ok(false) => {}
+    fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
+        match self.process.feed.verify_snapshot(environment, snapshot) {
+            Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
+            Ok(None) => {}
             Err(error) => environment.reject_message(peer, error),
         }
     }
 
-    fn append_entry(&mut self, environment: &mut Environment, entry: Entry) {
-        let Some(results) = self.process.feed.append_entry(environment, &entry, self.group.is_lead()) else { return };
-        let context = &mut self.process.get_context(environment);
-        let mut recipients = self.group.get_followers(context);
+    fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
+        let is_new_generation = endorsed.ledger.get_generation_number() != self.get_ledger().get_generation_number();
+        if self.process.feed.install_ledger(environment, endorsed) {
+            self.coordinator.take_if(|_| is_new_generation);
+            self.handle_ledger_change(environment);
+        }
+    }
+
+    /// Applies and relays authentic `entries` that follow the ledger.
+    fn append_entries(&mut self, environment: &mut Environment, entries: Vec<Entry>, endorsement: Option<Endorsement>) {
+        let (stage_index, mut events) = (self.process.stage_index, Vec::new());
+        let observe_command =
+            |ledger: &Ledger, command: &Command| events.extend(Event::from_command(ledger, stage_index, command));
+        self.process.feed.append_entries(environment, (&entries, endorsement), self.group.is_lead(), observe_command);
+        let mut recipients = self.group.get_followers(&self.process.get_context(environment));
         recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
         // Consensus delivers the entry to voters. One that it misses pulls the entry after the lead's next heartbeat.
-        recipients.retain(|recipient| !context.ledger.replicas[0].contains(recipient));
-        for recipient in recipients {
-            context.send(recipient, Message::Feed(FeedMessage::Entries(vec![entry.clone()])));
+        recipients.retain(|recipient| !self.get_ledger().replicas[0].contains(recipient));
+        if !recipients.is_empty()
+            && let Some(endorsement) = self.process.feed.get_endorsement(environment)
+        {
+            let message = Message::Feed(FeedMessage::Entries(Box::new(EntryBatch { entries, endorsement })));
+            let context = &mut self.process.get_context(environment);
+            recipients.into_iter().for_each(|recipient| context.send(recipient, message.clone()));
         }
-        for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
-            if let Some(event) = Event::from_command(context.ledger, context.stage_index, command) {
-                context.emit_event(event);
-            }
-        }
+        events.into_iter().for_each(|event| environment.emit_event(event));
         self.handle_ledger_change(environment);
     }
 
@@ -380,7 +399,7 @@ impl Participant {
         report.unreachable_members = self.broken_links.find_unreachable_members(context);
         self.group.set_own_report(context, report);
         let proposals = std::mem::take(&mut context.environment.proposals);
-        match (&mut self.coordinator, self.group.coordinator) {
+        match (&mut self.coordinator, self.group.hints.get_hint()) {
             (Some(coordinator), _) => coordinator.queue_commands(proposals),
             (None, Some(hint)) if !proposals.is_empty() => {
                 context.send(hint.member_id, Message::Control(ControlMessage::Proposals(proposals)));
@@ -406,7 +425,7 @@ impl Participant {
 
     pub fn get_status(&self, environment: &Environment) -> Status {
         let ledger = self.get_ledger();
-        let coordinator = self.group.coordinator.and_then(|hint| ledger.members.get(&hint.member_id));
+        let coordinator = self.group.hints.get_hint().and_then(|hint| ledger.members.get(&hint.member_id));
         let mut status = Status {
             stage_index: Some(self.process.stage_index),
             is_registered: self.is_registered,

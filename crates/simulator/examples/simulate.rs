@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use shapeshift_simulator::{Options, simulate_invalid_input, simulate_seeds};
+use shapeshift_simulator::{Options, simulate_invalid_input, simulate_lying_member, simulate_seeds};
 
 #[derive(Parser)]
 struct Arguments {
@@ -17,17 +17,21 @@ struct Arguments {
     /// Adds invalid messages and stored records, and checks only that no node panics.
     #[arg(long)]
     invalid_input: bool,
+    /// Makes one member of stage 1 forge and withhold ledger entries, snapshots and hints.
+    #[arg(long, conflicts_with = "invalid_input")]
+    lying_member: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, trace, invalid_input } = Arguments::parse();
+    let Arguments { first_seed, seed_count, trace, invalid_input, lying_member } = Arguments::parse();
     let (seeds, options) = (first_seed..first_seed + seed_count, Options { planted_bug: None, trace });
     if invalid_input {
         let (message_count, failed_seeds) = simulate_invalid_input(seeds, options);
         println!("seeds {failed_seeds:?} panicked; the others received {message_count} invalid messages");
         return ExitCode::from(u8::from(!failed_seeds.is_empty()));
     }
-    let (totals, failures) = simulate_seeds(seeds, options);
+    let (totals, failures) =
+        if lying_member { simulate_lying_member(seeds, options) } else { simulate_seeds(seeds, options) };
     for (seed, violation) in &failures {
         println!("seed {seed}: {violation}");
     }

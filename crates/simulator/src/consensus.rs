@@ -13,6 +13,7 @@ use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest};
 use shapeshift_protocol::ledger::Entry;
 use shapeshift_protocol::{Input, Ledger};
 
+use crate::checkers::Promise;
 use crate::machine::MachineIndex;
 use crate::scenario::{VOTER_COUNT, draw_milliseconds};
 use crate::world::World;
@@ -63,6 +64,15 @@ impl World {
     pub(crate) fn handle_consensus_request(&mut self, index: MachineIndex, request: ConsensusRequest) {
         let is_current = self.consensus.followers.get(&index).is_some_and(|(_, term)| *term == self.consensus.term);
         match request {
+            ConsensusRequest::SetWitnessedIndex(ledger_index) if ledger_index > self.consensus.ledger.index => {
+                self.report_violation(
+                    Promise::Progress,
+                    format!("machine {index} witnesses the uncommitted index {ledger_index}"),
+                );
+            }
+            ConsensusRequest::SetWitnessedTerm(term) if term > self.consensus.term => {
+                self.report_violation(Promise::Progress, format!("machine {index} witnesses the future term {term}"));
+            }
             _ if self.consensus.leader != Some(index) || !is_current => {}
             ConsensusRequest::Propose(bytes) => {
                 self.consensus.proposals.push_back((self.now + 2 * self.network.one_way_delay, bytes));

@@ -23,7 +23,9 @@ static FIXTURE: LazyLock<(Ledger, Vec<Vec<u8>>)> = LazyLock::new(|| {
     let (ledger, machine) = (world.consensus.ledger.clone(), &world.machines[world.machines.len() - 1]);
     let mut samples = vec![
         ledger.to_bytes(),
-        Message::Feed(FeedMessage::Snapshot(ledger.to_bytes().into())).encode().to_vec(),
+        Message::Feed(FeedMessage::Snapshot(world.endorse_snapshot(&ledger).expect("the run has a voter")))
+            .encode()
+            .to_vec(),
         serde_json::to_vec(&ledger.genesis).expect("a genesis is serializable"),
         world.scenario.sign_proposal(FounderAction::Pause, Default::default()).to_string().into_bytes(),
     ];

@@ -1,6 +1,7 @@
 //! Feeds running nodes arbitrary messages from valid members, and arbitrary records from their own disks.
 //!
-//! The promises do not cover members that lie, so the checkers' verdicts are ignored. What counts is that no node
+//! Altered entries and snapshots carry a voter's valid endorsement, so that they reach the code that applies them.
+//! The promises do not cover voters that lie, so the checkers' verdicts are ignored. What counts is that no node
 //! panics or allocates without bound.
 
 use std::ops::Range;
@@ -12,7 +13,7 @@ use rand::seq::IteratorRandom;
 use rayon::prelude::*;
 use shapeshift_protocol::admission::AdmissionMessage;
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
-use shapeshift_protocol::ledger::{Command, FeedMessage};
+use shapeshift_protocol::ledger::{Command, Endorsement, FeedMessage, Snapshot};
 use shapeshift_protocol::{Ledger, Message, StoredContents};
 
 use crate::machine::MachineIndex;
@@ -70,7 +71,7 @@ pub fn broadcast_message(message: &Message) {
 }
 
 impl World {
-    fn deliver_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: Message) {
+    pub(crate) fn deliver_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: Message) {
         self.statistics.invalid_message_count += 1;
         self.trace(recipient, format_args!("INVALID from machine {sender}: {message:?}"));
         self.schedule_message(sender, recipient, Duration::ZERO, &message);
@@ -96,27 +97,31 @@ impl World {
                 Some(message.clone())
             }
             2 | 3 if matches!(message, Message::Feed(_)) => self.mutate_ledger(sender),
-            _ => self.mutate_message(message),
+            _ => self.mutate_message(recipient, message),
         };
         if let Some(message) = invalid_message.filter(|_| sender != recipient) {
             self.deliver_message(sender, recipient, message);
         }
     }
 
-    fn mutate_message(&mut self, message: &Message) -> Option<Message> {
+    fn mutate_message(&mut self, recipient: MachineIndex, message: &Message) -> Option<Message> {
         let rng = &mut self.rng;
         match message.clone() {
-            Message::Feed(FeedMessage::Entries(mut entries)) if rng.random_bool(0.8) => {
-                let entry = entries.first_mut()?;
+            Message::Feed(FeedMessage::Entries(mut batch)) if rng.random_bool(0.8) => {
+                batch.entries.truncate(1);
+                let entry = batch.entries.first_mut()?;
                 let mut commands: Vec<Command> = decode_versioned(&entry.bytes).ok()?;
                 let variant_index = rng.random_range(0..32);
                 commands.extend(draw_value(rng, variant_index));
                 entry.bytes = encode_versioned(&mutate_value(rng, &commands)?).into();
-                Some(Message::Feed(FeedMessage::Entries(entries)))
+                let mut ledger = self.machines[recipient].process.as_ref()?.node.get_ledger()?.clone();
+                ledger.apply_entry(entry.index, &entry.bytes);
+                batch.endorsement = self.endorse_ledger(&ledger)?;
+                Some(Message::Feed(FeedMessage::Entries(batch)))
             }
-            Message::Admission(AdmissionMessage::Ledger(bytes)) => {
-                let ledger = mutate_value(rng, &Ledger::from_bytes(&bytes).ok()?)?;
-                Some(AdmissionMessage::Ledger(ledger.to_bytes().into()).into())
+            Message::Admission(AdmissionMessage::Ledger(snapshot)) => {
+                let ledger = mutate_value(rng, &Ledger::from_bytes(&snapshot.bytes).ok()?)?;
+                Some(AdmissionMessage::Ledger(self.endorse_snapshot(&ledger)?).into())
             }
             message => mutate_value(rng, &message),
         }
@@ -125,7 +130,18 @@ impl World {
     fn mutate_ledger(&mut self, sender: MachineIndex) -> Option<Message> {
         let mut ledger = mutate_value(&mut self.rng, self.machines[sender].process.as_ref()?.node.get_ledger()?)?;
         ledger.index = ledger.index.saturating_add(1);
-        Some(Message::Feed(FeedMessage::Snapshot(ledger.to_bytes().into())))
+        Some(Message::Feed(FeedMessage::Snapshot(self.endorse_snapshot(&ledger)?)))
+    }
+
+    /// Signs `ledger` with the key of a present voter.
+    fn endorse_ledger(&self, ledger: &Ledger) -> Option<Endorsement> {
+        let voter = self.consensus.ledger.admission.get_voters().first()?;
+        let secret_key = &self.machines[self.machine_indices[voter]].secret_key;
+        Some(Endorsement::new(ledger, self.consensus.ledger.find_member_id(voter)?, secret_key))
+    }
+
+    pub(crate) fn endorse_snapshot(&self, ledger: &Ledger) -> Option<Box<Snapshot>> {
+        Some(Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: self.endorse_ledger(ledger)? }))
     }
 
     /// Alters a file or a log record behind its checksum.

@@ -12,6 +12,7 @@ mod consensus;
 mod decoders;
 mod faults;
 mod invalid_input;
+mod lying_member;
 mod machine;
 mod mutation;
 mod network;
@@ -26,6 +27,7 @@ use rayon::prelude::*;
 pub use self::checkers::{Promise, Violation};
 pub use self::decoders::{draw_mutated_sample, run_decoders};
 pub use self::invalid_input::{broadcast_message, simulate_invalid_input};
+pub use self::lying_member::simulate_lying_member;
 pub use self::planted_bug::PlantedBug;
 use self::world::World;
 
@@ -72,7 +74,14 @@ pub fn simulate_seed(seed: u64, options: Options) -> Result<Statistics, Violatio
 
 /// Runs `seeds` on all cores. Returns the totals of the runs that passed, and each failed seed with its violation.
 pub fn simulate_seeds(seeds: Range<u64>, options: Options) -> (Statistics, Vec<(u64, Violation)>) {
-    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, simulate_seed(seed, options))).collect();
+    simulate_each_seed(seeds, |seed| simulate_seed(seed, options))
+}
+
+fn simulate_each_seed(
+    seeds: Range<u64>,
+    simulate: impl Fn(u64) -> Result<Statistics, Violation> + Sync,
+) -> (Statistics, Vec<(u64, Violation)>) {
+    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, simulate(seed))).collect();
     let (mut totals, mut failures) = (Statistics::default(), Vec::new());
     for (seed, result) in results {
         match result {

@@ -16,6 +16,7 @@ use crate::checkers::{Checkers, Promise, Violation};
 use crate::consensus::Consensus;
 use crate::faults::{Faults, Repair};
 use crate::invalid_input::InvalidInput;
+use crate::lying_member::LyingMember;
 use crate::machine::{Machine, MachineIndex, Process};
 use crate::network::Network;
 use crate::planted_bug::Saboteur;
@@ -54,6 +55,7 @@ pub(crate) struct World {
     pub faults: Faults,
     pub saboteur: Saboteur,
     pub invalid_input: Option<InvalidInput>,
+    pub lying_member: Option<LyingMember>,
     pub checkers: Checkers,
     pub statistics: Statistics,
 }
@@ -78,6 +80,7 @@ impl World {
             checkers: Checkers::default(),
             statistics: Statistics::default(),
             invalid_input: None,
+            lying_member: None,
             scenario,
         };
         world.trace(0, format_args!("{:?}", world.scenario.genesis.config));
@@ -334,6 +337,7 @@ impl World {
     fn send_message(&mut self, sender: MachineIndex, peer: PublicKey, message: Message) {
         let Some(&recipient) = self.machine_indices.get(&peer) else { return };
         let Some((recipient, message)) = self.alter_message(sender, recipient, message) else { return };
+        let Some(message) = self.falsify_message(sender, recipient, message) else { return };
         self.check_message(sender, recipient, &message);
         self.statistics.message_count += 1;
         self.send_invalid_message(sender, recipient, &message);

@@ -13,7 +13,7 @@ use crate::context::Environment;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, Output, StoredContents};
-use crate::ledger::Ledger;
+use crate::ledger::{EndorsedLedger, Ledger};
 use crate::status::Status;
 
 const INVITATION_FILE_NAME: &str = "invitation.log";
@@ -53,6 +53,8 @@ pub(crate) struct Applicant {
     genesis: Option<Arc<Genesis>>,
     /// The first one is being asked.
     contacts: VecDeque<PublicKey>,
+    /// The peers that were asked for the ledger.
+    ledger_sources: BTreeSet<PublicKey>,
     progress: Progress,
     request_deadline: Instant,
     backoff: Backoff,
@@ -66,6 +68,7 @@ impl Applicant {
             redemption,
             genesis: None,
             contacts: VecDeque::new(),
+            ledger_sources: BTreeSet::new(),
             progress: Progress::Unanswered,
             request_deadline: environment.now,
             backoff: Backoff::new(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
@@ -95,12 +98,15 @@ impl Applicant {
             Progress::Fetching { sources, request_count } => {
                 if *request_count < MAX_SOURCE_REQUEST_COUNT && !sources.is_empty() {
                     peer = sources[*request_count / 3 % sources.len()];
+                    *request_count += 1;
+                    self.request_deadline = environment.now + LEDGER_POLL_INTERVAL;
                 } else {
                     self.progress = Progress::Unanswered;
-                    return environment.send_to_peer(peer, AdmissionMessage::LedgerRequest.into());
                 }
-                *request_count += 1;
-                self.request_deadline = environment.now + LEDGER_POLL_INTERVAL;
+                if self.ledger_sources.len() >= MAX_CONTACT_COUNT {
+                    self.ledger_sources.pop_first();
+                }
+                self.ledger_sources.insert(peer);
                 AdmissionMessage::LedgerRequest
             }
             _ if self.genesis.is_none() => AdmissionMessage::IntroductionRequest,
@@ -140,21 +146,25 @@ impl Applicant {
         environment.outputs.push_back(Output::Exit(reason));
     }
 
-    /// Returns the ledger once one arrives that names this node.
+    /// Returns the ledger once an endorsed one arrives that names this node.
     pub fn handle_message(
         &mut self,
         environment: &mut Environment,
         peer: PublicKey,
         message: AdmissionMessage,
-    ) -> Option<Ledger> {
+    ) -> Option<EndorsedLedger> {
         let is_contact = self.contacts.contains(&peer);
         let is_fetching = matches!(self.progress, Progress::Fetching { .. });
         match message {
             _ if matches!(self.progress, Progress::Exited) => {}
-            AdmissionMessage::Ledger(bytes) => {
-                let ledger = Ledger::from_bytes(&bytes).ok()?;
-                let is_valid = ledger.genesis.get_run_id() == self.run_id;
-                return (is_valid && ledger.find_member_id(&environment.public_key).is_some()).then_some(ledger);
+            // A joiner cannot tell a former voter from a present one, so it accepts no unsolicited snapshot.
+            AdmissionMessage::Ledger(snapshot) if self.ledger_sources.contains(&peer) => {
+                let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
+                ledger.find_member_id(&environment.public_key)?;
+                match snapshot.verify(&ledger, self.run_id, None, &mut environment.gate) {
+                    Ok(()) => return Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }),
+                    Err(error) => environment.reject_message(peer, error),
+                }
             }
             AdmissionMessage::Removed(proposal) => {
                 let identity = environment.public_key;

@@ -69,7 +69,7 @@ impl Assignment {
 /// Verifies certificates against the genesis. From the ledger it takes only the voter chain, which it verifies too.
 pub(super) struct CertificateVerifier {
     run_id: [u8; 32],
-    chain: VerifiedVoterChain,
+    pub chain: VerifiedVoterChain,
     /// Members that joined together share a batch, whose signatures are checked once.
     verified_batches: BTreeSet<BatchHeader>,
 }

@@ -66,6 +66,7 @@ pub(crate) struct Gate {
     verifier: Option<CertificateVerifier>,
     /// The certified stage of each verified identity, this node's own included.
     stages: BTreeMap<PublicKey, usize>,
+    own_certificate: Option<Certificate>,
     requests: BTreeMap<MemberId, CertificateRequest>,
     held_messages: VecDeque<HeldMessage>,
     held_byte_count: usize,
@@ -82,6 +83,46 @@ impl Gate {
     pub fn get_certified_stage(&self, ledger: &Ledger, identity: &PublicKey) -> Option<usize> {
         let is_genesis_voter = ledger.genesis.voters.iter().any(|voter| voter.public_key == *identity);
         if is_genesis_voter { Some(0) } else { self.stages.get(identity).copied() }
+    }
+
+    pub fn get_own_certificate(&self) -> Option<&Certificate> {
+        self.own_certificate.as_ref()
+    }
+
+    pub(super) fn get_verifier(&mut self, ledger: &Ledger) -> &mut CertificateVerifier {
+        self.verifier.get_or_insert_with(|| CertificateVerifier::new(&ledger.genesis))
+    }
+
+    /// Whether `signer` may endorse `snapshot`, a ledger of this run, to a node whose own ledger is `current`.
+    pub fn verify_snapshot_signer(
+        &mut self,
+        current: Option<&Ledger>,
+        snapshot: &Ledger,
+        signer: PublicKey,
+        certificate: Option<&Certificate>,
+    ) -> bool {
+        if let Some(current) = current {
+            let member_id = current.find_member_id(&signer);
+            if member_id.is_some_and(|member_id| current.is_voter(member_id)) {
+                return true;
+            }
+            // A former voter could otherwise present the chain as it was when it voted.
+            if member_id.is_some_and(|member_id| current.admission.is_removed(member_id))
+                || !snapshot.supersedes_voter_chain(current)
+            {
+                return false;
+            }
+        }
+        let verifier = self.get_verifier(snapshot);
+        let last_set = verifier.chain.verify_set(snapshot, snapshot.admission.voter_set_changes.len());
+        if last_set.is_some_and(|voter_set| voter_set.contains(&signer)) {
+            return true;
+        }
+        // While a run forms, the chain lags behind the replica set of stage 0.
+        let certificate = certificate.filter(|_| current.is_none_or(|current| current.next_epoch == 0));
+        certificate.is_some_and(|certificate| {
+            certificate.stage_index == 0 && verifier.verify(snapshot, signer, certificate).is_ok()
+        })
     }
 }
 
@@ -144,11 +185,10 @@ impl Context<'_> {
         if !is_own && !gate.requests.contains_key(&member_id) {
             return Ok(());
         }
-        gate.verifier.get_or_insert_with(|| CertificateVerifier::new(&ledger.genesis)).verify(
-            ledger,
-            identity,
-            certificate,
-        )?;
+        gate.get_verifier(ledger).verify(ledger, identity, certificate)?;
+        if is_own {
+            gate.own_certificate = Some(certificate.clone());
+        }
         gate.stages.entry(identity).or_insert(certificate.stage_index);
         gate.requests.remove(&member_id);
         if gate.get_certified_stage(ledger, &self.environment.public_key).is_none() {

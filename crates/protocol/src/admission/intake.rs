@@ -100,14 +100,16 @@ impl Intake {
         AdmissionMessage::Queued { position }
     }
 
-    pub fn handle_ledger_request(&mut self, context: &mut Context, sender: MemberId) {
+    /// Returns whether `sender` is to receive a snapshot of the ledger.
+    pub fn accept_ledger_request(&mut self, context: &Context, sender: MemberId) -> bool {
         self.ledger_copies.retain(|_, (time, _)| context.now - *time < LEDGER_RESEND_INTERVAL);
         let recent_byte_count: usize = self.ledger_copies.values().map(|(_, byte_count)| byte_count).sum();
-        if recent_byte_count < MAX_RECENT_LEDGER_BYTES && !self.ledger_copies.contains_key(&sender) {
-            let bytes = context.ledger.to_bytes();
-            self.ledger_copies.insert(sender, (context.now, bytes.len()));
-            context.send(sender, AdmissionMessage::Ledger(bytes.into()).into());
+        let is_accepted = recent_byte_count < MAX_RECENT_LEDGER_BYTES && !self.ledger_copies.contains_key(&sender);
+        if is_accepted {
+            let byte_count = postcard::experimental::serialized_size(context.ledger).unwrap_or(0);
+            self.ledger_copies.insert(sender, (context.now, byte_count));
         }
+        is_accepted
     }
 
     /// Proposes the applicants of the last tick as one command.

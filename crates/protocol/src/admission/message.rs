@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::certificate::{Assignment, Attestation, Certificate};
@@ -11,7 +10,7 @@ use super::proposal::Proposal;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
 use crate::io::Priority;
-use crate::ledger::MemberId;
+use crate::ledger::{MemberId, Snapshot};
 use crate::message::Message;
 
 /// A message about joining, certificates or the draw.
@@ -39,7 +38,7 @@ pub enum AdmissionMessage {
         sources: Vec<Contact>,
     },
     LedgerRequest,
-    Ledger(Bytes),
+    Ledger(Box<Snapshot>),
     /// The answer to any message from a removed identity: the proposal that removed it.
     Removed(Box<Proposal>),
     /// Asks a voter for the voters' part of the sender's certificate.

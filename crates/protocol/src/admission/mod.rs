@@ -33,6 +33,7 @@ mod voter_chain;
 
 pub use self::applicant::read_stored_invitation;
 pub(crate) use self::applicant::{Applicant, store_invitation};
+pub(crate) use self::certificate::Certificate;
 pub use self::command::{AdmissionCommand, AdmissionRefusal};
 pub use self::config::{MINIMUM_VOTER_COUNT, PlacementConfig, PlacementConfigError};
 pub use self::containment::ContainmentConfig;

@@ -4,6 +4,7 @@
 //! adopts the newest ledger. It then starts a new generation from that ledger. The new generation's index exceeds all
 //! earlier ones, so the ordinary ledger feed carries it to every node.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,10 @@ const SKIPPED_NUMBER_COUNT: u64 = 100;
 const SURVEY_DURATION: Duration = Duration::from_secs(5);
 /// A survey that cannot finish is dropped. `submit` starts it again.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A witness that does not supply the ledger that it claims within this time counts as not having answered.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The number of further witnesses that are asked for their ledger in each interval.
+const LEDGER_REQUEST_COUNT: usize = 8;
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The consensus group that orders a ledger's entries.
@@ -120,6 +125,8 @@ pub(super) struct Survey {
     start_time: Instant,
     request_time: Option<Instant>,
     ledger_indices: BTreeMap<MemberId, u64>,
+    /// When each witness was first asked for its ledger.
+    ledger_request_times: BTreeMap<MemberId, Instant>,
 }
 
 impl Survey {
@@ -130,7 +137,14 @@ impl Survey {
             && proposal.verify_signatures(&context.ledger.genesis).is_ok()
             && context.ledger.check_proposal(&proposal, context.environment.get_unix_time().as_secs()).is_ok();
         let ledger_indices = [(context.member_id, context.ledger.index)].into();
-        is_valid.then_some(Self { proposal, start_time: context.now, request_time: None, ledger_indices })
+        let ledger_request_times = BTreeMap::new();
+        is_valid.then_some(Self {
+            proposal,
+            start_time: context.now,
+            request_time: None,
+            ledger_indices,
+            ledger_request_times,
+        })
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
@@ -150,19 +164,26 @@ impl Survey {
     pub fn advance(&mut self, context: &mut Context) -> Option<Ledger> {
         let (ledger, now) = (context.ledger, context.now);
         self.record_index(context.member_id, ledger.index);
-        let newest =
-            self.ledger_indices.iter().max_by_key(|(_, index)| **index).filter(|(_, index)| **index > ledger.index);
-        let newest_witness = newest.map(|(member_id, _)| *member_id);
+        let is_overdue =
+            |id: &MemberId| self.ledger_request_times.get(id).is_some_and(|time| now - *time > DELIVERY_TIMEOUT);
+        self.ledger_indices.retain(|member_id, index| *index <= ledger.index || !is_overdue(member_id));
+        let mut newer_witnesses: Vec<_> =
+            self.ledger_indices.keys().copied().filter(|member_id| self.is_newer_witness(ledger, *member_id)).collect();
         let replicas = ledger.replicas.iter().flatten().copied();
         if take_timeout(&mut self.request_time, now, REQUEST_INTERVAL) {
             for member_id in replicas.filter(|member_id| !self.ledger_indices.contains_key(member_id)) {
                 context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
             }
-            newest_witness
-                .into_iter()
-                .for_each(|witness| context.send(witness, AdmissionMessage::LedgerRequest.into()));
+            newer_witnesses
+                .sort_by_key(|id| (self.ledger_request_times.contains_key(id), Reverse(self.ledger_indices[id])));
+            let unasked_count = newer_witnesses.iter().filter(|id| !self.ledger_request_times.contains_key(id)).count();
+            let (unasked, asked) = newer_witnesses.split_at(unasked_count);
+            for witness in unasked.iter().take(LEDGER_REQUEST_COUNT).chain(asked) {
+                self.ledger_request_times.entry(*witness).or_insert(now);
+                context.send(*witness, AdmissionMessage::LedgerRequest.into());
+            }
         }
-        if newest_witness.is_some() || self.describe_wait(ledger, now).is_some() {
+        if !newer_witnesses.is_empty() || self.describe_wait(ledger, now).is_some() {
             return None;
         }
         let mut recovered = ledger.clone();

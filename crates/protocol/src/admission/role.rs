@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use rand::seq::IteratorRandom;
 
 use super::backoff::Backoff;
@@ -23,7 +22,7 @@ use crate::context::Context;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
-use crate::ledger::{Ledger, MemberId};
+use crate::ledger::{Ledger, MemberId, Snapshot};
 use crate::message::Message;
 use crate::status::Status;
 
@@ -47,8 +46,12 @@ struct Voter {
 pub(crate) enum AdmissionOutcome {
     /// The founders have removed this identity.
     Removed,
-    /// A recovery has found or built a newer ledger.
-    InstallLedger(Bytes),
+    /// A recovery has built the first ledger of a generation.
+    InstallLedger(Box<Ledger>),
+    /// A witness has answered a recovery's request. The snapshot is not verified yet.
+    InstallSnapshot(PublicKey, Box<Snapshot>),
+    /// An applicant or a recovery asks for the ledger.
+    SendSnapshot(MemberId),
 }
 
 pub(crate) struct AdmissionRole {
@@ -135,7 +138,12 @@ impl AdmissionRole {
             (AdmissionMessage::JoinRequest { redemption, addresses }, _) => {
                 self.intake.handle_join_request(context, Contact { public_key: peer, addresses }, &redemption);
             }
-            (AdmissionMessage::LedgerRequest, Some(sender)) => self.intake.handle_ledger_request(context, sender),
+            (AdmissionMessage::LedgerRequest, Some(sender)) => {
+                return self
+                    .intake
+                    .accept_ledger_request(context, sender)
+                    .then_some(AdmissionOutcome::SendSnapshot(sender));
+            }
             (AdmissionMessage::AttestationRequest, Some(sender)) => {
                 self.voter.iter_mut().for_each(|voter| voter.issuer.handle_request(sender));
             }
@@ -164,10 +172,10 @@ impl AdmissionRole {
             (AdmissionMessage::LedgerIndex(index), Some(sender)) => {
                 self.survey.iter_mut().for_each(|survey| survey.record_index(sender, index));
             }
-            (AdmissionMessage::Ledger(bytes), Some(sender)) => {
+            (AdmissionMessage::Ledger(snapshot), Some(sender)) => {
                 let is_requested =
                     self.survey.as_ref().is_some_and(|survey| survey.is_newer_witness(context.ledger, sender));
-                return is_requested.then_some(AdmissionOutcome::InstallLedger(bytes));
+                return is_requested.then_some(AdmissionOutcome::InstallSnapshot(peer, snapshot));
             }
             // Late answers to this node's own application, and members that this ledger does not name yet.
             _ => {}
@@ -239,7 +247,7 @@ impl AdmissionRole {
         self.survey.take_if(|survey| survey.is_expired(now));
         let recovered = self.survey.as_mut()?.advance(context)?;
         self.survey = None;
-        Some(AdmissionOutcome::InstallLedger(recovered.to_bytes().into()))
+        Some(AdmissionOutcome::InstallLedger(Box::new(recovered)))
     }
 
     /// The first request prefers a voter to which this node is already connected.

@@ -6,11 +6,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::proposal::Proposal;
+use super::proposal::{FounderAction, Proposal};
 use super::signatures::SignatureSet;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, compute_digest};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, MemberId};
 
 pub(super) const VOTER_SET_DOMAIN: &str = "shapeshift voter set v1";
 
@@ -41,6 +41,40 @@ pub enum ChangeAuthority {
     Voters(SignatureSet),
     /// A majority of founders, in a recovery that names the next set.
     Founders(Proposal),
+}
+
+impl VoterSetChange {
+    /// Returns the generation that this change starts, if it is a founders' recovery.
+    fn get_generation_number(&self) -> Option<u64> {
+        let ChangeAuthority::Founders(proposal) = &self.authority else { return None };
+        if let FounderAction::Recover { generation, .. } = proposal.terms.action { Some(generation) } else { None }
+    }
+}
+
+fn find_generation_number(changes: &[VoterSetChange]) -> Option<u64> {
+    changes.iter().rev().find_map(VoterSetChange::get_generation_number)
+}
+
+impl Ledger {
+    /// Returns the digest of the genesis, without computing it.
+    pub fn get_run_id(&self) -> [u8; 32] {
+        self.admission.voter_set.run_id
+    }
+
+    /// Whether `member_id` may endorse entries and name the coordinator: it is a replica of stage 0 or in the last set
+    /// of the voter chain, and the founders have not removed it.
+    pub fn is_voter(&self, member_id: MemberId) -> bool {
+        self.members.get(&member_id).is_some_and(|member| {
+            (self.replicas[0].contains(&member_id) || self.admission.voter_set.contains(&member.public_key))
+                && !self.admission.is_removed(member_id)
+        })
+    }
+
+    /// Whether this ledger's voter chain starts with that of `other`, or claims a later recovery.
+    pub(super) fn supersedes_voter_chain(&self, other: &Self) -> bool {
+        let (changes, other_changes) = (&self.admission.voter_set_changes, &other.admission.voter_set_changes);
+        changes.starts_with(other_changes) || find_generation_number(changes) > find_generation_number(other_changes)
+    }
 }
 
 impl VoterSet {
@@ -103,7 +137,14 @@ impl VerifiedVoterChain {
             self.sets.pop();
         }
         while self.sets.len() <= index {
-            let change = changes.get(self.sets.len() - 1)?;
+            let (earlier_changes, change) = (changes.get(..self.sets.len() - 1)?, changes.get(self.sets.len() - 1)?);
+            // A replayed recovery would return the chain to the voters that it names.
+            if change
+                .get_generation_number()
+                .is_some_and(|number| Some(number) <= find_generation_number(earlier_changes))
+            {
+                return None;
+            }
             self.sets.push(self.sets.last()?.verify_change(&ledger.genesis, change)?);
             self.change_digests.push(get_digest(change));
         }

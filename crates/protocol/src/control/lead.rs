@@ -5,10 +5,8 @@ use std::time::{Duration, Instant};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::{
-    Certificate, ControlMessage, CoordinatorHint, HEARTBEAT_INTERVAL, MemberReport, MemberSummary, SeedName,
-    StageReport,
-};
+use super::hint::HintTracker;
+use super::{Certificate, ControlMessage, HEARTBEAT_INTERVAL, MemberReport, MemberSummary, SeedName, StageReport};
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::message::Message;
@@ -36,7 +34,8 @@ pub(super) struct Lead {
     demotion_deadline: Instant,
     report_time: Option<Instant>,
     last_report: StageReport,
-    last_coordinator: Option<CoordinatorHint>,
+    /// The term and the coordinator to which the last report went.
+    last_coordinator: Option<(u64, MemberId)>,
     /// Signatures are most of a report's bytes, so a certificate is repeated less often than the rest.
     certificate_times: BTreeMap<(u64, Version), Instant>,
 }
@@ -79,8 +78,8 @@ impl Lead {
         is_due
     }
 
-    pub fn advance(&mut self, context: &mut Context, view: &StageView, coordinator: Option<CoordinatorHint>) {
-        let now = context.now;
+    pub fn advance(&mut self, context: &mut Context, view: &StageView, hints: &HintTracker) {
+        let (now, coordinator) = (context.now, hints.get_hint().map(|hint| (hint.version.term, hint.member_id)));
         if self.get_age(now) < SETTLING_TIME {
             return;
         }
@@ -90,7 +89,7 @@ impl Lead {
         }
         self.certificate_times.retain(|_, time| now - *time < CERTIFICATE_RESEND_INTERVAL);
         let mut report = summarize_stage(context, view);
-        report.coordinator_term = coordinator.map_or(0, |hint| hint.term);
+        report.hint_version = hints.get_version(context);
         let get_key = |certificate: &Certificate| (certificate.record.attempt, certificate.record.version);
         report.certificates.retain(|certificate| !self.certificate_times.contains_key(&get_key(certificate)));
         let elapsed = self.report_time.map_or(Duration::MAX, |time| now - time);
@@ -102,7 +101,7 @@ impl Lead {
             return;
         }
         self.certificate_times.extend(report.certificates.iter().map(|certificate| (get_key(certificate), now)));
-        let coordinator_id = coordinator.map(|hint| hint.member_id);
+        let coordinator_id = coordinator.map(|(_, member_id)| member_id);
         let mut recipients = Vec::from_iter(coordinator_id);
         if !self.has_coordinator_contact(now) {
             let others = context.ledger.replicas[0].iter().copied().filter(|voter| Some(*voter) != coordinator_id);

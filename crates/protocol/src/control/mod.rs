@@ -6,7 +6,9 @@ mod clone_detector;
 mod coordinator;
 mod delay_monitor;
 mod failure_detector;
+mod hint;
 mod lead;
+mod lead_monitor;
 mod membership;
 mod schedule;
 mod stage_group;
@@ -19,6 +21,7 @@ pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::delay_monitor::DelayMonitor;
+pub use self::hint::{CoordinatorHint, HintVersion};
 pub(crate) use self::stage_group::StageGroup;
 use crate::identity::Signature;
 use crate::ledger::{Command, MemberId, Registration};
@@ -34,22 +37,17 @@ pub enum ControlMessage {
     /// From a lead to a member of stage 0.
     Report(Box<StageReport>),
     /// The answer to a report.
-    ReportReply { ledger_index: u64, coordinator: Option<CoordinatorHint>, is_accepted: bool },
+    ReportReply { ledger_index: u64, hint_version: HintVersion, is_accepted: bool },
+    /// The answer to a heartbeat, a report or a reply with an older `hint_version`.
+    Hint(Box<CoordinatorHint>),
     /// Commands for the coordinator to propose.
     Proposals(Vec<Command>),
-}
-
-/// The newest coordinator that a node has heard of. It only directs messages; safety does not depend on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CoordinatorHint {
-    pub term: u64,
-    pub member_id: MemberId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub ledger_index: u64,
-    pub coordinator: Option<CoordinatorHint>,
+    pub hint_version: HintVersion,
     /// The sender leads and reaches the coordinator.
     pub is_established_lead: bool,
     /// How often the sender has given up the lead. The live replica with the lowest count, then ID, leads.
@@ -108,8 +106,7 @@ pub struct SeedName {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StageReport {
     pub ledger_index: u64,
-    /// The term of the newest coordinator that the lead has heard of.
-    pub coordinator_term: u64,
+    pub hint_version: HintVersion,
     pub saved_position: Option<Position>,
     /// The registered members that the lead hears.
     pub members: Vec<MemberSummary>,

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::failure_detector::FailureDetector;
+use super::hint::HintTracker;
 use super::lead::{Lead, StageView};
-use super::{ControlMessage, CoordinatorHint, HEARTBEAT_INTERVAL, Heartbeat, MemberReport};
+use super::lead_monitor::LeadMonitor;
+use super::{ControlMessage, HEARTBEAT_INTERVAL, Heartbeat, HintVersion, MemberReport};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ledger::MemberId;
@@ -39,7 +41,8 @@ pub(crate) struct StageGroup {
     lead_id: Option<MemberId>,
     lead: Option<Lead>,
     demotion_count: u32,
-    pub coordinator: Option<CoordinatorHint>,
+    lead_monitor: LeadMonitor,
+    pub hints: HintTracker,
     own_report: MemberReport,
     heartbeat_time: Option<Instant>,
     poll_time: Instant,
@@ -53,7 +56,8 @@ impl StageGroup {
             lead_id: None,
             lead: None,
             demotion_count: 0,
-            coordinator: None,
+            lead_monitor: LeadMonitor::default(),
+            hints: HintTracker::default(),
             own_report: MemberReport::default(),
             heartbeat_time: None,
             poll_time: now,
@@ -88,7 +92,7 @@ impl StageGroup {
 
     pub fn handle_heartbeat(&mut self, context: &mut Context, sender: MemberId, heartbeat: Heartbeat) {
         self.excuse_own_stall(context.now);
-        self.coordinator = self.coordinator.max(heartbeat.coordinator);
+        self.hints.answer_version(context, sender, heartbeat.hint_version);
         // A fenced process must not hide the state of its successor.
         let is_recorded = context.ledger.members[&sender].incarnation == heartbeat.report.incarnation;
         if !is_recorded && heartbeat.report.registration.is_none() {
@@ -104,8 +108,14 @@ impl StageGroup {
         }
     }
 
-    pub fn handle_report_reply(&mut self, context: &mut Context, hint: Option<CoordinatorHint>, is_accepted: bool) {
-        self.coordinator = self.coordinator.max(hint);
+    pub fn handle_report_reply(
+        &mut self,
+        context: &mut Context,
+        sender: MemberId,
+        hint_version: HintVersion,
+        is_accepted: bool,
+    ) {
+        self.hints.answer_version(context, sender, hint_version);
         if let Some(lead) = self.lead.as_mut().filter(|_| is_accepted) {
             lead.record_coordinator_contact(context.now);
         }
@@ -128,6 +138,7 @@ impl StageGroup {
         if pause > STALL_THRESHOLD {
             self.peers.values_mut().for_each(|peer| peer.detector.extend_deadline(pause));
             self.lead.iter_mut().for_each(|lead| lead.extend_deadlines(pause));
+            self.lead_monitor.extend_deadline(pause);
         }
     }
 
@@ -137,6 +148,8 @@ impl StageGroup {
         if self.lead.as_mut().is_some_and(|lead| lead.take_demotion(context.now)) {
             self.demotion_count = self.demotion_count.saturating_add(1);
         }
+        let followed = self.lead_id.and_then(|id| Some((id, self.peers.get(&id)?.heartbeat.demotion_count)));
+        self.lead_monitor.observe_lead(context.now, followed, self.hints.get_hint(), context.ledger.index);
         self.choose_lead(context);
         if self.heartbeat_time.is_none_or(|time| context.now - time >= HEARTBEAT_INTERVAL) {
             self.send_heartbeats(context);
@@ -144,7 +157,7 @@ impl StageGroup {
         let may_report = self.lead.as_ref().is_some_and(|lead| self.may_report(context, lead));
         if let Some(mut lead) = self.lead.take_if(|_| may_report) {
             let view = self.get_stage_view(context, lead.get_age(context.now));
-            lead.advance(context, &view, self.coordinator);
+            lead.advance(context, &view, &self.hints);
             self.lead = Some(lead);
         }
     }
@@ -168,7 +181,9 @@ impl StageGroup {
         let ranks = self.get_live_peers(context).map(|(member_id, peer)| (peer.heartbeat.demotion_count, member_id));
         let ranks = ranks.chain([(self.demotion_count, context.member_id)]);
         // Before a stage has replicas, its members lead, so that they can register.
-        let lead_id = ranks.min_by_key(|rank| (!context.ledger.is_replica(rank.1), *rank)).map(|rank| rank.1);
+        let lead_id = ranks
+            .min_by_key(|rank| (self.lead_monitor.is_suspected(rank.1), !context.ledger.is_replica(rank.1), *rank))
+            .map(|rank| rank.1);
         // A new learner first looks for its lead. If every joiner led, the coordinator would feed each the ledger.
         let is_searching = lead_id == Some(context.member_id)
             && context.now - self.start_time < TAKEOVER_GRACE
@@ -194,10 +209,12 @@ impl StageGroup {
             Some(lead_id) if !self.is_lead() => [lead_id].into(),
             _ => find_lead_candidates(context).into_iter().chain(self.get_followers(context)).collect(),
         };
+        // The other members may still follow a suspected lead, which then needs this node's acknowledgements.
+        recipients.extend(self.lead_monitor.get_suspected_members());
         recipients.remove(&context.member_id);
         let heartbeat = Heartbeat {
             ledger_index: context.ledger.index,
-            coordinator: self.coordinator,
+            hint_version: self.hints.get_version(context),
             is_established_lead: self.is_established_lead(context.now),
             demotion_count: self.demotion_count,
             report: self.own_report.clone(),

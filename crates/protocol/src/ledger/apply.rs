@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::endorsement::extend_history;
 use super::{
     Command, Ledger, Member, MemberId, Plan, Refusal, Rotation, Save, SavedStage, SavedVersion, Transition,
     are_addresses_bounded,
@@ -19,7 +20,7 @@ impl Ledger {
     ///
     /// An entry that cannot be decoded changes only the index, identically on every node.
     pub fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Vec<(Command, Result<(), Refusal>)> {
-        self.index = index;
+        (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
         let commands: Vec<Command> =
             DecodeError::check_size(bytes, MAX_ENTRY_BYTES).and_then(|()| decode_versioned(bytes)).unwrap_or_default();
         let apply = |command: Command| {

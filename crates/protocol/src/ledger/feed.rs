@@ -1,30 +1,29 @@
 //! Keeps a node's copy of the ledger current and on its disk.
 //!
 //! The coordinator pushes committed entries to the stage leads, and each lead pushes them to its stage. A node that
-//! sees a gap, or hears a higher index from any peer, pulls what it lacks.
+//! sees a gap, or hears a higher index from any peer, pulls what it lacks. Whatever does not come from this node's own
+//! consensus member needs a voter's [`Endorsement`].
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Ledger, Refusal};
+use super::claims::IndexClaims;
+use super::endorsement::EndorsementError;
+use super::stored::{LEDGER_LOG_NAME, StoredRecord};
+use super::{Command, Endorsement, EntryBatch, Ledger, MAX_COUNTER, MemberId, Snapshot};
 use crate::context::Environment;
-use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
+use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
-use crate::io::{StorageRequest, StoredContents};
+use crate::io::StorageRequest;
 use crate::message::Message;
 
-/// A snapshot of the ledger, followed by entries.
-/// The log that holds a node's copy of the ledger.
-pub const LEDGER_LOG_NAME: &str = "ledger.log";
 const MAX_STORED_ENTRY_COUNT: usize = 256;
 /// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
 const MAX_STORAGE_BACKLOG: u64 = 64;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A committed batch of commands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,63 +34,61 @@ pub struct Entry {
     pub bytes: Bytes,
 }
 
+impl Entry {
+    /// Whether this is a valid successor of the entry with `index`.
+    pub(crate) fn follows_index(&self, index: u64) -> bool {
+        self.previous_index == index && (index + 1..MAX_COUNTER).contains(&self.index)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedMessage {
     /// Asks for everything after `index`.
     Request {
         index: u64,
     },
-    Entries(Vec<Entry>),
-    Snapshot(Bytes),
+    /// Sent by a node whose ledger is too old to name the voter that endorsed the entries.
+    SnapshotRequest,
+    Entries(Box<EntryBatch>),
+    Snapshot(Box<Snapshot>),
 }
 
-/// Reads the ledger from a node's directory. It may be outdated.
-pub fn read_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, DecodeError> {
-    let mut ledger: Option<Ledger> = None;
-    for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
-        match (decode_versioned(record)?, &mut ledger) {
-            (StoredRecord::Snapshot(bytes), _) => ledger = Some(Ledger::from_bytes(&bytes)?),
-            (StoredRecord::Entry(entry), Some(ledger)) if entry.previous_index == ledger.index => {
-                ledger.apply_entry(entry.index, &entry.bytes);
-            }
-            // A write before this entry has failed.
-            (StoredRecord::Entry(_), _) => {}
-        }
+/// A ledger, with an endorsement of its present state unless that state came from consensus or from the genesis.
+pub(crate) struct EndorsedLedger {
+    pub ledger: Ledger,
+    pub endorsement: Option<Endorsement>,
+}
+
+impl From<Ledger> for EndorsedLedger {
+    fn from(ledger: Ledger) -> Self {
+        Self { ledger, endorsement: None }
     }
-    Ok(ledger)
-}
-
-/// Returns the index that [`read_stored_ledger`] would reach, without applying entries or verifying their signatures.
-pub fn read_stored_index(contents: &StoredContents) -> Result<Option<u64>, DecodeError> {
-    let mut index = None;
-    for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
-        match decode_versioned(record)? {
-            StoredRecord::Snapshot(bytes) => index = Some(Ledger::from_bytes(&bytes)?.index),
-            StoredRecord::Entry(entry) if index == Some(entry.previous_index) => index = Some(entry.index),
-            StoredRecord::Entry(_) => {}
-        }
-    }
-    Ok(index)
-}
-
-#[derive(Serialize, Deserialize)]
-enum StoredRecord {
-    Snapshot(Bytes),
-    Entry(Entry),
 }
 
 pub(crate) struct LedgerFeed {
     ledger: Ledger,
+    endorsement: Option<Endorsement>,
+    member_id: MemberId,
+    /// Whether this node was a voter before the last entries, so that it can endorse its own departure.
+    was_voter: bool,
     tail: VecDeque<Entry>,
     tail_byte_count: usize,
     stored_entry_count: usize,
-    request_time: Option<Instant>,
+    claims: IndexClaims,
 }
 
 impl LedgerFeed {
-    pub fn new(environment: &mut Environment, ledger: Ledger) -> Self {
-        let mut feed =
-            Self { ledger, tail: VecDeque::new(), tail_byte_count: 0, stored_entry_count: 0, request_time: None };
+    pub fn new(environment: &mut Environment, member_id: MemberId, endorsed: EndorsedLedger) -> Self {
+        let mut feed = Self {
+            ledger: endorsed.ledger,
+            endorsement: endorsed.endorsement,
+            member_id,
+            was_voter: false,
+            tail: VecDeque::new(),
+            tail_byte_count: 0,
+            stored_entry_count: 0,
+            claims: IndexClaims::default(),
+        };
         feed.store_snapshot(environment);
         feed
     }
@@ -100,73 +97,149 @@ impl LedgerFeed {
         &self.ledger
     }
 
-    /// Applies `entry` if it is the next one. With `sync`, this node stays a witness of it across a power loss.
-    pub fn append_entry(
+    /// Drops the entries of `batch` that this node has, and returns the rest if they are next and endorsed.
+    pub fn verify_batch(
         &mut self,
         environment: &mut Environment,
-        entry: &Entry,
-        sync: bool,
-    ) -> Option<Vec<(Command, Result<(), Refusal>)>> {
-        if entry.previous_index != self.ledger.index
-            || !(self.ledger.index + 1..super::MAX_COUNTER).contains(&entry.index)
-        {
+        peer: PublicKey,
+        mut batch: EntryBatch,
+    ) -> Option<EntryBatch> {
+        batch.entries.retain(|entry| entry.index > self.ledger.index);
+        let peer_index = batch.entries.last()?.index;
+        if batch.entries[0].previous_index > self.ledger.index {
+            self.observe_peer_index(environment, peer, peer_index);
             return None;
         }
-        let results = self.ledger.apply_entry(entry.index, &entry.bytes);
-        self.request_time = None;
-        self.tail_byte_count += entry.bytes.len();
-        self.tail.push_back(entry.clone());
+        match batch.verify(&self.ledger) {
+            Ok(()) => return Some(batch),
+            Err(EndorsementError::UnknownVoter { .. }) => {}
+            Err(error) => environment.reject_message(peer, error),
+        }
+        self.request_from_peer(environment, peer, peer_index, true);
+        None
+    }
+
+    /// Applies `entries`, which follow the ledger, and passes each successful command to `observe_command`. With
+    /// `sync`, this node stays a witness of them across a power loss.
+    pub fn append_entries(
+        &mut self,
+        environment: &mut Environment,
+        (entries, endorsement): (&[Entry], Option<Endorsement>),
+        sync: bool,
+        mut observe_command: impl FnMut(&Ledger, &Command),
+    ) {
+        (self.was_voter, self.endorsement) = (self.ledger.is_voter(self.member_id), endorsement);
+        let mut has_voter_change = false;
+        for entry in entries {
+            let results = self.ledger.apply_entry(entry.index, &entry.bytes);
+            for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
+                has_voter_change |= command.changes_voters(&self.ledger);
+                observe_command(&self.ledger, command);
+            }
+            self.tail_byte_count += entry.bytes.len();
+            self.tail.push_back(entry.clone());
+        }
         while self.tail_byte_count > MAX_TAIL_BYTES {
             self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
         }
-        self.stored_entry_count += 1;
+        self.claims.remove_fulfilled(self.ledger.index);
+        self.stored_entry_count += entries.len();
         if environment.get_storage_backlog() > MAX_STORAGE_BACKLOG {
             self.stored_entry_count = MAX_STORED_ENTRY_COUNT;
         } else if self.stored_entry_count > MAX_STORED_ENTRY_COUNT {
             self.store_snapshot(environment);
         } else {
             // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
-            let sync = (sync && environment.get_storage_backlog() == 0)
-                || results.iter().any(|(command, result)| result.is_ok() && command.changes_voters(&self.ledger));
-            let record = encode_versioned(&StoredRecord::Entry(entry.clone())).into();
+            let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
+            let record = encode_versioned(&StoredRecord::Entries(entries.to_vec(), self.endorsement.clone())).into();
             environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync });
         }
-        Some(results)
     }
 
-    /// Replaces the ledger with a newer snapshot of the same run, and returns whether it did.
-    pub fn install_snapshot(&mut self, environment: &mut Environment, bytes: &[u8]) -> Result<bool, DecodeError> {
-        let ledger = Ledger::from_bytes(bytes)?;
-        if ledger.genesis.get_run_id() != self.ledger.genesis.get_run_id() {
-            return Err(DecodeError::Inconsistent("run of the ledger snapshot"));
+    /// Decodes `snapshot`, and returns its ledger if that is newer than this node's.
+    pub fn verify_snapshot(
+        &self,
+        environment: &mut Environment,
+        snapshot: Snapshot,
+    ) -> Result<Option<EndorsedLedger>, EndorsementError> {
+        let ledger = Ledger::from_bytes(&snapshot.bytes)?;
+        if ledger.index <= self.ledger.index {
+            return Ok(None);
         }
-        let is_newer = ledger.index > self.ledger.index;
+        snapshot.verify(&ledger, self.ledger.get_run_id(), Some(&self.ledger), &mut environment.gate)?;
+        Ok(Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }))
+    }
+
+    /// Replaces the ledger with an authentic one if that is newer, and returns whether it did.
+    pub fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) -> bool {
+        let is_newer = endorsed.ledger.index > self.ledger.index;
         if is_newer {
-            *self = Self::new(environment, ledger);
+            let claims = std::mem::take(&mut self.claims);
+            *self = Self { claims, ..Self::new(environment, self.member_id, endorsed) };
+            self.claims.remove_fulfilled(self.ledger.index);
         }
-        Ok(is_newer)
+        is_newer
     }
 
     fn store_snapshot(&mut self, environment: &mut Environment) {
         self.stored_entry_count = 0;
-        environment.store_record(LEDGER_LOG_NAME, &StoredRecord::Snapshot(self.ledger.to_bytes().into()));
+        let record = StoredRecord::Snapshot(self.ledger.to_bytes().into(), self.endorsement.clone());
+        environment.store_record(LEDGER_LOG_NAME, &record);
     }
 
-    /// Pulls from `peer` if its ledger is ahead and no request is outstanding.
+    /// Returns an endorsement of the present state. A voter signs one unless it has another voter's.
+    pub fn get_endorsement(&mut self, environment: &Environment) -> Option<Endorsement> {
+        let ledger = &self.ledger;
+        let should_sign = match &self.endorsement {
+            Some(endorsement) => !ledger.is_voter(endorsement.signer) && ledger.is_voter(self.member_id),
+            None => self.was_voter || ledger.is_voter(self.member_id),
+        };
+        if should_sign {
+            let is_in_chain = ledger.admission.get_voters().contains(&environment.public_key);
+            let certificate = environment.gate.get_own_certificate().filter(|_| !is_in_chain).cloned().map(Box::new);
+            let endorsement = Endorsement::new(ledger, self.member_id, &environment.secret_key);
+            self.endorsement = Some(Endorsement { certificate, ..endorsement });
+        }
+        self.endorsement.clone()
+    }
+
+    pub fn create_snapshot(&mut self, environment: &Environment) -> Option<Box<Snapshot>> {
+        let endorsement = self.get_endorsement(environment)?;
+        Some(Box::new(Snapshot { bytes: self.ledger.to_bytes().into(), endorsement }))
+    }
+
+    /// Pulls from `peer` if it claims a newer ledger.
     pub fn observe_peer_index(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: u64) {
-        let now = environment.now;
-        if peer_index > self.ledger.index && self.request_time.is_none_or(|time| now - time > REQUEST_TIMEOUT) {
-            self.request_time = Some(now);
-            environment.send_to_peer(peer, Message::Feed(FeedMessage::Request { index: self.ledger.index }));
+        if peer_index > self.ledger.index {
+            self.request_from_peer(environment, peer, peer_index, false);
         }
     }
 
-    pub fn answer_request(&self, environment: &mut Environment, peer: PublicKey, peer_index: u64) {
-        let answer = match self.tail.iter().position(|entry| entry.previous_index == peer_index) {
-            Some(start) => FeedMessage::Entries(self.tail.range(start..).cloned().collect()),
-            None if peer_index < self.ledger.index => FeedMessage::Snapshot(self.ledger.to_bytes().into()),
-            None => return,
+    fn request_from_peer(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        peer_index: u64,
+        requires_snapshot: bool,
+    ) {
+        let indices = (self.ledger.index, peer_index);
+        if let Some(request) = self.claims.record_claim(environment.now, peer, indices, requires_snapshot) {
+            environment.send_to_peer(peer, Message::Feed(request));
+        }
+    }
+
+    /// Sends the entries after `peer_index`, or a snapshot if they are not retained or `peer_index` is `None`.
+    pub fn answer_request(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: Option<u64>) {
+        let answer = match self.tail.iter().position(|entry| Some(entry.previous_index) == peer_index) {
+            Some(start) => self.get_endorsement(environment).map(|endorsement| {
+                let entries = self.tail.range(start..).cloned().collect();
+                FeedMessage::Entries(Box::new(EntryBatch { entries, endorsement }))
+            }),
+            None if peer_index < Some(self.ledger.index) => {
+                self.create_snapshot(environment).map(FeedMessage::Snapshot)
+            }
+            None => None,
         };
-        environment.send_to_peer(peer, Message::Feed(answer));
+        answer.into_iter().for_each(|answer| environment.send_to_peer(peer, Message::Feed(answer)));
     }
 }

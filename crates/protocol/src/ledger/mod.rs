@@ -4,9 +4,12 @@
 //! number of steps or rotations.
 
 mod apply;
+mod claims;
 mod command;
+mod endorsement;
 mod feed;
 mod plan;
+mod stored;
 #[cfg(test)]
 mod tests;
 
@@ -18,9 +21,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::command::are_addresses_bounded;
 pub use self::command::{Command, Refusal, Registration, Save, StageSave};
-pub(crate) use self::feed::LedgerFeed;
-pub use self::feed::{Entry, FeedMessage, LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
+pub use self::endorsement::{Endorsement, EntryBatch, Snapshot};
+pub(crate) use self::feed::{EndorsedLedger, LedgerFeed};
+pub use self::feed::{Entry, FeedMessage};
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
+pub(crate) use self::stored::read_endorsed_ledger;
+pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use crate::admission::AdmissionState;
 use crate::config::RunConfig;
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
@@ -103,6 +109,8 @@ pub struct Ledger {
     pub genesis: Arc<Genesis>,
     /// The consensus index of the last applied entry.
     pub index: u64,
+    /// The end of a hash chain over all applied entries.
+    history_digest: Digest,
     pub members: BTreeMap<MemberId, Member>,
     #[serde(skip)]
     member_ids: BTreeMap<PublicKey, MemberId>,
@@ -138,6 +146,7 @@ impl Ledger {
         let config = &genesis.config;
         let mut ledger = Self {
             index: 0,
+            history_digest: Digest([0; 32]),
             members: BTreeMap::new(),
             member_ids: BTreeMap::new(),
             next_member_id: 0,

@@ -60,8 +60,17 @@ impl World {
 
     pub(crate) fn advance_checkers(&mut self) {
         self.record_recovered_disks();
+        self.check_ledger_copies();
         self.send_random_request();
         self.check_progress();
+    }
+
+    /// No node may follow a ledger that consensus has not committed.
+    fn check_ledger_copies(&mut self) {
+        let ledgers = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.get_ledger());
+        if let Some(index) = ledgers.map(|ledger| ledger.index).find(|index| *index > self.consensus.ledger.index) {
+            self.report_violation(Promise::Durability, format!("a node has applied the uncommitted index {index}"));
+        }
     }
 
     /// Called at the moment an entry commits, before any node knows of it. `total_steps` is the value before the

@@ -35,6 +35,8 @@ pub struct TestNode {
     /// The stages that have sent this node state, tensors or seeds, with the message counts.
     pub restricted_counts: BTreeMap<usize, usize>,
     pub sent_byte_count: usize,
+    /// The highest index and term that the present process has passed to consensus as witnessed.
+    pub witnessed: (u64, u64),
     known_term: u64,
 }
 
@@ -45,7 +47,7 @@ pub struct TestCluster {
     /// The state after every committed entry.
     pub ledger: Ledger,
     pub leader: Option<usize>,
-    term: u64,
+    pub term: u64,
     proposals: Vec<Bytes>,
     origin: Instant,
     pub elapsed: Duration,
@@ -120,6 +122,7 @@ impl TestCluster {
             rejections: Vec::new(),
             restricted_counts: BTreeMap::new(),
             sent_byte_count: 0,
+            witnessed: (0, 0),
             known_term: 0,
         });
         self.restart_node(index);
@@ -145,7 +148,7 @@ impl TestCluster {
         };
         let contents = StoredContents { files: node.disk.files.clone(), logs: node.disk.logs.clone() };
         node.process = Some(Node::new(options, contents, self.origin + self.elapsed).unwrap());
-        (node.exit_reason, node.known_term) = (None, 0);
+        (node.exit_reason, node.witnessed, node.known_term) = (None, (0, 0), 0);
         self.execute_outputs(index);
     }
 
@@ -175,6 +178,12 @@ impl TestCluster {
                 }
                 Output::Consensus(ConsensusRequest::Propose(bytes)) if self.leader == Some(index) => {
                     self.proposals.push(bytes)
+                }
+                Output::Consensus(ConsensusRequest::SetWitnessedIndex(ledger_index)) => {
+                    self.nodes[index].witnessed.0 = self.nodes[index].witnessed.0.max(ledger_index)
+                }
+                Output::Consensus(ConsensusRequest::SetWitnessedTerm(term)) => {
+                    self.nodes[index].witnessed.1 = self.nodes[index].witnessed.1.max(term)
                 }
                 Output::Admitted { stage_index, .. } => {
                     self.nodes[index].stage_index = Some(stage_index);

@@ -62,7 +62,7 @@ fn request_state(cluster: &mut TestCluster, requester: usize, stage_index: usize
     cluster.run_for(Duration::from_secs(1));
 }
 
-fn has_rejection(cluster: &TestCluster, text: &str) -> bool {
+pub fn has_rejection(cluster: &TestCluster, text: &str) -> bool {
     cluster.nodes.iter().flat_map(|node| &node.rejections).any(|reason| reason.contains(text))
 }
 

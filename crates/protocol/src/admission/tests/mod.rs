@@ -7,5 +7,6 @@ mod founders;
 mod joining;
 mod ledger_driver;
 mod lying;
+mod relaying;
 mod run;
 mod surge;

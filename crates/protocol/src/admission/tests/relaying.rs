@@ -1,0 +1,292 @@
+//! A member that is not a voter cannot forge the ledger, the coordinator or a witness's claim.
+
+use std::time::Duration;
+
+use super::cluster::TestCluster;
+use super::lying::has_rejection;
+use super::run::create_config;
+use crate::admission::voter_chain::{ChangeAuthority, VerifiedVoterChain, VoterSetChange};
+use crate::admission::{AdmissionMessage, FounderAction};
+use crate::control::{ControlMessage, CoordinatorHint, HintVersion, StageReport};
+use crate::encoding::encode_versioned;
+use crate::ledger::{Command, Endorsement, Entry, EntryBatch, FeedMessage, MemberId, Snapshot};
+use crate::{Ledger, Message};
+
+/// Exceeds every index and term of a test run.
+const FALSE_COUNTER: u64 = 1 << 30;
+
+fn get_node_ledger(cluster: &TestCluster, index: usize) -> &Ledger {
+    cluster.nodes[index].process.as_ref().unwrap().get_ledger().unwrap()
+}
+
+/// Continues `ledger` with a false entry, which node `forger` endorses in the name of `signer`.
+fn forge_state(cluster: &TestCluster, mut ledger: Ledger, forger: usize, signer: MemberId) -> (EntryBatch, Snapshot) {
+    let bytes = encode_versioned(&[Command::Abort { attempt: ledger.attempt }][..]).into();
+    let entry = Entry { previous_index: ledger.index, index: ledger.index + FALSE_COUNTER, bytes };
+    ledger.apply_entry(entry.index, &entry.bytes);
+    let endorsement = Endorsement::new(&ledger, signer, &cluster.nodes[forger].key);
+    let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: endorsement.clone() };
+    (EntryBatch { entries: vec![entry], endorsement }, snapshot)
+}
+
+/// Sends every node a false continuation of its ledger, a false snapshot that continues `base`, and a false hint.
+fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forger: usize, signer: MemberId) {
+    let running: Vec<_> = (0..cluster.nodes.len()).filter(|index| cluster.nodes[*index].process.is_some()).collect();
+    for recipient in running.into_iter().filter(|index| *index != forger) {
+        let (batch, _) = forge_state(cluster, get_node_ledger(cluster, recipient).clone(), forger, signer);
+        let (_, snapshot) = forge_state(cluster, base.clone(), forger, signer);
+        let version = HintVersion { term: u64::MAX, sequence: 0 };
+        let hint = CoordinatorHint::new(base, version, signer, signer, &cluster.nodes[forger].key);
+        for message in [
+            Message::Feed(FeedMessage::Entries(Box::new(batch))),
+            Message::Feed(FeedMessage::Snapshot(Box::new(snapshot))),
+            Message::Control(ControlMessage::Hint(Box::new(hint))),
+        ] {
+            cluster.handle_input(recipient, crate::Input::Message { peer: cluster.nodes[forger].identity, message });
+        }
+    }
+}
+
+/// Waits for two more steps, and checks that no node has accepted a false index, term or coordinator.
+#[track_caller]
+fn assert_unaffected(cluster: &mut TestCluster) {
+    cluster.wait_for_steps(2);
+    let coordinator = cluster.nodes[cluster.leader.unwrap()].identity;
+    for (index, node) in cluster.nodes.iter().enumerate().filter(|(_, node)| node.process.is_some()) {
+        let status = cluster.get_status(index);
+        assert!(status.ledger_index <= cluster.ledger.index, "node {index} has index {}", status.ledger_index);
+        assert!(node.witnessed.0 <= cluster.ledger.index && node.witnessed.1 <= cluster.term, "{:?}", node.witnessed);
+        assert_eq!(status.coordinator, Some(coordinator), "node {index}");
+    }
+}
+
+fn find_lead(cluster: &TestCluster, stage_index: usize) -> usize {
+    cluster.list_replicas(stage_index).into_iter().find(|index| cluster.get_status(*index).is_lead).unwrap()
+}
+
+/// Admits a new voter, and stops `departing` until it has left the voter chain.
+fn replace_voter(cluster: &mut TestCluster, departing: usize) {
+    cluster.stop_node(departing);
+    cluster.run_for(Duration::from_secs(4));
+    let successor = cluster.invite_node(true);
+    let identity = cluster.nodes[departing].identity;
+    cluster
+        .wait_until(|cluster| cluster.is_serving(successor) && !cluster.ledger.admission.voter_set.contains(&identity));
+    assert_eq!(cluster.nodes[successor].stage_index, Some(0));
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn stage_lead_cannot_forge_an_entry_a_snapshot_or_a_hint() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let (lead, base) = (find_lead(&cluster, 1), cluster.ledger.clone());
+    for signer in [cluster.get_member_id(lead).unwrap(), MemberId(0)] {
+        broadcast_forgeries(&mut cluster, &base, lead, signer);
+    }
+    assert_unaffected(&mut cluster);
+    for text in ["which is not a voter", "has no valid signature", "has an invalid signature"] {
+        assert!(has_rejection(&cluster, text), "{text}");
+    }
+}
+
+#[test]
+fn genuine_endorsement_does_not_cover_altered_entries_or_snapshots() {
+    let mut cluster = TestCluster::form(create_config(3, 4));
+    let lead = find_lead(&cluster, 1);
+    let followers: Vec<_> = cluster.list_replicas(1).into_iter().filter(|index| *index != lead).collect();
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        match message {
+            Message::Feed(FeedMessage::Entries(batch)) if sender == lead => {
+                batch.entries[0].bytes = encode_versioned(&Vec::<Command>::new()).into();
+            }
+            Message::Feed(FeedMessage::Snapshot(snapshot)) if sender == lead => {
+                let mut ledger = Ledger::from_bytes(&snapshot.bytes).unwrap();
+                ledger.total_steps = 1;
+                snapshot.bytes = ledger.to_bytes().into();
+            }
+            _ => {}
+        }
+        true
+    });
+    cluster.wait_for_steps(6);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    for follower in followers {
+        assert!(cluster.nodes[follower].rejections.iter().any(|reason| reason.contains("no valid signature")));
+        assert_eq!(get_node_ledger(&cluster, follower).to_bytes(), cluster.ledger.to_bytes());
+    }
+}
+
+#[test]
+fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
+    let withholding_rules: [fn(&Message) -> bool; 2] = [
+        |message| matches!(message, Message::Feed(FeedMessage::Entries(_) | FeedMessage::Snapshot(_))),
+        |message| matches!(message, Message::Control(ControlMessage::Report(_))),
+    ];
+    for is_withheld in withholding_rules {
+        let mut config = create_config(3, 3);
+        config.membership.eviction_timeout = Duration::from_secs(600);
+        let mut cluster = TestCluster::form(config);
+        let lead = find_lead(&cluster, 1);
+        cluster.interceptor = Box::new(move |sender, _, message| {
+            if let (true, Message::Control(ControlMessage::Heartbeat(heartbeat))) = (sender == lead, &mut *message) {
+                (heartbeat.demotion_count, heartbeat.is_established_lead, heartbeat.ledger_index) = (0, true, 0);
+            }
+            sender != lead || !is_withheld(message)
+        });
+        cluster.wait_for_steps(10);
+        assert!(cluster.list_replicas(1).into_iter().any(|index| index != lead && cluster.get_status(index).is_lead));
+    }
+}
+
+#[test]
+fn voter_witnesses_a_true_index_and_term_but_not_a_claim() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let (voter, liar) = (2, cluster.list_replicas(2)[1]);
+    let old_disk = cluster.nodes[voter].disk.logs.clone();
+    cluster.wait_for_steps(3);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+
+    // Only the other stages can tell the voter with the old disk what it has forgotten.
+    (0..3).for_each(|index| cluster.stop_node(index));
+    cluster.nodes[voter].disk.logs = old_disk;
+    cluster.restart_node(voter);
+    let hint_version = HintVersion { term: FALSE_COUNTER, sequence: 0 };
+    let report = StageReport { ledger_index: FALSE_COUNTER, hint_version, ..StageReport::default() };
+    for _ in 0..40 {
+        cluster.inject_message(liar, voter, Message::Control(ControlMessage::Report(Box::new(report.clone()))));
+        cluster.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(cluster.nodes[voter].witnessed, (cluster.ledger.index, cluster.term));
+}
+
+#[test]
+fn joiner_refuses_a_forged_ledger_from_its_sources() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let keys: Vec<_> = cluster.nodes.iter().map(|node| node.key.clone()).collect();
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        if let (3.., Message::Admission(AdmissionMessage::Ledger(snapshot))) = (sender, message) {
+            // The source names itself as the only voter.
+            let mut ledger = Ledger::from_bytes(&snapshot.bytes).unwrap();
+            let source = keys[sender].get_public_key();
+            let source_id = ledger.find_member_id(&source).unwrap();
+            (ledger.index, ledger.replicas[0]) = (FALSE_COUNTER, [source_id].into());
+            ledger.admission.voter_set.voters = vec![source];
+            let endorsement = Endorsement::new(&ledger, source_id, &keys[sender]);
+            **snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement };
+        }
+        true
+    });
+    let joiner = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    assert!(cluster.nodes[joiner].rejections.iter().any(|reason| reason.contains("not a voter")));
+    assert_unaffected(&mut cluster);
+}
+
+#[test]
+fn former_voter_forges_nothing() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let (former, signer, base) = (2, MemberId(2), cluster.ledger.clone());
+    replace_voter(&mut cluster, former);
+
+    // In `base` the forger is still in the last set of the voter chain.
+    for base in [base, cluster.ledger.clone()] {
+        broadcast_forgeries(&mut cluster, &base, former, signer);
+    }
+    assert_unaffected(&mut cluster);
+    assert!(has_rejection(&cluster, "which is not a voter"));
+}
+
+#[test]
+fn member_returns_after_every_voter_was_replaced() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let absent = cluster.list_replicas(1)[2];
+    cluster.stop_node(absent);
+    (0..3).for_each(|voter| replace_voter(&mut cluster, voter));
+    cluster.restart_node(absent);
+    cluster.wait_until(|cluster| cluster.is_serving(absent));
+    assert_eq!(cluster.nodes[absent].rejections, [""; 0]);
+    assert_unaffected(&mut cluster);
+}
+
+#[test]
+fn joiner_accepts_the_endorsement_of_a_voter_that_the_chain_lacks_during_formation() {
+    let mut config = create_config(3, 3);
+    config.placement.formation_sizes = vec![4, 3, 3];
+    let mut cluster = TestCluster::start(config);
+    let members = [true, true, true, true, false].map(|is_vetted| cluster.invite_node(is_vetted));
+    cluster.wait_until(|cluster| members.iter().all(|index| cluster.is_serving(*index)));
+    let coordinator = cluster.list_replicas(0)[3];
+    assert!(!cluster.ledger.admission.voter_set.contains(&cluster.nodes[coordinator].identity));
+    (cluster.leader, cluster.term) = (Some(coordinator), cluster.term + 1);
+    cluster.run_for(Duration::from_secs(2));
+
+    let signer = cluster.get_member_id(coordinator).unwrap();
+    cluster.interceptor = Box::new(move |_, _, message| match message {
+        Message::Admission(AdmissionMessage::Ledger(snapshot)) => snapshot.endorsement.signer == signer,
+        _ => true,
+    });
+    let joiner = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    assert_eq!(cluster.nodes[joiner].rejections, [""; 0]);
+}
+
+#[test]
+fn recovery_ignores_a_lying_witness_and_ends_the_authority_of_the_lost_voters() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let (survivor, liar) = (2, cluster.list_replicas(1)[0]);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.partition.insert(survivor);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
+    cluster.run_for(Duration::from_secs(1));
+    [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
+    // The witnesses have the endorsement of the last entry only from their disks.
+    (3..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
+    cluster.partition.clear();
+    let base = cluster.ledger.clone();
+    // While it is a voter, a lost node can still name a false coordinator to everyone.
+    let version = HintVersion { term: u64::MAX, sequence: 0 };
+    let hint = CoordinatorHint::new(&base, version, MemberId(1), MemberId(1), &cluster.nodes[1].key);
+    cluster.inject_message(1, liar, Message::Control(ControlMessage::Hint(Box::new(hint))));
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.get_status(survivor).coordinator, Some(cluster.nodes[1].identity));
+    // The next generation's consensus member starts without a witnessed term.
+    cluster.nodes[survivor].witnessed.1 = 0;
+    let (_, forgery) = forge_state(&cluster, base.clone(), liar, cluster.get_member_id(liar).unwrap());
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        match message {
+            Message::Admission(AdmissionMessage::LedgerIndex(index)) if sender == liar => *index = FALSE_COUNTER,
+            Message::Admission(AdmissionMessage::Ledger(snapshot)) if sender == liar => **snapshot = forgery.clone(),
+            Message::Feed(_) => return recipient != survivor,
+            _ => {}
+        }
+        true
+    });
+    let voters = vec![cluster.nodes[survivor].identity];
+    cluster.execute_action(5, FounderAction::Recover { generation: 1, voters: voters.clone() });
+    assert_eq!((cluster.ledger.total_steps, cluster.ledger.saved.is_some()), (20_000, true));
+    assert!(cluster.nodes[survivor].rejections.iter().any(|reason| reason.contains("not a voter")));
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    let successors = [(); 2].map(|()| cluster.invite_node(true));
+    cluster.wait_until(|cluster| successors.iter().all(|index| cluster.is_serving(*index)));
+    cluster.execute_action(5, FounderAction::Resume);
+    let mut base = base;
+    base.index = cluster.ledger.index;
+    broadcast_forgeries(&mut cluster, &base, 0, MemberId(0));
+    assert_unaffected(&mut cluster);
+
+    // The survivor cannot return the chain to itself by appending the same recovery again.
+    let mut ledger = cluster.ledger.clone();
+    let changes = &mut ledger.admission.voter_set_changes;
+    let authority = changes
+        .iter()
+        .map(|change| change.authority.clone())
+        .find(|authority| matches!(authority, ChangeAuthority::Founders(_)));
+    let toggled = cluster.ledger.admission.get_voters().iter().copied().filter(|voter| *voter != voters[0]).collect();
+    changes.push(VoterSetChange { toggled, authority: authority.unwrap() });
+    let (last_index, mut chain) = (changes.len(), VerifiedVoterChain::new(&ledger.genesis));
+    assert!(chain.verify_set(&ledger, last_index - 1).is_some_and(|voter_set| voter_set.voters.len() > 1));
+    assert_eq!(chain.verify_set(&ledger, last_index), None);
+}

@@ -1,0 +1,60 @@
+//! Notices a lead that sends heartbeats, but withholds the coordinator's hints or the ledger entries that they name.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use super::{CoordinatorHint, HintVersion};
+use crate::ledger::MemberId;
+
+/// Longer than an honest lead without a coordinator waits before it raises its demotion count.
+const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long a lead that has withheld ranks below every other member.
+const SUSPICION_DURATION: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct LeadMonitor {
+    /// The followed lead, its highest demotion count, and the time by which it must deliver the next hint.
+    lead: Option<(MemberId, u32, Instant)>,
+    /// The last hint whose ledger index this node has reached.
+    confirmed_version: HintVersion,
+    suspicion_deadlines: BTreeMap<MemberId, Instant>,
+}
+
+impl LeadMonitor {
+    /// `lead` is the followed member with its demotion count, or `None` if this node follows nobody.
+    pub fn observe_lead(
+        &mut self,
+        now: Instant,
+        lead: Option<(MemberId, u32)>,
+        hint: Option<&CoordinatorHint>,
+        ledger_index: u64,
+    ) {
+        self.suspicion_deadlines.retain(|_, deadline| now < *deadline);
+        let version = hint.filter(|hint| hint.ledger_index <= ledger_index).map(|hint| hint.version);
+        let has_progress =
+            version.is_some_and(|version| std::mem::replace(&mut self.confirmed_version, version) != version);
+        match (self.lead, lead) {
+            (Some((previous_id, previous_count, deadline)), Some((lead_id, demotion_count)))
+                if previous_id == lead_id && demotion_count <= previous_count && !has_progress =>
+            {
+                if now >= deadline {
+                    self.suspicion_deadlines.insert(lead_id, now + SUSPICION_DURATION);
+                }
+            }
+            _ => self.lead = lead.map(|(lead_id, count)| (lead_id, count, now + WITHHOLDING_TIMEOUT)),
+        }
+    }
+
+    /// Does not hold `duration` against the lead, because this process was not running.
+    pub fn extend_deadline(&mut self, duration: Duration) {
+        self.lead.iter_mut().for_each(|(_, _, deadline)| *deadline += duration);
+    }
+
+    pub fn is_suspected(&self, member_id: MemberId) -> bool {
+        self.suspicion_deadlines.contains_key(&member_id)
+    }
+
+    pub fn get_suspected_members(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.suspicion_deadlines.keys().copied()
+    }
+}
