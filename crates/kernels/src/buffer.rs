@@ -2,9 +2,10 @@
 
 use std::cell::RefCell;
 use std::marker::PhantomData;
+use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut};
 
-use crate::Scalar;
+use crate::{Scalar, arena};
 
 /// The most memory that one thread keeps for reuse.
 const MAX_POOLED_BYTE_COUNT: usize = 64 << 20;
@@ -12,10 +13,15 @@ const MAX_POOLED_BYTE_COUNT: usize = 64 << 20;
 const MAX_POOLED_LINE_COUNT: usize = MAX_POOLED_BYTE_COUNT / 8 / size_of::<CacheLine>();
 /// Size classes per power of two, which bounds a buffer's unused capacity to an eighth.
 const CLASSES_PER_OCTAVE: usize = 8;
+pub(crate) const HUGE_PAGE_SIZE: usize = 2 << 20;
 
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
-struct CacheLine([u8; 64]);
+pub(crate) struct CacheLine([u8; 64]);
+
+impl CacheLine {
+    pub(crate) const ZERO: Self = Self([0; 64]);
+}
 
 /// Free allocations by size class. Each list is a stack, so the allocation most likely to be cached is reused first.
 #[derive(Default)]
@@ -35,21 +41,26 @@ fn get_size_class(line_count: usize) -> (usize, usize) {
     (shift * CLASSES_PER_OCTAVE + mantissa, mantissa << shift)
 }
 
-/// Allocates zeroed lines, on huge pages where they fit: those take fewer page faults and TLB misses.
-fn allocate_lines(line_count: usize) -> Box<[CacheLine]> {
-    let mut lines = Vec::with_capacity(line_count);
+/// Requests huge pages where they fit in `lines`: those take fewer page faults and TLB misses.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn advise_huge_pages(lines: &mut [MaybeUninit<CacheLine>]) {
     #[cfg(target_os = "linux")]
     {
-        const HUGE_PAGE_SIZE: usize = 2 << 20;
-        let pointer = lines.as_mut_ptr() as *mut u8;
+        let pointer = lines.as_mut_ptr().cast::<u8>();
         let offset = pointer.align_offset(HUGE_PAGE_SIZE);
-        let length = (line_count * size_of::<CacheLine>()).saturating_sub(offset) / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE;
+        let length = size_of_val(lines).saturating_sub(offset) / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE;
         if length > 0 {
             // SAFETY: the range is inside the allocation, and the advice changes no contents. A refusal is harmless.
             unsafe { libc::madvise(pointer.add(offset).cast(), length, libc::MADV_HUGEPAGE) };
         }
     }
-    lines.resize(line_count, CacheLine([0; 64]));
+}
+
+/// Allocates zeroed lines.
+fn allocate_lines(line_count: usize) -> Box<[CacheLine]> {
+    let mut lines = Vec::with_capacity(line_count);
+    advise_huge_pages(lines.spare_capacity_mut());
+    lines.resize(line_count, CacheLine::ZERO);
     lines.into_boxed_slice()
 }
 
@@ -83,9 +94,17 @@ impl Pool {
     }
 }
 
-/// A fixed-length slice of floats that returns to its thread's pool when dropped.
+/// [`Buffer::allocate`] or [`Buffer::allocate_retained`].
+pub type Allocator = fn(usize) -> Buffer;
+
+enum Lines {
+    Pooled(Box<[CacheLine]>),
+    Retained(&'static mut [CacheLine]),
+}
+
+/// A fixed-length slice of floats that is recycled when dropped.
 pub struct Buffer<T: Scalar = f32> {
-    lines: Box<[CacheLine]>,
+    lines: Lines,
     length: usize,
     element_type: PhantomData<T>,
 }
@@ -93,14 +112,24 @@ pub struct Buffer<T: Scalar = f32> {
 impl<T: Scalar> Buffer<T> {
     /// Returns `length` initialized but arbitrary values, which the caller must overwrite.
     pub fn allocate(length: usize) -> Self {
-        let line_count = length.div_ceil(size_of::<CacheLine>() / size_of::<T>());
+        let line_count = Self::count_lines(length);
         if line_count > MAX_POOLED_LINE_COUNT {
-            return Self { lines: allocate_lines(line_count), length, element_type: PhantomData };
+            return Self { lines: Lines::Pooled(allocate_lines(line_count)), length, element_type: PhantomData };
         }
         let (class_index, line_count) = get_size_class(line_count);
         let pooled = POOL.try_with(|pool| pool.borrow_mut().take_allocation(class_index)).ok().flatten();
-        let lines = pooled.unwrap_or_else(|| allocate_lines(line_count));
+        let lines = Lines::Pooled(pooled.unwrap_or_else(|| allocate_lines(line_count)));
         Self { lines, length, element_type: PhantomData }
+    }
+
+    /// Like [`Self::allocate`], but the memory is on huge pages, and the process keeps it forever for the next buffer of
+    /// this `length` on any thread. Use it only for lengths that recur in every step.
+    pub fn allocate_retained(length: usize) -> Self {
+        Self { lines: Lines::Retained(arena::take_lines(Self::count_lines(length))), length, element_type: PhantomData }
+    }
+
+    fn count_lines(length: usize) -> usize {
+        length.div_ceil(size_of::<CacheLine>() / size_of::<T>())
     }
 
     /// Returns `length` zeros.
@@ -120,7 +149,12 @@ impl<T: Scalar> Buffer<T> {
 
 impl<T: Scalar> Clone for Buffer<T> {
     fn clone(&self) -> Self {
-        Self::copy_from(self)
+        let mut copy = match self.lines {
+            Lines::Pooled(_) => Self::allocate(self.length),
+            Lines::Retained(_) => Self::allocate_retained(self.length),
+        };
+        copy.copy_from_slice(self);
+        copy
     }
 }
 
@@ -141,23 +175,33 @@ impl<T: Scalar> Deref for Buffer<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
+        let lines = match &self.lines {
+            Lines::Pooled(lines) => lines.as_ptr(),
+            Lines::Retained(lines) => lines.as_ptr(),
+        };
         // SAFETY: `lines` holds at least `length` aligned elements, and every bit pattern is a valid `Scalar`.
-        unsafe { std::slice::from_raw_parts(self.lines.as_ptr().cast(), self.length) }
+        unsafe { std::slice::from_raw_parts(lines.cast(), self.length) }
     }
 }
 
 impl<T: Scalar> DerefMut for Buffer<T> {
     fn deref_mut(&mut self) -> &mut [T] {
+        let lines = match &mut self.lines {
+            Lines::Pooled(lines) => lines.as_mut_ptr(),
+            Lines::Retained(lines) => lines.as_mut_ptr(),
+        };
         // SAFETY: as in `deref`, with exclusive access through `&mut self`.
-        unsafe { std::slice::from_raw_parts_mut(self.lines.as_mut_ptr().cast(), self.length) }
+        unsafe { std::slice::from_raw_parts_mut(lines.cast(), self.length) }
     }
 }
 
 impl<T: Scalar> Drop for Buffer<T> {
     fn drop(&mut self) {
-        let lines = std::mem::take(&mut self.lines);
-        // During thread exit the pool is gone, and the allocation is freed instead.
-        let _ = POOL.try_with(|pool| pool.borrow_mut().store_allocation(lines));
+        match std::mem::replace(&mut self.lines, Lines::Retained(&mut [])) {
+            // During thread exit the pool is gone, and the allocation is freed instead.
+            Lines::Pooled(lines) => _ = POOL.try_with(|pool| pool.borrow_mut().store_allocation(lines)),
+            Lines::Retained(lines) => arena::return_lines(lines),
+        }
     }
 }
 
@@ -174,6 +218,20 @@ mod tests {
             assert_eq!(*sizes.entry(class_index).or_insert(size), size);
             assert_eq!(get_size_class(size), (class_index, size));
         }
+    }
+
+    #[test]
+    fn retained_buffers_are_disjoint_and_reused_across_threads_beyond_the_pool_limit() {
+        let allocate_buffers = || Vec::from_iter((0..100).map(|_| Buffer::<f32>::allocate_retained(200_001)));
+        let list_addresses = |buffers: &[Buffer]| {
+            std::collections::BTreeSet::from_iter(buffers.iter().map(|buffer| buffer.as_ptr().addr()))
+        };
+        let mut buffers = allocate_buffers();
+        buffers.iter_mut().enumerate().for_each(|(index, buffer)| buffer.fill(index as f32));
+        assert!(buffers.iter().enumerate().all(|(index, buffer)| buffer.iter().all(|&value| value == index as f32)));
+        let addresses = list_addresses(&buffers);
+        std::thread::spawn(move || drop(buffers)).join().unwrap();
+        assert_eq!(list_addresses(&allocate_buffers()), addresses);
     }
 
     #[test]

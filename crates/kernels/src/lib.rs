@@ -4,6 +4,7 @@
 //! other reduction uses 16 lanes and a fixed tree. Results therefore have the same bits on every instruction set, for
 //! every thread count and for every tiling. The one exception is opt-in: [`Precision::select_bf16`].
 
+mod arena;
 mod attention;
 mod buffer;
 mod dispatch;
@@ -19,7 +20,7 @@ mod vector;
 pub use attention::{
     AttentionCache, AttentionInputs, AttentionShape, TreeMask, backpropagate_attention, compute_attention,
 };
-pub use buffer::Buffer;
+pub use buffer::{Allocator, Buffer};
 pub use dispatch::{InstructionSet, run_on_instruction_set, run_vectorized};
 pub use fused::{BlockShape, FusedBlock, FusedTape, FusedWeightTape, FusedWeights};
 pub use gemm::{

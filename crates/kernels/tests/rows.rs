@@ -59,7 +59,11 @@ fn stored_values_restore_every_length() {
         for length in 0..100 {
             // Integers below 256 are exact in bf16.
             let values: Vec<f32> = (0..length).map(|index| index as f32 - 50.0).collect();
-            assert_eq!(*StoredValues::new(Buffer::copy_from(&values), precision).into_buffer(), *values);
+            assert_eq!(
+                *StoredValues::new(Buffer::copy_from(&values), precision, Buffer::allocate)
+                    .into_buffer(Buffer::allocate),
+                *values
+            );
         }
     }
 }

@@ -1,9 +1,12 @@
 //! A stage's weights and the sum of their gradients.
 
-use shapeshift_kernels::Buffer;
+use shapeshift_kernels::{Allocator, Buffer};
 
 use crate::passes::PassCache;
 use crate::{Layout, ModelConfig, ModelError};
+
+/// The most weights in a stage whose per-step buffers are never freed. In larger stages, products outweigh page faults.
+const MAX_SMALL_STAGE_VALUE_COUNT: usize = 4 << 20;
 
 /// The immutable weights of one stage.
 pub struct StageWeights {
@@ -48,6 +51,16 @@ impl StageWeights {
         &self.layout
     }
 
+    /// Returns whether the process keeps the memory of this stage's tapes and gradient sums for later steps.
+    pub fn retains_step_memory(&self) -> bool {
+        self.values.len() <= MAX_SMALL_STAGE_VALUE_COUNT
+    }
+
+    /// Returns the allocator for buffers that last up to a step and recur in the next one.
+    pub(crate) fn get_step_allocator(&self) -> Allocator {
+        if self.retains_step_memory() { Buffer::allocate_retained } else { Buffer::allocate }
+    }
+
     /// Returns the flat buffer.
     pub fn as_slice(&self) -> &[f32] {
         &self.values
@@ -75,7 +88,9 @@ pub struct GradientSum {
 impl GradientSum {
     /// Returns a zero gradient for `weights`.
     pub fn new(weights: &StageWeights) -> Self {
-        Self { values: Buffer::allocate_zeroed(weights.layout.get_trainable_value_count()) }
+        let mut values = weights.get_step_allocator()(weights.layout.get_trainable_value_count());
+        values.fill(0.0);
+        Self { values }
     }
 
     /// Returns the flat buffer.

@@ -45,6 +45,17 @@ pub fn send_signal(process_id: u32, signal: Signal) {
     }
 }
 
+/// `MIMALLOC_ALLOW_THP=0` disables huge pages for the whole process, although tapes are faster on them
+/// (`journal/small-stage-passes.md`). This enables them again if the kernel grants them only on request.
+#[cfg(target_os = "linux")]
+fn allow_requested_huge_pages() {
+    let mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if mode.is_ok_and(|mode| mode.contains("[madvise]")) {
+        // A refusal costs only speed.
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
+    }
+}
+
 /// Makes the calling node exit when the `local` process that holds the lock on `lock_path` does.
 ///
 /// A child of `local` asks the kernel for SIGKILL, which also ends a stopped process. A node that was restarted by
@@ -54,6 +65,7 @@ pub fn exit_with_supervisor(lock_path: &Path) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     if let Some(supervisor_id) = supervisor_id {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        allow_requested_huge_pages();
         anyhow::ensure!(std::os::unix::process::parent_id() == supervisor_id, "supervisor {supervisor_id} has exited");
         return Ok(());
     }

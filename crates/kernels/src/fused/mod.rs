@@ -56,12 +56,14 @@ pub struct BlockShape {
 pub struct FusedBlock(BlockShape);
 
 /// What [`FusedBlock::forward`] recorded.
+#[derive(Clone)]
 pub struct FusedTape {
     block: FusedBlock,
     values: Buffer,
 }
 
 /// The operands of a block's weight gradients, as pair tiles.
+#[derive(Clone)]
 pub struct FusedWeightTape {
     tape: FusedTape,
     /// The SwiGLU output, and the gradients of the residual stream after the block and after its attention.
@@ -91,11 +93,11 @@ impl FusedBlock {
     fn allocate_tape(self) -> FusedTape {
         let tile_count = self.0.list_tape_tile_counts().iter().sum::<usize>();
         let statistic_count = (2 + self.0.attention.head_count) * self.0.row_count;
-        FusedTape { block: self, values: Buffer::allocate(tile_count * TILE_LENGTH + statistic_count) }
+        FusedTape { block: self, values: Buffer::allocate_retained(tile_count * TILE_LENGTH + statistic_count) }
     }
 
     fn allocate_extension(self) -> Buffer {
-        Buffer::allocate(self.0.list_extension_tile_counts().iter().sum::<usize>() * TILE_LENGTH)
+        Buffer::allocate_retained(self.0.list_extension_tile_counts().iter().sum::<usize>() * TILE_LENGTH)
     }
 }
 

@@ -6,7 +6,7 @@ use std::mem::transmute;
 
 use super::packing::{get_panel_width, pack_panels};
 use crate::vector::{Avx512Vector, LANE_COUNT, Vector};
-use crate::{Buffer, MatrixView};
+use crate::{Allocator, Buffer, MatrixView};
 
 /// Returns the values from `start` on. An empty result still points into mapped memory, because a masked load from an
 /// unmapped address takes a page walk even if all its lanes are masked.
@@ -83,8 +83,8 @@ pub(super) fn pack_pair_panels(source: MatrixView<f32>, panels: &mut [f32]) {
 
 /// Rounds `values` to bf16, padded to whole vectors, with stores that bypass the caches.
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512bf16")]
-pub(crate) fn narrow_values(values: &[f32]) -> Buffer {
-    let mut pairs = Buffer::<f32>::allocate(values.len().div_ceil(2 * LANE_COUNT) * LANE_COUNT);
+pub(crate) fn narrow_values(values: &[f32], allocate_buffer: Allocator) -> Buffer {
+    let mut pairs = allocate_buffer(values.len().div_ceil(2 * LANE_COUNT) * LANE_COUNT);
     for (chunk, destination) in values.chunks(2 * LANE_COUNT).zip(pairs.as_chunks_mut::<LANE_COUNT>().0) {
         let rounded = round_vectors(chunk, skip_values(chunk, LANE_COUNT));
         // SAFETY: `destination` is one 64-byte-aligned vector, and the fence below precedes any other access to it.

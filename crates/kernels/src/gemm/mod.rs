@@ -13,7 +13,7 @@ use microkernel::MicrokernelSet;
 pub(crate) use packing::{get_panel_width, transpose_matrix};
 
 use crate::dispatch::run_tasks;
-use crate::{Buffer, InstructionSet, MatrixView, MatrixViewMut};
+use crate::{Allocator, Buffer, InstructionSet, MatrixView, MatrixViewMut};
 
 /// Whether a product replaces its output or is added to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +137,11 @@ pub struct PackedMatrix {
 impl PackedMatrix {
     /// Copies `matrix` into the microkernels' layout, rounded to `precision`.
     pub fn new(matrix: MatrixView<f32>, precision: Precision) -> Self {
+        Self::with_allocator(matrix, precision, Buffer::allocate)
+    }
+
+    /// Like [`Self::new`], with memory from `allocate_buffer`.
+    pub fn with_allocator(matrix: MatrixView<f32>, precision: Precision, allocate_buffer: Allocator) -> Self {
         /// The columns of one task: a multiple of the panel width that keeps source rows in runs of 1 KB.
         const TASK_COLUMN_COUNT: usize = 256;
         /// The multiply-adds that take as long as packing one element from memory.
@@ -144,7 +149,7 @@ impl PackedMatrix {
         let (depth, column_count) = (matrix.row_count, matrix.column_count);
         let panel_width = get_panel_width::<f32>();
         let panel_stride = precision.get_step_count(depth) * panel_width;
-        let mut panels = Buffer::allocate(column_count.div_ceil(panel_width) * panel_stride);
+        let mut panels = allocate_buffer(column_count.div_ceil(panel_width) * panel_stride);
         let chunks = panels.chunks_mut((TASK_COLUMN_COUNT / panel_width * panel_stride).max(1));
         let tasks = (0..column_count).step_by(TASK_COLUMN_COUNT).zip(chunks).collect();
         run_tasks(tasks, depth * column_count * WORK_PER_ELEMENT, |(start, chunk)| {

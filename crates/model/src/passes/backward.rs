@@ -2,7 +2,7 @@
 //! the weight gradients on a second tape.
 
 use shapeshift_kernels::{
-    Buffer, FusedWeightTape, Precision, StoredValues, add_values, backpropagate_attention, backpropagate_rms_norm,
+    Buffer, FusedWeightTape, Precision, add_values, backpropagate_attention, backpropagate_rms_norm,
     backpropagate_swiglu, compute_cross_entropy,
 };
 
@@ -11,12 +11,14 @@ use super::projection::{BlockIndices, Projector};
 use crate::{ModelError, StageInput, StageWeights, Tape};
 
 /// One input, and the output gradients of the matrices that read it, by layout index.
+#[derive(Clone)]
 pub(super) struct ProductRecord {
     pub input: Buffer,
     pub output_gradients: Vec<(usize, Buffer)>,
 }
 
 /// The operands of one microbatch's weight gradients.
+#[derive(Clone)]
 pub struct WeightTape {
     pub(super) row_count: usize,
     pub(super) products: Vec<ProductRecord>,
@@ -49,7 +51,7 @@ impl BackwardPass<'_> {
     /// Returns the gradient of the residual stream before a block, from the gradient after it.
     fn backpropagate_block(&mut self, block: BlockIndices, tape: BlockTape, output_gradient: Buffer) -> Buffer {
         let BlockTape { attention_input, projections, attention_output, ffn_input, mut gate, mut up } = tape;
-        let weights = self.projector.weights;
+        let Projector { weights, allocate_buffer, .. } = self.projector;
         let mut hidden = self.projector.backpropagate_rows(&[(block.down, &output_gradient)]);
         backpropagate_swiglu(&mut hidden, &mut gate, &mut up);
         let mut middle_gradient = self.backpropagate_normalized(ffn_input, vec![(block.gate, gate), (block.up, up)]);
@@ -57,7 +59,7 @@ impl BackwardPass<'_> {
         self.record_product(block.down, hidden, output_gradient);
 
         let attention_gradient = self.projector.backpropagate_rows(&[(block.attention_output, &middle_gradient)]);
-        let [mut query, mut key, mut value] = projections.each_ref().map(|buffer| Buffer::allocate(buffer.len()));
+        let [mut query, mut key, mut value] = projections.each_ref().map(|buffer| allocate_buffer(buffer.len()));
         let inputs = weights.get_attention_inputs(&projections);
         backpropagate_attention([&mut query, &mut key, &mut value], &attention_gradient, inputs);
         drop((projections, attention_gradient));
@@ -73,7 +75,8 @@ impl BackwardPass<'_> {
     /// Backpropagates from the end of the residual stream to the stage's input.
     fn backpropagate_stage(mut self, tape: Tape, mut gradient: Buffer) -> (Vec<f32>, WeightTape) {
         for (block, block_tape) in self.projector.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
-            gradient = self.backpropagate_block(block, block_tape.convert_values(StoredValues::into_buffer), gradient);
+            let block_tape = block_tape.convert_values(|values| values.into_buffer(self.projector.allocate_buffer));
+            gradient = self.backpropagate_block(block, block_tape, gradient);
         }
         let fused_blocks = (self.projector.weights.list_blocks().rev().zip(tape.fused_blocks.into_iter().rev()))
             .map(|(block, block_tape)| self.projector.backpropagate_fused_block(block, block_tape, &mut gradient))
@@ -100,12 +103,11 @@ impl StageWeights {
         })?;
         let expected_length = tape.row_count * self.get_config().get_boundary_width();
         ModelError::check_length("output_gradient", output_gradient.len(), expected_length)?;
-        let projector =
-            Projector { weights: self, row_count: tape.row_count, precision: self.get_training_precision() };
+        let projector = self.create_training_projector(tape.row_count);
         let mut pass = BackwardPass { projector, products: Vec::new() };
         let gradient = projector.backpropagate_rows(&[(self.get_output_index(), output_gradient)]);
         if let Some(exit_input) = tape.exit_input.take() {
-            pass.record_product(self.get_output_index(), exit_input, Buffer::copy_from(output_gradient));
+            pass.record_product(self.get_output_index(), exit_input, projector.copy_values(output_gradient));
         }
         Ok(pass.backpropagate_stage(tape, gradient))
     }
@@ -119,7 +121,7 @@ impl StageWeights {
         token_weight: f32,
     ) -> Result<(f64, Vec<f32>, WeightTape), ModelError> {
         self.check_input(self.is_last_stage(), || "only the last stage takes compute_loss".into())?;
-        let projector = self.create_sequence_projector(input, self.get_training_precision())?;
+        let projector = self.create_training_projector(self.count_sequence_rows(input)?);
         ModelError::check_length("targets", targets.len(), projector.row_count)?;
         self.check_tokens(targets)?;
         // The backward pass follows at once, so the tape stays in f32 and in the cache.

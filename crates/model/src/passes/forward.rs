@@ -18,12 +18,14 @@ pub enum StageInput<'a> {
 }
 
 /// The output of an RMSNorm, and the factor that it applied to each row.
+#[derive(Clone)]
 pub(super) struct NormalizedRows<Values = Buffer> {
     pub values: Values,
     pub scales: Buffer,
 }
 
 /// The activations of one block that its backward pass reads.
+#[derive(Clone)]
 pub(super) struct BlockTape<Values = Buffer> {
     pub attention_input: NormalizedRows<Values>,
     /// The rotated queries and keys, and the values.
@@ -60,6 +62,7 @@ impl BlockTape<StoredValues> {
 }
 
 /// What one microbatch's forward pass recorded. It is valid only for the weights that produced it.
+#[derive(Clone)]
 pub struct Tape {
     pub(super) stage_index: usize,
     pub(super) row_count: usize,
@@ -86,7 +89,7 @@ impl Tape {
 impl Projector<'_> {
     pub(super) fn normalize_rows(&self, input: &[f32]) -> NormalizedRows {
         let config = self.weights.get_config();
-        let (mut values, mut scales) = (Buffer::allocate(input.len()), Buffer::allocate(self.row_count));
+        let (mut values, mut scales) = ((self.allocate_buffer)(input.len()), (self.allocate_buffer)(self.row_count));
         compute_rms_norm(&mut values, &mut scales, input, config.width, config.norm_epsilon);
         NormalizedRows { values, scales }
     }
@@ -95,7 +98,7 @@ impl Projector<'_> {
     pub(super) fn read_inputs(&self, inputs: &[StageInput]) -> Buffer {
         let config = self.weights.get_config();
         let row_width = if self.weights.has_entry() { config.get_boundary_width() } else { config.width };
-        let mut rows = Buffer::allocate(self.row_count * row_width);
+        let mut rows = (self.allocate_buffer)(self.row_count * row_width);
         let mut offset = 0;
         let mut append_values = |values: &[f32]| {
             rows[offset..][..values.len()].copy_from_slice(values);
@@ -127,14 +130,14 @@ impl Projector<'_> {
             [block.query, block.key, block.value].map(|index| self.project_rows(index, &attention_input.values));
         rope_table.rotate_rows(&mut projections[0], config.width);
         rope_table.rotate_rows(&mut projections[1], config.get_key_value_width());
-        let mut attention_output = Buffer::allocate(residual.len());
+        let mut attention_output = (self.allocate_buffer)(residual.len());
         attend(&mut attention_output, &projections);
         // A separate sum keeps the rounding of a large residual out of the product's chain.
         add_values(residual, &self.project_rows(block.attention_output, &attention_output));
 
         let ffn_input = self.normalize_rows(residual);
         let [gate, up] = [block.gate, block.up].map(|index| self.project_rows(index, &ffn_input.values));
-        let mut hidden = Buffer::allocate(gate.len());
+        let mut hidden = (self.allocate_buffer)(gate.len());
         apply_swiglu(&mut hidden, &gate, &up);
         add_values(residual, &self.project_rows(block.down, &hidden));
         BlockTape { attention_input, projections, attention_output, ffn_input, gate, up }
@@ -163,12 +166,14 @@ impl Projector<'_> {
                 fused_blocks.push(self.apply_fused_block(fused, block, &mut residual));
             } else {
                 let tape = self.apply_block(block, &mut residual, weights.get_rope_table(), attend);
-                blocks.push(tape.convert_values(|values| StoredValues::new(values, tape_precision)));
+                blocks.push(
+                    tape.convert_values(|values| StoredValues::new(values, tape_precision, self.allocate_buffer)),
+                );
             }
         }
         let (tokens, entry_input) = match input {
             StageInput::Tokens(tokens) => (tokens.to_vec(), None),
-            StageInput::Activations(values) => (Vec::new(), weights.has_entry().then(|| Buffer::copy_from(values))),
+            StageInput::Activations(values) => (Vec::new(), weights.has_entry().then(|| self.copy_values(values))),
         };
         let (stage_index, row_count) = (weights.get_stage_index(), self.row_count);
         (residual, Tape { stage_index, row_count, tokens, entry_input, blocks, fused_blocks, exit_input: None })
@@ -179,7 +184,7 @@ impl StageWeights {
     /// Runs a training forward pass on any stage but the last. Returns the outgoing activations and the tape.
     pub fn forward(&self, input: StageInput) -> Result<(Vec<f32>, Tape), ModelError> {
         self.check_input(!self.is_last_stage(), || "the last stage takes compute_loss, not forward".into())?;
-        let projector = self.create_sequence_projector(input, self.get_training_precision())?;
+        let projector = self.create_training_projector(self.count_sequence_rows(input)?);
         let (residual, mut tape) = projector.apply_blocks(input, projector.precision);
         let output = projector.compute_output(&residual).to_vec();
         tape.exit_input = self.get_config().boundary_width.map(|_| residual);
@@ -189,7 +194,7 @@ impl StageWeights {
     /// Runs whole sequences in f32, with the same bits on every CPU and the bits of [`Self::infer`].
     /// Returns the logits at the last stage, and the outgoing activations at the others.
     pub fn evaluate(&self, input: StageInput) -> Result<Vec<f32>, ModelError> {
-        let projector = self.create_sequence_projector(input, Precision::EXACT)?;
+        let projector = self.create_exact_projector(self.count_sequence_rows(input)?);
         let (residual, _) = projector.apply_blocks(input, Precision::EXACT);
         Ok(projector.compute_output(&residual).to_vec())
     }
@@ -243,16 +248,12 @@ impl StageWeights {
         Ok(row_count)
     }
 
-    /// Validates that `input` holds whole sequences, and returns a projector for its rows.
-    pub(super) fn create_sequence_projector(
-        &self,
-        input: StageInput,
-        precision: Precision,
-    ) -> Result<Projector<'_>, ModelError> {
+    /// Validates that `input` holds whole sequences, and returns its number of rows.
+    pub(super) fn count_sequence_rows(&self, input: StageInput) -> Result<usize, ModelError> {
         let (row_count, sequence_length) = (self.count_input_rows(input)?, self.get_config().sequence_length);
         self.check_input(row_count.is_multiple_of(sequence_length), || {
             format!("row_count {row_count} is not a multiple of sequence_length {sequence_length}")
         })?;
-        Ok(Projector { weights: self, row_count, precision })
+        Ok(row_count)
     }
 }

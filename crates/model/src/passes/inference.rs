@@ -3,9 +3,8 @@
 //! A token's output has the same bits whatever else is in the batch, however its context was divided into calls, and
 //! whether it ran in a tree or in plain decoding.
 
-use shapeshift_kernels::{AttentionCache, Buffer, Precision, RopeTable, TreeMask};
+use shapeshift_kernels::{AttentionCache, Buffer, RopeTable, TreeMask};
 
-use super::projection::Projector;
 use crate::{ModelConfig, ModelError, StageInput, StageWeights};
 
 /// One request's keys and values at one stage. It is valid only for the weights that filled it.
@@ -112,7 +111,7 @@ impl StageWeights {
                 (cache.get_position_count(), row_count, tree);
             positions.extend(depths.into_iter().map(|depth| cache.prefix_length + depth));
         }
-        let projector = Projector { weights: self, row_count: positions.len(), precision: Precision::EXACT };
+        let projector = self.create_exact_projector(positions.len());
         let rope_table = RopeTable::new(positions, config.get_head_width(), config.rope_theta);
         let mut residual = projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
         for (block_index, block) in self.list_blocks().enumerate() {
@@ -154,7 +153,7 @@ impl StageWeights {
             output_rows.push(output_row_count..output_row_count + row_end - first_row);
             output_row_count += row_end - first_row;
         }
-        let projector = Projector { weights: self, row_count: output_row_count, precision: Precision::EXACT };
+        let projector = self.create_exact_projector(output_row_count);
         let output = projector.compute_output(&residual[..output_row_count * config.width]);
         let output_width = if self.is_last_stage() { config.vocabulary_size } else { config.get_boundary_width() };
         output_rows

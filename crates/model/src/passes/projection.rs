@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use shapeshift_kernels::{
-    AttentionShape, Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, RopeTable, WriteMode, multiply_packed,
+    Allocator, AttentionShape, Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, RopeTable, WriteMode,
+    multiply_packed,
 };
 
 use crate::{MatrixRole, ModelConfig, StageWeights, TrainingPrecision};
@@ -55,7 +56,7 @@ impl StageWeights {
 
     /// Makes the packed copies that training passes would otherwise make on first use.
     pub fn pack_training_matrices(&self) {
-        let projector = Projector { weights: self, row_count: 0, precision: self.get_training_precision() };
+        let projector = self.create_training_projector(0);
         let matrices = self.get_layout().get_matrices().iter().enumerate();
         for (index, _) in matrices.filter(|(_, matrix)| matrix.role != MatrixRole::Embedding) {
             drop([false, true].map(|is_backward| projector.get_packed_matrix(index, is_backward)));
@@ -102,6 +103,18 @@ pub(super) struct Projector<'a> {
     pub weights: &'a StageWeights,
     pub row_count: usize,
     pub precision: Precision,
+    pub allocate_buffer: Allocator,
+}
+
+impl StageWeights {
+    pub(super) fn create_training_projector(&self, row_count: usize) -> Projector<'_> {
+        let (precision, allocate_buffer) = (self.get_training_precision(), self.get_step_allocator());
+        Projector { weights: self, row_count, precision, allocate_buffer }
+    }
+
+    pub(super) fn create_exact_projector(&self, row_count: usize) -> Projector<'_> {
+        Projector { weights: self, row_count, precision: Precision::EXACT, allocate_buffer: Buffer::allocate }
+    }
 }
 
 impl Projector<'_> {
@@ -119,7 +132,8 @@ impl Projector<'_> {
             cache.lock_packed_matrices().get(index).and_then(|copies| copies[precision_index][direction_index].clone());
         cached.unwrap_or_else(|| {
             // Packing may run other rayon tasks on this thread, so it must not hold the lock. A race packs twice.
-            let packed = Arc::new(PackedMatrix::new(self.get_matrix(index, is_backward), self.precision));
+            let (matrix, allocator) = (self.get_matrix(index, is_backward), self.weights.get_step_allocator());
+            let packed = Arc::new(PackedMatrix::with_allocator(matrix, self.precision, allocator));
             let mut packed_matrices = cache.lock_packed_matrices();
             packed_matrices.resize_with(self.weights.get_layout().get_matrices().len(), PackedCopies::default);
             packed_matrices[index][precision_index][direction_index].get_or_insert(packed).clone()
@@ -129,7 +143,7 @@ impl Projector<'_> {
     /// Returns the sum of the products of each input with the matrix at its index. All must have one output width.
     fn sum_products(&self, terms: &[(usize, &[f32])], is_backward: bool) -> Buffer {
         let output_width = self.get_matrix(terms[0].0, is_backward).get_column_count();
-        let mut output = Buffer::allocate(self.row_count * output_width);
+        let mut output = (self.allocate_buffer)(self.row_count * output_width);
         let mut mode = WriteMode::Overwrite;
         for &(index, input) in terms {
             multiply_packed(
@@ -141,6 +155,12 @@ impl Projector<'_> {
             mode = WriteMode::Add;
         }
         output
+    }
+
+    pub fn copy_values(&self, values: &[f32]) -> Buffer {
+        let mut copy = (self.allocate_buffer)(values.len());
+        copy.copy_from_slice(values);
+        copy
     }
 
     /// Applies the matrix at `index` to `input`.

@@ -77,7 +77,7 @@ impl GradientAccumulator {
         let weights = self.state.get_weights();
         if self.remaining_byte_count > 0 {
             let mut store_operand = |values| {
-                let stored = StoredValues::new(values, weights.get_training_precision());
+                let stored = StoredValues::new(values, weights.get_training_precision(), Buffer::allocate);
                 self.remaining_byte_count = self.remaining_byte_count.saturating_sub(stored.get_byte_count());
                 Arc::new(stored)
             };

@@ -15,20 +15,40 @@ pub(super) fn submit_warm_up(context: &mut Context, state: Arc<StageState>) {
     let config = context.ledger.get_config();
     let sequence_count = config.training.microbatch_sequences.min(config.get_sequences_per_step());
     let token_count = sequence_count * config.model.sequence_length;
+    let replica_count = config
+        .placement
+        .get_formation_size(context.stage_index)
+        .max(context.ledger.replicas[context.stage_index].len());
+    let microbatch_count = (config.get_microbatch_count() as usize).div_ceil(replica_count.max(1));
+    let tape_byte_limit = context.environment.tape_byte_limit;
     context.submit_job(JobLane::Pipeline, JobPriority::Deferred, move || {
-        JobOutput::Replica(ReplicaJobResult::WarmedUp(run_pass(state.get_weights(), token_count)))
+        let result = run_pass(state.get_weights(), token_count, microbatch_count, tape_byte_limit);
+        JobOutput::Replica(ReplicaJobResult::WarmedUp(result))
     });
 }
 
-fn run_pass(weights: &StageWeights, token_count: usize) -> Result<(), ModelError> {
+/// Where the process retains the tapes' memory, it also touches that of `microbatch_count` microbatches.
+fn run_pass(
+    weights: &StageWeights,
+    token_count: usize,
+    microbatch_count: usize,
+    tape_byte_limit: usize,
+) -> Result<(), ModelError> {
     let (tokens, values) = (vec![0; token_count], vec![1.0; token_count * weights.get_config().get_boundary_width()]);
     let input =
         if weights.get_stage_index() == 0 { StageInput::Tokens(&tokens) } else { StageInput::Activations(&values) };
+    let mut copy_count = 0;
     let weight_tape = if weights.is_last_stage() {
         weights.compute_loss(input, &tokens, 1.0)?.2
     } else {
-        weights.backward(weights.forward(input)?.1, &values)?.1
+        let (_, tape) = weights.forward(input)?;
+        if weights.retains_step_memory() {
+            copy_count = microbatch_count.min(tape_byte_limit / tape.get_byte_count().max(1)).saturating_sub(1);
+        }
+        drop(vec![tape.clone(); copy_count]);
+        weights.backward(tape, &values)?.1
     };
+    drop(vec![weight_tape.clone(); copy_count]);
     weights.accumulate_gradient(weight_tape, &mut GradientSum::new(weights));
     Ok(())
 }
