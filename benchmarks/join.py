@@ -3,7 +3,6 @@
 The first joiner is undisturbed. The second loses a source at a quarter of its download and is killed at half of it.
 """
 
-import json
 import os
 import signal
 import time
@@ -16,22 +15,11 @@ from running_cluster import (
     query_status,
     read_events,
     read_lines,
-    run_command,
     start_cluster,
 )
 
 STAGE_INDEX = 1
 LINK_BYTES_PER_SECOND = 100e6 / 8
-
-
-def prepare_joiner(cluster: RunningCluster, directory: Path) -> None:
-    """Give the node a new invitation, and the emulated link and thread count of a member."""
-    member = Path(cluster.read_nodes()[-1]["data_dir"])
-    file = json.loads((member / "node.json").read_text())
-    token = run_command("invite", "--data-dir", cluster.directory, "--count", 1).strip()
-    file["settings"].update(invitation=token, listen=None, dataset_directory=None)
-    directory.mkdir(mode=0o700)
-    (directory / "node.json").write_text(json.dumps(file))
 
 
 def get_download_fraction(directory: Path) -> float:
@@ -45,7 +33,7 @@ def measure_join(cluster: RunningCluster, name: str, is_disturbed: bool) -> None
     step_count = len(cluster.read_steps())
     cluster.wait_until(lambda: len(cluster.read_steps()) > step_count)
     time.sleep(cluster.read_steps()[-1]["interval_seconds"] / 2)
-    prepare_joiner(cluster, directory)
+    cluster.prepare_joiner(directory)
     sources = [node for node in cluster.read_nodes() if node["stage_index"] == STAGE_INDEX]
     start_time, wire_bytes = time.time(), 0
     process = cluster.spawn_process("node", "--data-dir", directory)

@@ -69,6 +69,16 @@ class RunningCluster:
         self._stack.callback(process.kill)
         return process
 
+    def prepare_joiner(self, directory: Path, is_vetted: bool = False) -> str:
+        """Give a new node a key, an invitation, and a member's emulated link and thread count. Return its identity."""
+        directory.mkdir(mode=0o700)
+        identity = run_command("keygen", "--output", directory / "identity.key").strip()
+        token = run_command("invite", "--data-dir", self.directory, *(["--vetted", identity] if is_vetted else []))
+        file = json.loads((Path(self.read_nodes()[-1]["data_dir"]) / "node.json").read_text())
+        file["settings"].update(invitation=token.strip(), listen=None, dataset_directory=None, http=None)
+        (directory / "node.json").write_text(json.dumps(file))
+        return identity
+
     def wait_until(self, condition: Callable[[], object], timeout_seconds: float = 900) -> None:
         """Poll `condition` while `local` runs."""
         deadline = time.monotonic() + timeout_seconds
