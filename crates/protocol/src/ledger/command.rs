@@ -31,8 +31,10 @@ pub enum Command {
     /// At stage 0 it first collects the voters' signatures, and takes effect when it is repeated after that.
     SetReplicas {
         stage_index: usize,
+        #[serde(with = "super::compact::member_set")]
         replicas: BTreeSet<MemberId>,
         position: Option<Position>,
+        #[serde(with = "super::compact::member_set")]
         holders: BTreeSet<MemberId>,
         ledger_index: u64,
     },
@@ -144,6 +146,7 @@ pub struct Save {
 pub struct StageSave {
     pub parent_digest: Option<Digest>,
     pub digest: Digest,
+    #[serde(with = "super::compact::member_set")]
     pub holders: BTreeSet<MemberId>,
 }
 

@@ -6,6 +6,7 @@
 mod apply;
 mod claims;
 mod command;
+mod compact;
 mod endorsement;
 mod feed;
 mod plan;

@@ -19,6 +19,7 @@ pub struct Plan {
 pub struct StagePlan {
     /// The ledger index of the last change. A reduction combines only messages of one revision.
     pub revision: u64,
+    #[serde(with = "super::compact::shares")]
     pub shares: Vec<Share>,
     pub load: StageLoad,
 }
