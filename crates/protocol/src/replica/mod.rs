@@ -10,6 +10,7 @@ mod checked_message;
 mod chunk_compression;
 mod disk_format;
 mod download;
+mod partners;
 mod pass;
 mod persistence;
 mod pipeline;
@@ -33,6 +34,7 @@ use self::catch_up::CatchUp;
 use self::chain::{Chain, Derived};
 pub use self::chunk_compression::CompressedChunk;
 pub use self::disk_format::{RestoreError, restore_stored_version};
+use self::partners::ReductionPartners;
 use self::persistence::{EncodedVersion, Persistence};
 use self::seeds::SeedExchange;
 pub use self::seeds::SeedMessage;
@@ -65,6 +67,7 @@ pub(crate) struct Replica {
     source: TransferSource,
     catch_up: CatchUp,
     link_survey: LinkSurvey,
+    partners: ReductionPartners,
     is_current: bool,
     is_warmed_up: bool,
     /// The report has changed in a way that a commit may be waiting for.
@@ -81,6 +84,7 @@ impl Replica {
             source: TransferSource::default(),
             catch_up: CatchUp::new(&contents),
             link_survey: LinkSurvey::default(),
+            partners: ReductionPartners::default(),
             is_current: false,
             is_warmed_up: false,
             has_news: false,
@@ -112,6 +116,7 @@ impl Replica {
         self.seeds.exchange_seeds(context, is_lead);
         self.advance(context);
         self.trainer.handle_tick(context);
+        self.partners.handle_tick(context);
     }
 
     pub fn handle_ledger_change(&mut self, context: &mut Context, is_lead: bool) {

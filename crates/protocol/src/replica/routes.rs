@@ -46,7 +46,6 @@ impl Routes {
         {
             self.get_destination(context, kind, index).into_iter().for_each(|peer| context.request_certificate(peer));
         }
-        context.ledger.get_available_replicas(context.stage_index).for_each(|peer| context.request_certificate(peer));
         let kinds = [TensorKind::Activation, TensorKind::Targets];
         let pairs = kinds.into_iter().flat_map(|kind| self.owned_indices.iter().map(move |index| (kind, *index)));
         let mut peers: Vec<_> = pairs.filter_map(|(kind, index)| self.get_destination(context, kind, index)).collect();
