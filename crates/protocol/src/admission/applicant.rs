@@ -182,6 +182,7 @@ impl Applicant {
             AdmissionMessage::Refused(error) => self.handle_refusal(environment, peer, error),
             AdmissionMessage::Assigned { mut sources } => {
                 sources.truncate(MAX_SOURCE_REQUEST_COUNT);
+                self.backoff = Backoff::new(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
                 self.progress =
                     Progress::Fetching { sources: announce_contacts(environment, sources), request_count: 0 };
                 self.send_request(environment);

@@ -1,4 +1,4 @@
-//! A member's answers to applicants: introductions, join requests and copies of the ledger.
+//! A member's answers to applicants: introductions and join requests.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,10 +15,6 @@ use crate::ledger::{Ledger, MemberId};
 const MAX_INTRODUCED_VOTER_COUNT: usize = 16;
 /// While a run forms, each member of a stage passes the ledger on to this many later ones.
 const LEDGER_FANOUT: usize = 4;
-/// A requester gets no second copy of the ledger within this time.
-const LEDGER_RESEND_INTERVAL: Duration = Duration::from_secs(2);
-/// Within that time, further requests are ignored once the copies exceed this size. It is 16 Mbit/s.
-const MAX_RECENT_LEDGER_BYTES: usize = 4 << 20;
 /// A candidate is not proposed again within this time, because its entry may still be in flight.
 const ENQUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -30,8 +26,6 @@ pub(super) struct Intake {
     applicants: BTreeSet<PublicKey>,
     /// When the candidates of recent `Enqueue` commands were proposed.
     proposal_times: BTreeMap<PublicKey, Instant>,
-    /// The time and size of each recent copy of the ledger.
-    ledger_copies: BTreeMap<MemberId, (Instant, usize)>,
 }
 
 impl Intake {
@@ -100,18 +94,6 @@ impl Intake {
         AdmissionMessage::Queued { position }
     }
 
-    /// Returns whether `sender` is to receive a snapshot of the ledger.
-    pub fn accept_ledger_request(&mut self, context: &Context, sender: MemberId) -> bool {
-        self.ledger_copies.retain(|_, (time, _)| context.now - *time < LEDGER_RESEND_INTERVAL);
-        let recent_byte_count: usize = self.ledger_copies.values().map(|(_, byte_count)| byte_count).sum();
-        let is_accepted = recent_byte_count < MAX_RECENT_LEDGER_BYTES && !self.ledger_copies.contains_key(&sender);
-        if is_accepted {
-            let byte_count = postcard::experimental::serialized_size(context.ledger).unwrap_or(0);
-            self.ledger_copies.insert(sender, (context.now, byte_count));
-        }
-        is_accepted
-    }
-
     /// Proposes the applicants of the last tick as one command.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.proposal_times.retain(|_, time| context.now - *time < ENQUEUE_TIMEOUT);
@@ -144,12 +126,12 @@ impl Intake {
 fn choose_ledger_sources(ledger: &Ledger, member_id: MemberId) -> Vec<Contact> {
     let stage_index = ledger.members[&member_id].stage_index;
     let mut sources: Vec<_> = ledger.get_available_replicas(stage_index).filter(|id| *id != member_id).collect();
-    if sources.is_empty() && ledger.saved.is_none() {
-        let earlier = ledger.members.range(..member_id).filter(|(_, member)| member.stage_index == stage_index);
-        let earlier: Vec<MemberId> = earlier.map(|(member_id, _)| *member_id).collect();
-        sources.extend(earlier.len().checked_sub(1).map(|index| earlier[index / LEDGER_FANOUT]));
-    }
     let first_index = member_id.0 as usize % sources.len().max(1);
     sources.rotate_left(first_index);
+    if ledger.saved.is_none() {
+        let earlier = ledger.members.range(..member_id).filter(|(_, member)| member.stage_index == stage_index);
+        let earlier: Vec<MemberId> = earlier.map(|(member_id, _)| *member_id).collect();
+        sources.splice(..0, earlier.len().checked_sub(1).map(|index| earlier[index / LEDGER_FANOUT]));
+    }
     sources.into_iter().take(2).filter_map(|source| ledger.get_contact(source)).collect()
 }

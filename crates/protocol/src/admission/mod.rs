@@ -17,6 +17,7 @@ mod gate;
 mod intake;
 mod invitation;
 mod issuer;
+mod ledger_requests;
 mod merkle;
 mod message;
 mod placement;

@@ -12,6 +12,7 @@ use super::draw_voter::DrawVoter;
 use super::intake::Intake;
 use super::invitation::Redemption;
 use super::issuer::Issuer;
+use super::ledger_requests::LedgerRequests;
 use super::message::{AdmissionMessage, VoterMessage};
 use super::proposal::Proposal;
 use super::recovery::Survey;
@@ -63,6 +64,7 @@ pub(crate) struct AdmissionRole {
     attestation_backoff: Backoff,
     access_request_time: Option<Instant>,
     intake: Intake,
+    ledger_requests: LedgerRequests,
     voter: Option<Voter>,
     survey: Option<Survey>,
 }
@@ -101,6 +103,7 @@ impl AdmissionRole {
             attestation_backoff: Backoff::new(MIN_ATTESTATION_TIMEOUT, MAX_ATTESTATION_TIMEOUT),
             access_request_time: None,
             intake: Intake::default(),
+            ledger_requests: LedgerRequests::default(),
             voter,
             survey: None,
         }
@@ -139,10 +142,8 @@ impl AdmissionRole {
                 self.intake.handle_join_request(context, Contact { public_key: peer, addresses }, &redemption);
             }
             (AdmissionMessage::LedgerRequest, Some(sender)) => {
-                return self
-                    .intake
-                    .accept_ledger_request(context, sender)
-                    .then_some(AdmissionOutcome::SendSnapshot(sender));
+                self.ledger_requests.record_request(context.now, sender);
+                return self.ledger_requests.take_recipient(context).map(AdmissionOutcome::SendSnapshot);
             }
             (AdmissionMessage::AttestationRequest, Some(sender)) => {
                 self.voter.iter_mut().for_each(|voter| voter.issuer.handle_request(sender));
@@ -243,6 +244,9 @@ impl AdmissionRole {
         if let Some(voter) = &mut self.voter {
             voter.issuer.handle_tick(context, &voter.signer);
             voter.advance(context);
+        }
+        if let Some(recipient) = self.ledger_requests.take_recipient(context) {
+            return Some(AdmissionOutcome::SendSnapshot(recipient));
         }
         self.survey.take_if(|survey| survey.is_expired(now));
         let recovered = self.survey.as_mut()?.advance(context)?;

@@ -1,7 +1,7 @@
 //! Heartbeats within a stage, and the choice of its lead.
 //!
 //! A member heartbeats its lead, and a lead heartbeats its stage. A replica that hears nobody of better rank acts as
-//! lead, so after a failure all replicas broadcast once and then follow the best. Two leads at once are harmless: a
+//! lead, so after a failure the first few replicas broadcast and all follow the best. Two leads at once are harmless: a
 //! lead only relays.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +22,8 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// A new lead gives members this long to find it before it reports them as silent.
 const TAKEOVER_GRACE: Duration = Duration::from_millis(2000);
 const FIRST_LEAD_CANDIDATE_COUNT: usize = 3;
-/// A new lead delays its first report by this much for each further better member that it has not heard. Otherwise
-/// every member of a stage that is still connecting would dial the voters and subscribe to the coordinator.
+/// A new lead delays its first report and broadcast by this much for each further better member that it has not heard. Otherwise
+/// every member of a stage that is still connecting would dial its whole stage and the voters.
 const DELAY_PER_UNHEARD_MEMBER: Duration = Duration::from_millis(500);
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(6);
 const PEER_RETENTION: Duration = Duration::from_secs(60);
@@ -151,10 +151,10 @@ impl StageGroup {
         let followed = self.lead_id.and_then(|id| Some((id, self.peers.get(&id)?.heartbeat.demotion_count)));
         self.lead_monitor.observe_lead(context.now, followed, self.hints.get_hint(), context.ledger.index);
         self.choose_lead(context);
-        if self.heartbeat_time.is_none_or(|time| context.now - time >= HEARTBEAT_INTERVAL) {
-            self.send_heartbeats(context);
-        }
         let may_report = self.lead.as_ref().is_some_and(|lead| self.may_report(context, lead));
+        if self.heartbeat_time.is_none_or(|time| context.now - time >= HEARTBEAT_INTERVAL) {
+            self.send_heartbeats(context, may_report);
+        }
         if let Some(mut lead) = self.lead.take_if(|_| may_report) {
             let view = self.get_stage_view(context, lead.get_age(context.now));
             lead.advance(context, &view, &self.hints);
@@ -203,10 +203,15 @@ impl StageGroup {
         }
     }
 
-    fn send_heartbeats(&mut self, context: &mut Context) {
+    fn send_heartbeats(&mut self, context: &mut Context, may_report: bool) {
         self.heartbeat_time = Some(context.now);
         let mut recipients: BTreeSet<_> = match self.lead_id {
             Some(lead_id) if !self.is_lead() => [lead_id].into(),
+            // A better replica broadcasts first, so this one need not connect to its whole stage.
+            Some(_) if !may_report && context.ledger.is_replica(context.member_id) => {
+                let candidates = context.ledger.get_available_replicas(context.stage_index);
+                candidates.take(FIRST_LEAD_CANDIDATE_COUNT).chain(self.peers.keys().copied()).collect()
+            }
             _ => find_lead_candidates(context).into_iter().chain(self.get_followers(context)).collect(),
         };
         // The other members may still follow a suspected lead, which then needs this node's acknowledgements.

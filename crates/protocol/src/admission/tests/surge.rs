@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use super::cluster::TestCluster;
 use super::run::create_config;
-use crate::admission::AdmissionMessage;
+use crate::admission::{AdmissionMessage, FounderAction};
 use crate::control::ControlMessage;
+use crate::io::TICK_INTERVAL;
 use crate::ledger::{Command, FeedMessage};
 use crate::message::Message;
 
@@ -86,11 +87,15 @@ fn few_replicas_of_a_stage_report_while_its_connections_are_slow_after_a_restart
     cluster.run_for(Duration::from_millis(1400));
 
     let mut reporters = BTreeMap::<_, BTreeSet<_>>::new();
-    for (sender, _, message) in recording.take() {
+    let mut connections = BTreeSet::new();
+    for (sender, recipient, message) in recording.take() {
         if matches!(message, Message::Control(ControlMessage::Report(_))) {
             reporters.entry(cluster.nodes[sender].stage_index).or_default().insert(sender);
+        } else if matches!(message, Message::Control(ControlMessage::Heartbeat(_))) {
+            connections.insert((sender.min(recipient), sender.max(recipient)));
         }
     }
+    assert!(connections.len() <= 3 * 6 * 24, "{} of {} pairs connected", connections.len(), 3 * 24 * 23 / 2);
     assert_eq!(reporters.len(), 3);
     assert!(reporters.values().all(|senders| senders.len() <= 6), "{reporters:?}");
 
@@ -120,4 +125,46 @@ fn restart_costs_few_ledger_bytes_and_voters_receive_no_second_copy() {
     }
     assert_eq!(registration_sizes.len(), cluster.nodes.len());
     assert!(registration_sizes.values().all(|size| *size <= 16), "{registration_sizes:?}");
+}
+
+#[test]
+fn member_limits_its_copies_of_the_ledger_and_answers_the_waiting_requests_later() {
+    let mut cluster = TestCluster::form(create_config(8, 32));
+    cluster.execute_action(0, FounderAction::Pause);
+    let recording = record_messages(&mut cluster, |_, _, _| true);
+    let count_copies = || {
+        let is_copy = |message: &Message| matches!(message, Message::Admission(AdmissionMessage::Ledger(_)));
+        recording.borrow().iter().filter(|(_, _, message)| is_copy(message)).count()
+    };
+    let (request_count, ledger_byte_count) = (cluster.nodes.len() - 1, cluster.ledger.to_bytes().len());
+    (1..=request_count).for_each(|sender| cluster.inject_message(sender, 0, AdmissionMessage::LedgerRequest));
+    cluster.run_for(Duration::from_secs(1));
+    let first_count = count_copies();
+    assert!(first_count < request_count && (first_count - 1) * ledger_byte_count < 4 << 20, "{first_count} copies");
+
+    cluster.run_for(Duration::from_secs(2));
+    assert!(count_copies() > first_count, "{} copies", count_copies());
+}
+
+#[test]
+fn replica_requests_the_certificates_of_a_large_stage_gradually() {
+    let mut cluster = TestCluster::start(create_config(3, 24));
+    invite_all_nodes(&mut cluster);
+    cluster.wait_until(|cluster| cluster.ledger.saved.is_some());
+    let recording = record_messages(&mut cluster, |_, _, message| !matches!(message, Message::Step(_)));
+    let mut total_count = 0;
+    for _ in 0..20 {
+        cluster.run_for(TICK_INTERVAL);
+        let mut request_counts = BTreeMap::<usize, usize>::new();
+        for (sender, recipient, message) in recording.take() {
+            if matches!(message, Message::Admission(AdmissionMessage::CertificateRequest))
+                && cluster.nodes[sender].stage_index == cluster.nodes[recipient].stage_index
+            {
+                *request_counts.entry(sender).or_default() += 1;
+            }
+        }
+        assert!(request_counts.values().all(|count| *count <= 2), "{request_counts:?}");
+        total_count += request_counts.values().sum::<usize>();
+    }
+    assert!(total_count >= 2 * 24, "{total_count} requests");
 }

@@ -1,0 +1,41 @@
+//! Paces the copies of the ledger that a member sends to applicants and to a recovery.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::context::Context;
+use crate::ledger::MemberId;
+
+/// A requester gets no second copy within this time.
+const RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// Within that time, further requests wait once the copies exceed this size. It is 16 Mbit/s.
+const MAX_RECENT_BYTES: usize = 4 << 20;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct LedgerRequests {
+    request_times: BTreeMap<MemberId, Instant>,
+    /// The time and size of each recent copy.
+    copies: BTreeMap<MemberId, (Instant, usize)>,
+}
+
+impl LedgerRequests {
+    pub fn record_request(&mut self, now: Instant, sender: MemberId) {
+        if self.copies.get(&sender).is_none_or(|(time, _)| now - *time >= RESEND_INTERVAL) {
+            self.request_times.insert(sender, now);
+        }
+    }
+
+    /// Returns the next member to receive a copy. The earliest member goes first, because later ones copy from it.
+    pub fn take_recipient(&mut self, context: &Context) -> Option<MemberId> {
+        self.copies.retain(|_, (time, _)| context.now - *time < RESEND_INTERVAL);
+        self.request_times.retain(|_, time| context.now - *time < REQUEST_TIMEOUT);
+        if self.copies.values().map(|(_, byte_count)| byte_count).sum::<usize>() >= MAX_RECENT_BYTES {
+            return None;
+        }
+        let (recipient, _) = self.request_times.pop_first()?;
+        let byte_count = postcard::experimental::serialized_size(context.ledger).unwrap_or(0);
+        self.copies.insert(recipient, (context.now, byte_count));
+        Some(recipient)
+    }
+}
