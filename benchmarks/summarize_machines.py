@@ -19,7 +19,7 @@ STALL_FACTOR = 1.5
 
 def print_distribution(name: str, values: list[float]) -> None:
     if values:
-        print(f"{name}: median {statistics.median(values):.2f}, max {max(values):.2f} ({len(values)} values)")
+        print(f"{name}: median {statistics.median(values):.3f}, max {max(values):.3f} ({len(values)} values)")
 
 
 def collect_first_times(events: list[Event], name: str, field: str) -> dict[int, float]:
@@ -38,6 +38,7 @@ def print_timing(events: list[Event]) -> None:
     intervals = {step: (earlier, later - earlier) for (_, earlier), (step, later) in pairwise(saves.items())}
     durations = [seconds for _, seconds in intervals.values()]
     print_distribution("save interval, s", durations)
+    print_distribution("step 1, s", durations[:1])
     for step, (time, seconds) in intervals.items():
         if seconds > STALL_FACTOR * statistics.median(durations):
             print(f"  step {step}: {seconds:.1f} s, from {time:.1f} to {time + seconds:.1f}")
@@ -49,6 +50,11 @@ def print_timing(events: list[Event]) -> None:
     folds = [event["position"] for event in events if event["event"] == "saved" and event["is_rotation"]]
     fold_delays = {fold["epoch"]: epoch_saves[fold["epoch"]] - saves[fold["step"]] for fold in folds}
     print_distribution("rotation saved after its step, s", list(fold_delays.values()))
+    # A fold delays the step after it. Step 1 has costs of its own.
+    fold_steps = {fold["step"] for fold in folds}
+    for name, follows_fold in (("after a rotation", True), ("after no rotation", False)):
+        steps = [step for step in intervals if step > 1 and (step - 1 in fold_steps) == follows_fold]
+        print_distribution(f"save interval {name}, s", [intervals[step][1] for step in steps])
     print("rejections:", Counter(event["reason"] for event in events if event["event"] == "rejected").most_common(5))
 
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Starts or restarts this machine's share of NODE_COUNT nodes at once, each with a status sampler and its own emulated
+# Starts or restarts this machine's share of TOTAL_NODES at once, each with a status sampler and its own emulated
 # link of 100 Mbit/s and 80 ms. Node N runs on machine N % MACHINE_COUNT, at port FIRST_PORT + N / MACHINE_COUNT.
 set -euo pipefail
 if (($# < 8)); then
-  echo "usage: $0 RUN_DIRECTORY NODE_COUNT MACHINE_INDEX MACHINE_COUNT IP FIRST_PORT DATA_ROOT HISTORY_ROOT" \
+  echo "usage: $0 RUN_DIRECTORY TOTAL_NODES MACHINE_INDEX MACHINE_COUNT IP FIRST_PORT DATA_ROOT HISTORY_ROOT" \
     "[NODE_OPTION...]" >&2
   exit 2
 fi
