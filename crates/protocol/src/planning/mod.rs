@@ -3,10 +3,14 @@
 //! The planner builds a few candidate plans, predicts the step time of each, and prefers the simplest one that is
 //! nearly the best. `journal/planning.md` compares them.
 
+mod balancing;
+mod candidate;
 mod cost_model;
 mod link_survey;
+mod measurements;
 mod routes;
 mod shards;
+mod simulation;
 mod speed_estimate;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,26 +18,36 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 
-use self::cost_model::{Assignment, CostModel};
+use self::candidate::Candidate;
+use self::cost_model::CostModel;
 pub(crate) use self::link_survey::LinkSurvey;
+use self::measurements::MeasurementHistory;
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use crate::config::Routing;
 use crate::control::Performance;
-use crate::ledger::{Ledger, MemberId, Plan, Share, StagePlan};
+use crate::ledger::{Ledger, MemberId, Plan, StagePlan};
 
 /// When many replicas return at once, the plan waits this long for the rest of them.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 /// How often a plan that still covers the available replicas is compared with new measurements.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// A large run is reviewed less often, so that planning takes a constant fraction of the coordinator's time.
+const REVIEW_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
 /// A plan replaces a simpler or an existing one only if its predicted step time is below this fraction of theirs.
 /// Measurements are noisy, and every change of routes costs handshakes.
 const REQUIRED_IMPROVEMENT: f64 = 0.95;
+/// Every plan is sent to every node, so one that is younger than this needs `URGENT_IMPROVEMENT` to be replaced.
+const MIN_PLAN_AGE: Duration = Duration::from_secs(10);
+const URGENT_IMPROVEMENT: f64 = 0.85;
 
 #[derive(Default)]
 pub(crate) struct Planner {
     /// Since when the running step has needed a new plan.
     deficit_time: Option<Instant>,
     review_time: Option<Instant>,
+    /// When a review or a change of the replicas last produced a plan.
+    plan_time: Option<Instant>,
+    history: MeasurementHistory,
 }
 
 impl Planner {
@@ -54,6 +68,7 @@ impl Planner {
             self.deficit_time = None;
             return None;
         }
+        self.history.record_step(ledger.get_saved_step(), performances);
         let routing = ledger.get_config().training.routing;
         let is_depleted = |plan: &Plan| {
             stage_indices().any(|index| {
@@ -65,8 +80,8 @@ impl Planner {
             let is_everyone_back = stage_indices().all(|index| get_available(index) == ledger.replicas[index]);
             let is_settled = now - *self.deficit_time.get_or_insert(now) >= SETTLING_TIME;
             return (is_everyone_back || is_settled).then(|| {
-                let model = CostModel::new(ledger, performances);
-                build_plan(&model, &choose_assignment(&model, routing, rng), ledger.get_saved_step() + 1)
+                let model = self.history.build_cost_model(ledger, performances);
+                choose_candidate(&model, routing, rng).build_plan(&model, ledger.get_saved_step() + 1)
             });
         }
         self.deficit_time = None;
@@ -75,20 +90,22 @@ impl Planner {
             let stage = &newest.stages[index];
             stage.shares.iter().any(|share| !share.is_active) || get_active_members(stage) != get_available(index)
         });
+        let replica_count = ledger.replicas.iter().map(BTreeSet::len).sum::<usize>() as u32;
+        let review_interval = MIN_REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_REPLICA * replica_count);
         let is_review_due =
-            routing == Routing::Measured && self.review_time.is_none_or(|time| now - time >= REVIEW_INTERVAL);
+            routing == Routing::Measured && self.review_time.is_none_or(|time| now - time >= review_interval);
         if !is_outdated && !is_review_due {
             return None;
         }
         self.review_time = Some(now);
-        let model = CostModel::new(ledger, performances);
-        let assignment = choose_assignment(&model, routing, rng);
-        let is_faster = || {
-            let current = model.read_assignment(newest);
-            model.predict_step_seconds(&assignment) < REQUIRED_IMPROVEMENT * model.predict_step_seconds(&current)
-        };
-        let has_stale_shards = || shards::has_slow_owner(&model, newest);
-        (is_outdated || is_faster() || has_stale_shards()).then(|| build_plan(&model, &assignment, first_step))
+        let model = self.history.build_cost_model(ledger, performances);
+        let candidate = choose_candidate(&model, routing, rng);
+        let is_young = self.plan_time.is_some_and(|time| now - time < MIN_PLAN_AGE);
+        if !is_outdated && !should_replace_plan(&model, &Candidate::from_plan(&model, newest), &candidate, is_young) {
+            return None;
+        }
+        self.plan_time = Some(now);
+        Some(candidate.build_plan(&model, first_step))
     }
 }
 
@@ -96,18 +113,19 @@ fn get_active_members(stage: &StagePlan) -> BTreeSet<MemberId> {
     stage.get_active_shares().map(|share| share.member_id).collect()
 }
 
-fn choose_assignment(model: &CostModel, routing: Routing, rng: &mut impl Rng) -> Assignment {
+fn choose_candidate(model: &CostModel, routing: Routing, rng: &mut impl Rng) -> Candidate {
     if routing == Routing::Random {
-        return routes::assign_random_routes(model, rng);
+        return Candidate::new(model, routes::assign_random_routes(model, rng));
     }
-    let mut best = routes::assign_ranges(model, |_| 1.0);
-    if !model.has_compute_times {
+    let mut best = Candidate::new(model, routes::assign_equal_ranges(model));
+    if !model.has_compute_times || model.is_uniform() {
         return best;
     }
-    let mut best_seconds = model.predict_step_seconds(&best);
-    let proportional = routes::assign_ranges(model, |replica| 1.0 / replica.get_service_seconds());
-    for candidate in [proportional, routes::assign_fastest_routes(model)] {
-        let seconds = model.predict_step_seconds(&candidate);
+    let mut best_seconds = best.predict_step_seconds(model);
+    let proportional = routes::assign_proportional_ranges(model);
+    for assignment in [proportional, balancing::assign_balanced_routes(model)] {
+        let candidate = Candidate::new(model, assignment);
+        let seconds = candidate.predict_step_seconds(model);
         if seconds < REQUIRED_IMPROVEMENT * best_seconds {
             (best, best_seconds) = (candidate, seconds);
         }
@@ -115,22 +133,20 @@ fn choose_assignment(model: &CostModel, routing: Routing, rng: &mut impl Rng) ->
     best
 }
 
-/// Encodes `assignment` as runs. A replica without work gets an empty share, so that it can take over a failed one's.
-fn build_plan(model: &CostModel, assignment: &Assignment, first_step: u64) -> Plan {
-    let stages = model.stages.iter().zip(assignment).enumerate().map(|(stage_index, (stage, owners))| {
-        let runs = owners.chunk_by(|first, second| first == second).map(|run| (run[0], run.len() as u32));
-        let idle = (0..stage.replicas.len()).filter(|replica_index| !owners.contains(replica_index));
-        let mut shard_weights = shards::choose_shard_weights(model, stage_index, owners);
-        let shares =
-            runs.chain(idle.map(|replica_index| (replica_index, 0))).map(|(replica_index, microbatch_count)| Share {
-                member_id: stage.replicas[replica_index].member_id,
-                microbatch_count,
-                shard_weight: std::mem::take(&mut shard_weights[replica_index]),
-                is_active: true,
-            });
-        StagePlan { revision: 0, shares: shares.collect(), load: model.predict_stage_load(stage_index, owners) }
-    });
-    Plan { first_step, stages: stages.collect() }
+/// A plan that is not young is also replaced to measure an idle replica, and to return to equal ranges.
+fn should_replace_plan(model: &CostModel, current: &Candidate, candidate: &Candidate, is_young: bool) -> bool {
+    if current == candidate {
+        return false;
+    }
+    let ratio = candidate.predict_step_seconds(model) / current.predict_step_seconds(model);
+    if is_young {
+        return ratio < URGENT_IMPROVEMENT;
+    }
+    let equal_ranges = routes::assign_equal_ranges(model);
+    let is_simpler = candidate.assignment == equal_ranges && current.assignment != equal_ranges;
+    ratio < REQUIRED_IMPROVEMENT
+        || (is_simpler && ratio <= 1.0)
+        || candidate.count_idle_unmeasured_replicas(model) < current.count_idle_unmeasured_replicas(model)
 }
 
 #[cfg(test)]

@@ -1,7 +1,6 @@
 //! Chooses which replicas sum and broadcast the parts of a stage's gradient.
 
-use super::cost_model::CostModel;
-use crate::ledger::Plan;
+use super::cost_model::{CostModel, count_microbatches};
 
 /// A replica whose uplink is slower than the stage's best by this factor owns no shard.
 const MAX_OWNER_SLOWDOWN: f64 = 4.0;
@@ -16,39 +15,25 @@ const MAX_WEIGHT: f64 = 8.0;
 /// late stage has slack, so it uses only as many owners as keep the reduction off the critical path.
 pub(super) fn choose_shard_weights(model: &CostModel, stage_index: usize, owners: &[usize]) -> Vec<u16> {
     let stage = &model.stages[stage_index];
-    let replica_count = stage.replicas.len();
-    let fastest_seconds = get_fastest_seconds(model, stage_index);
+    let replica_count = stage.len();
+    let upload_times = stage.iter().map(|replica| replica.reduction_seconds);
+    let fastest_seconds = upload_times.fold(f64::INFINITY, f64::min).max(f64::MIN_POSITIVE);
+    let (slack_seconds, counts) = (model.get_slack_seconds(stage_index), count_microbatches(replica_count, owners));
     let get_weight = |index: usize| {
-        let speed = fastest_seconds / stage.replicas[index].gradient_seconds.max(f64::MIN_POSITIVE);
+        let speed = fastest_seconds / stage[index].reduction_seconds.max(f64::MIN_POSITIVE);
         if speed * MAX_OWNER_SLOWDOWN < 1.0 { 0 } else { (MAX_WEIGHT * speed).round() as u16 }
     };
     // Contributors first: they have to be reachable anyway.
     let mut candidates: Vec<_> = (0..replica_count).collect();
-    candidates.sort_by_key(|index| (std::cmp::Reverse(get_weight(*index).div_ceil(3)), !owners.contains(index)));
+    candidates.sort_by_key(|index| (std::cmp::Reverse(get_weight(*index).div_ceil(3)), counts[*index] == 0));
     let (mut weights, mut total_speed) = (vec![0; replica_count], 0.0);
     for (rank, index) in candidates.into_iter().enumerate() {
         let reduction_seconds = 2.0 * fastest_seconds * replica_count as f64 / total_speed;
-        if rank >= MIN_OWNER_COUNT && reduction_seconds <= SLACK_FRACTION * stage.slack_seconds {
+        if rank >= MIN_OWNER_COUNT && reduction_seconds <= SLACK_FRACTION * slack_seconds {
             break;
         }
         weights[index] = get_weight(index);
         total_speed += f64::from(weights[index]) / MAX_WEIGHT;
     }
     weights
-}
-
-fn get_fastest_seconds(model: &CostModel, stage_index: usize) -> f64 {
-    let replicas = model.stages[stage_index].replicas.iter();
-    replicas.map(|replica| replica.gradient_seconds).fold(f64::INFINITY, f64::min).max(f64::MIN_POSITIVE)
-}
-
-/// Whether `plan` has an owner that the measurements now clearly rule out.
-pub(super) fn has_slow_owner(model: &CostModel, plan: &Plan) -> bool {
-    model.stages.iter().zip(&plan.stages).enumerate().any(|(stage_index, (stage, stage_plan))| {
-        let limit = 1.5 * MAX_OWNER_SLOWDOWN * get_fastest_seconds(model, stage_index);
-        let mut slow_replicas = stage.replicas.iter().filter(|replica| replica.gradient_seconds > limit);
-        slow_replicas.any(|slow| {
-            stage_plan.shares.iter().any(|share| share.member_id == slow.member_id && share.shard_weight > 0)
-        })
-    })
 }

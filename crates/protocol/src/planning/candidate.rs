@@ -1,0 +1,67 @@
+//! A plan in terms of the cost model's replica indices, and its conversion from and to the ledger's form.
+
+use super::cost_model::{Assignment, CostModel, count_microbatches};
+use super::{shards, simulation};
+use crate::ledger::{Plan, Share, StagePlan};
+
+#[derive(PartialEq)]
+pub(super) struct Candidate {
+    pub assignment: Assignment,
+    /// For each stage and replica.
+    shard_weights: Vec<Vec<u16>>,
+}
+
+impl Candidate {
+    pub fn new(model: &CostModel, assignment: Assignment) -> Self {
+        let stages = assignment.iter().enumerate();
+        let weights = stages.map(|(stage_index, owners)| shards::choose_shard_weights(model, stage_index, owners));
+        Self { shard_weights: weights.collect(), assignment }
+    }
+
+    /// The shares of `plan` must be active, and name exactly the replicas of `model`.
+    pub fn from_plan(model: &CostModel, plan: &Plan) -> Self {
+        let stages = model.stages.iter().zip(&plan.stages).map(|(stage, stage_plan)| {
+            let (mut owners, mut weights) = (Vec::new(), vec![0u16; stage.len()]);
+            for share in &stage_plan.shares {
+                let index = stage.binary_search_by_key(&share.member_id, |replica| replica.member_id).unwrap_or(0);
+                owners.extend(std::iter::repeat_n(index, share.microbatch_count as usize));
+                weights[index] = weights[index].saturating_add(share.shard_weight);
+            }
+            (owners, weights)
+        });
+        let (assignment, shard_weights) = stages.unzip();
+        Self { assignment, shard_weights }
+    }
+
+    pub fn predict_step_seconds(&self, model: &CostModel) -> f64 {
+        simulation::predict_step_seconds(model, &self.assignment, &self.shard_weights)
+    }
+
+    /// The replicas that this plan would leave without a measurement.
+    pub fn count_idle_unmeasured_replicas(&self, model: &CostModel) -> usize {
+        let stages = model.stages.iter().zip(&self.assignment);
+        let replicas = stages.flat_map(|(stage, owners)| stage.iter().zip(count_microbatches(stage.len(), owners)));
+        replicas.filter(|(replica, count)| !replica.is_measured && *count == 0).count()
+    }
+
+    /// Encodes the assignment as runs. A replica without work gets an empty share, so that it can take over a failed
+    /// one's.
+    pub fn build_plan(self, model: &CostModel, first_step: u64) -> Plan {
+        let stages = self.assignment.iter().zip(self.shard_weights).enumerate();
+        let stages = stages.map(|(stage_index, (owners, mut shard_weights))| {
+            let stage = &model.stages[stage_index];
+            let counts = count_microbatches(stage.len(), owners);
+            let runs = owners.chunk_by(|first, second| first == second).map(|run| (run[0], run.len() as u32));
+            let idle = (0..stage.len()).filter(|replica_index| counts[*replica_index] == 0);
+            let shares = runs.chain(idle.map(|replica_index| (replica_index, 0)));
+            let shares = shares.map(|(replica_index, microbatch_count)| Share {
+                member_id: stage[replica_index].member_id,
+                microbatch_count,
+                shard_weight: std::mem::take(&mut shard_weights[replica_index]),
+                is_active: true,
+            });
+            StagePlan { revision: 0, shares: shares.collect(), load: model.predict_stage_load(stage_index, owners) }
+        });
+        Plan { first_step, stages: stages.collect() }
+    }
+}
