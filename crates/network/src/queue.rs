@@ -26,6 +26,13 @@ pub(crate) struct Outgoing {
     total_bytes: Arc<AtomicUsize>,
 }
 
+impl Outgoing {
+    /// Returns the size of the other unsent messages of this priority, to all peers.
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.total_bytes.load(Ordering::Relaxed).saturating_sub(self.cost)
+    }
+}
+
 impl Drop for Outgoing {
     fn drop(&mut self) {
         self.total_bytes.fetch_sub(self.cost, Ordering::Relaxed);

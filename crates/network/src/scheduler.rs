@@ -86,6 +86,12 @@ impl Scheduler {
         rate.is_finite().then_some((rate * 8.0) as u64)
     }
 
+    /// Returns the time to send `byte_count` bytes if the link loses packets at random.
+    pub fn get_lossy_send_duration(&self, byte_count: usize) -> Option<Duration> {
+        let rate = self.estimator.as_ref()?.lock().get_lossy_capacity()?.min(self.rate_limit);
+        Duration::try_from_secs_f64(byte_count as f64 / rate).ok()
+    }
+
     /// Waits for the caller's turn and returns how many of `byte_count` bytes it may write.
     pub async fn acquire_bytes(&self, priority: Priority, enqueue_time: Instant, byte_count: usize) -> usize {
         let notify = Arc::new(Notify::new());

@@ -24,7 +24,7 @@ pub struct LinkStatistics {
 /// Totals since [`crate::Network::bind`]. Arrays are indexed by `priority as usize`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Traffic {
-    /// Payload bytes passed to QUIC.
+    /// Payload and parity bytes passed to QUIC.
     pub sent_bytes: [u64; 4],
     /// Payload bytes received.
     pub received_bytes: [u64; 4],

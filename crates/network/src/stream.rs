@@ -1,17 +1,27 @@
-//! Message framing. A stream starts with its priority byte; each message has a little-endian `u32` length prefix.
+//! Writes and reads the messages of one stream, which starts with its priority byte.
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use bytes::Bytes;
 use noq::{ConnectionError, ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 use tokio::time::Instant;
 
-use crate::{Incoming, MAX_MESSAGE_BYTES, Priority, network::Shared, session::Session};
+use crate::{
+    Incoming, MAX_MESSAGE_BYTES, Priority,
+    framing::{FrameReader, FrameWriter},
+    network::Shared,
+    parity::ReassemblyOverflow,
+    queue::Outgoing,
+    session::Session,
+};
 
 /// Messages up to this size bypass the receive budget, so that large transfers cannot block them.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// A peer that stops within a message for this long is disconnected, which releases its share of the budget.
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// Parity would add over a third to smaller messages.
+const MIN_PROTECTED_BYTES: usize = 4 << 10;
+/// The round trips from a packet's loss to its retransmission.
+const RETRANSMISSION_ROUND_TRIPS: f64 = 1.25;
 
 /// The reason why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +42,8 @@ pub(crate) enum StreamError {
     Read(#[from] ReadExactError),
     #[error(transparent)]
     Write(#[from] WriteError),
+    #[error(transparent)]
+    Reassembly(#[from] ReassemblyOverflow),
 }
 
 impl From<ReadError> for StreamError {
@@ -42,7 +54,7 @@ impl From<ReadError> for StreamError {
 
 /// Writes the peer's queued messages of one priority whenever `session` is the peer's current session.
 pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority: Priority) -> Result<(), StreamError> {
-    let mut opened_stream = None;
+    let (mut opened_stream, mut writer) = (None, FrameWriter::default());
     loop {
         let Some(message) = shared.peers.pop_message(session, priority) else {
             session.wait_for_message(priority).await;
@@ -52,8 +64,8 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
             Some(stream) => stream,
             None => opened_stream.insert(open_stream(session, priority).await?),
         };
-        let mut header = Bytes::copy_from_slice(&(message.bytes.len() as u32).to_le_bytes());
-        let mut remaining = message.bytes.clone();
+        let is_next_protected = priority == Priority::Tensor && is_parity_useful(shared, session, &message);
+        let (mut header, mut remaining) = writer.encode_frame(&message.bytes, is_next_protected);
         let mut queue_time = Instant::from_std(message.enqueue_time);
         while !header.is_empty() || !remaining.is_empty() {
             let byte_count = shared.scheduler.acquire_bytes(priority, queue_time, remaining.len()).await;
@@ -66,6 +78,19 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
             }
         }
     }
+}
+
+/// Judges the message after `message`, assuming that it is similar. Behind a long backlog, a retransmission arrives
+/// before the backlog's end does, and parity would only lengthen the backlog.
+fn is_parity_useful(shared: &Shared, session: &Session, message: &Outgoing) -> bool {
+    let is_short = |backlog| {
+        session
+            .connection
+            .get_path_state()
+            .is_some_and(|(round_trip, _)| backlog < round_trip.mul_f64(RETRANSMISSION_ROUND_TRIPS))
+    };
+    message.bytes.len() >= MIN_PROTECTED_BYTES
+        && shared.scheduler.get_lossy_send_duration(message.get_backlog_bytes()).is_some_and(is_short)
 }
 
 async fn open_stream(session: &Session, priority: Priority) -> Result<SendStream, StreamError> {
@@ -85,10 +110,10 @@ pub(crate) async fn read_messages(
     let mut index = [0];
     stream.read_exact(&mut index).await?;
     let priority = *Priority::ALL.get(usize::from(index[0])).ok_or(StreamError::UnknownPriority(index[0]))?;
+    let mut reader = FrameReader::new(stream, index.len());
     loop {
-        let mut header = [0; 4];
-        stream.read_exact(&mut header).await?;
-        let length = u32::from_le_bytes(header) as usize;
+        let header = reader.read_header().await?;
+        let length = header.get_length();
         if length > MAX_MESSAGE_BYTES {
             return Err(StreamError::OversizedMessage(length));
         }
@@ -97,20 +122,11 @@ pub(crate) async fn read_messages(
             reservation =
                 shared.receive_budgets[priority as usize].clone().acquire_many_owned(length as u32).await.ok();
         }
-        let bytes = read_payload(&mut stream, length).await?;
+        let bytes;
+        (bytes, reader) = reader.read_payload(header).await?;
         shared.received_bytes[priority as usize].fetch_add(length as u64, Ordering::Relaxed);
         session.record_use(priority == Priority::Tensor);
         let message = Incoming { peer: session.peer, priority, bytes, _reservation: reservation };
         shared.incoming.send(message).await.map_err(|_| StreamError::ReceiverDropped)?;
     }
-}
-
-async fn read_payload(stream: &mut RecvStream, length: usize) -> Result<Bytes, StreamError> {
-    let mut payload = vec![0; length];
-    let mut offset = 0;
-    while offset < length {
-        let result = tokio::time::timeout(READ_TIMEOUT, stream.read(&mut payload[offset..])).await;
-        offset += result.map_err(|_| StreamError::Timeout)??.ok_or(ReadExactError::FinishedEarly(offset))?;
-    }
-    Ok(payload.into())
 }

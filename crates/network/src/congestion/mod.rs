@@ -6,6 +6,7 @@
 
 mod history;
 mod path;
+mod random_loss;
 mod sampler;
 #[cfg(test)]
 mod tests;

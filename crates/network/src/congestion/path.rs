@@ -149,9 +149,11 @@ impl Controller for PathController {
         self.update_window(now);
     }
 
-    fn on_packet_lost(&mut self, byte_count: u16, _packet_number: u64, now: Instant) {
+    fn on_packet_lost(&mut self, byte_count: u16, packet_number: u64, now: Instant) {
         self.round.lost_bytes += u64::from(byte_count);
-        self.estimator.lock().record_loss(now, self.path_id, byte_count.into());
+        let mut estimator = self.estimator.lock();
+        estimator.record_loss(now, self.path_id, byte_count.into());
+        estimator.random_loss.record_loss(self.path_id, packet_number, byte_count);
     }
 
     /// Loss is evaluated per round, and a queue that sets ECN marks also shows as delay.

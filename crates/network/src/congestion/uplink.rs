@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::{
     history::RateHistory,
+    random_loss::RandomLossDetector,
     sampler::{RateSample, RateSampler, Route},
 };
 
@@ -42,6 +43,7 @@ const LOSS_PRIOR_BYTES: f64 = 64e3;
 pub(crate) struct UplinkEstimator {
     sampler: RateSampler,
     history: RateHistory,
+    pub(super) random_loss: RandomLossDetector,
     /// Routes with a bottleneck beyond the uplink. Their delay and loss say nothing about the uplink.
     slow_routes: Vec<Route>,
     capacity: f64,
@@ -64,6 +66,7 @@ impl UplinkEstimator {
         Self {
             sampler: RateSampler::default(),
             history: RateHistory::default(),
+            random_loss: RandomLossDetector::default(),
             slow_routes: Vec::new(),
             capacity: INITIAL_RATE,
             spare_sample_count: 0,
@@ -78,6 +81,7 @@ impl UplinkEstimator {
     }
 
     pub(super) fn record_sent(&mut self, now: Instant, path_id: u64, byte_count: u64) {
+        self.random_loss.record_sent();
         self.sampler.record_sent(now, path_id, byte_count);
     }
 
@@ -147,6 +151,11 @@ impl UplinkEstimator {
             }
             *allowance = (*allowance - byte_count as f64).max(0.0);
         }
+    }
+
+    /// Returns the capacity in bytes per second if the link loses packets at random.
+    pub fn get_lossy_capacity(&self) -> Option<f64> {
+        self.random_loss.has_random_loss().then_some(self.capacity)
     }
 
     pub fn take_lost_bytes(&mut self) -> u64 {

@@ -53,6 +53,24 @@ async fn delivers_in_order_despite_loss_and_jitter() {
 }
 
 #[tokio::test]
+async fn adds_parity_to_tensors_only_under_random_loss() {
+    for loss_probability in [0.0, 0.01] {
+        let link = LinkConditions { loss_probability, ..build_link() };
+        let (first, mut second) =
+            Node::start_pair(build_emulated_config(1, link), build_emulated_config(2, build_link())).await;
+        for index in 0..100 {
+            first.network.send(second.id, Priority::Tensor, build_payload(index));
+            first.network.send(second.id, Priority::Tensor, build_payload(5 * index + 2));
+            assert!(second.receive_message().await.bytes == build_payload(index), "message {index} differs");
+            assert!(second.receive_message().await.bytes == build_payload(5 * index + 2), "tensor {index} differs");
+        }
+        let sent_bytes = first.network.get_traffic().sent_bytes[Priority::Tensor as usize];
+        let parity_bytes = sent_bytes - second.network.get_traffic().received_bytes[Priority::Tensor as usize];
+        assert_eq!(parity_bytes > 0, loss_probability > 0.0, "parity_bytes = {parity_bytes}");
+    }
+}
+
+#[tokio::test]
 async fn control_overtakes_tensors_for_other_peers() {
     let config = NetworkConfig { upload_limit_bits_per_second: Some(1_000_000), ..build_config(1) };
     let (sender, mut tensor_receiver) = Node::start_pair(config, build_config(2)).await;
@@ -84,7 +102,7 @@ async fn receiver_refuses_malformed_streams() {
         .with_ip_addr(node.network.get_local_addresses()[0].parse().unwrap());
     let hello = [&[1][..], &[7; 32], &[1]].concat();
     let cases: [(&[u8], &[u8], &str); 3] = [
-        (&hello, &[0, 255, 255, 255, 255], "message of 4294967295 bytes exceeds"),
+        (&hello, &[0, 255, 255, 255, 255], "message of 2147483647 bytes exceeds"),
         (&hello, &[9], "unknown priority 9"),
         (&[1], &[0, 0, 0, 0, 0], "malformed hello"),
     ];

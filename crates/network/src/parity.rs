@@ -1,0 +1,197 @@
+//! Forward error correction within a stream, so that a lost packet costs no round trip.
+//!
+//! A block is a parity stripe followed by data. The stripe is the XOR of the data in pieces of `STRIPE_BYTES`. A packet
+//! carries one contiguous range of the stream that is no longer than a stripe, so its loss erases at most one byte at
+//! each stripe offset. QUIC still retransmits the packet; the receiver just does not wait for it.
+
+use std::{collections::VecDeque, ops::Range};
+
+use bytes::{Buf, BytesMut};
+
+/// The stream data of a packet in a 1,500-byte frame is shorter than this.
+pub(crate) const STRIPE_BYTES: usize = 1456;
+/// The data of one block. Parity adds 4.4% to a full block, and 0.2% loss hits one block in 900 twice.
+pub(crate) const MAX_BLOCK_DATA_BYTES: usize = 32 << 10;
+/// Reading out of order extends QUIC's window past a gap, so these limits replace it.
+const MAX_BUFFERED_BYTES: u64 = 32 << 20;
+const MAX_GAP_COUNT: usize = 8192;
+
+fn compute_parity(bytes: &[u8]) -> [u8; STRIPE_BYTES] {
+    let mut parity = [0; STRIPE_BYTES];
+    for stripe in bytes.chunks(STRIPE_BYTES) {
+        parity.iter_mut().zip(stripe).for_each(|(sum, byte)| *sum ^= byte);
+    }
+    parity
+}
+
+pub(crate) fn encode_blocks(data: &[u8]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(data.len() + STRIPE_BYTES * data.len().div_ceil(MAX_BLOCK_DATA_BYTES));
+    for block in data.chunks(MAX_BLOCK_DATA_BYTES) {
+        output.extend_from_slice(&compute_parity(block));
+        output.extend_from_slice(block);
+    }
+    output
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("data at stream offset {0} exceeds the limit of {MAX_BUFFERED_BYTES} unread bytes or {MAX_GAP_COUNT} gaps")]
+pub(crate) struct ReassemblyOverflow(u64);
+
+/// The unread part of a stream whose chunks arrive in any order.
+pub(crate) struct Reassembler {
+    /// The stream offset of `buffer`.
+    start_offset: u64,
+    /// Gaps hold zeros.
+    buffer: BytesMut,
+    /// The stream ranges that have not arrived, in order. The last one is the unbounded rest of the stream.
+    gaps: VecDeque<Range<u64>>,
+}
+
+impl Reassembler {
+    pub fn new(start_offset: u64) -> Self {
+        Self { start_offset, buffer: BytesMut::new(), gaps: std::iter::once(start_offset..u64::MAX).collect() }
+    }
+
+    /// Ignores the part of a chunk that was already read or repaired.
+    pub fn insert_chunk(&mut self, offset: u64, bytes: &[u8]) -> Result<(), ReassemblyOverflow> {
+        let range = offset.max(self.start_offset)..offset + bytes.len() as u64;
+        if range.is_empty() {
+            return Ok(());
+        }
+        if range.end - self.start_offset > MAX_BUFFERED_BYTES || self.gaps.len() > MAX_GAP_COUNT {
+            return Err(ReassemblyOverflow(range.end));
+        }
+        let [start, end] = [range.start, range.end].map(|offset| (offset - self.start_offset) as usize);
+        self.buffer.resize(self.buffer.len().max(end), 0);
+        self.buffer[start..end].copy_from_slice(&bytes[(range.start - offset) as usize..]);
+        self.remove_gaps(range);
+        Ok(())
+    }
+
+    fn remove_gaps(&mut self, range: Range<u64>) {
+        let mut index = self.gaps.partition_point(|gap| gap.end <= range.start);
+        while let Some(gap) = self.gaps.get(index).filter(|gap| gap.start < range.end).cloned() {
+            self.gaps.remove(index);
+            for rest in [gap.start..range.start, range.end..gap.end].into_iter().filter(|rest| !rest.is_empty()) {
+                self.gaps.insert(index, rest);
+                index += 1;
+            }
+        }
+    }
+
+    /// The missing parts of `range`. Both are relative to the first unread byte.
+    fn list_gaps(&self, range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        let [start, end] = [range.start, range.end].map(|index| self.start_offset + index as u64);
+        let gaps = self.gaps.iter().skip_while(move |gap| gap.end <= start).take_while(move |gap| gap.start < end);
+        let to_index = move |offset: u64| (offset.clamp(start, end) - self.start_offset) as usize;
+        gaps.map(move |gap| to_index(gap.start)..to_index(gap.end))
+    }
+
+    /// Returns the non-empty `range` of the unread bytes, if all of it has arrived.
+    pub fn peek_bytes(&self, range: Range<usize>) -> Option<&[u8]> {
+        self.list_gaps(range.clone()).next().is_none().then(|| &self.buffer[range])
+    }
+
+    /// Discards `byte_count` bytes, whether or not they have arrived.
+    pub fn skip_bytes(&mut self, byte_count: usize) {
+        self.remove_gaps(self.start_offset..self.start_offset + byte_count as u64);
+        self.buffer.advance(byte_count.min(self.buffer.len()));
+        self.start_offset += byte_count as u64;
+    }
+
+    /// Moves the bytes before the first gap to `output`, as far as they fit, and returns their number.
+    pub fn read_prefix(&mut self, output: &mut [u8]) -> usize {
+        let byte_count = self.list_gaps(0..output.len()).next().map_or(output.len(), |gap| gap.start);
+        output[..byte_count].copy_from_slice(&self.buffer[..byte_count]);
+        self.skip_bytes(byte_count);
+        byte_count
+    }
+
+    /// Moves the data of the next block to `output`, which has its length. Returns `false` if too much is missing.
+    pub fn read_block(&mut self, output: &mut [u8]) -> bool {
+        let block_length = STRIPE_BYTES + output.len();
+        let gaps: Vec<_> = self.list_gaps(0..block_length).collect();
+        if let Some((first, last)) = gaps.first().zip(gaps.last()) {
+            if last.end - first.start > STRIPE_BYTES {
+                return false;
+            }
+            self.buffer.resize(self.buffer.len().max(block_length), 0);
+            let missing_bytes = compute_parity(&self.buffer[..block_length]);
+            gaps.into_iter().flatten().for_each(|index| self.buffer[index] = missing_bytes[index % STRIPE_BYTES]);
+        }
+        output.copy_from_slice(&self.buffer[STRIPE_BYTES..block_length]);
+        self.skip_bytes(block_length);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+    use super::*;
+
+    fn create_stream(byte_count: usize) -> (Vec<u8>, Vec<u8>) {
+        let mut data = vec![0; byte_count];
+        StdRng::seed_from_u64(0).fill(&mut data[..]);
+        let stream = encode_blocks(&data);
+        (data, stream)
+    }
+
+    /// Reads as many blocks as possible into `output`, starting at `read_count`, and returns the new count.
+    fn read_blocks(reassembler: &mut Reassembler, output: &mut [u8], read_count: usize) -> usize {
+        let blocks = output[read_count..].chunks_mut(MAX_BLOCK_DATA_BYTES);
+        read_count + blocks.map_while(|block| reassembler.read_block(block).then_some(block.len())).sum::<usize>()
+    }
+
+    #[test]
+    fn repairs_one_lost_packet_at_any_offset() {
+        for byte_count in [1, STRIPE_BYTES, 17_000, MAX_BLOCK_DATA_BYTES + 1] {
+            let (data, stream) = create_stream(byte_count);
+            for start in (0..stream.len()).step_by(97) {
+                let end = stream.len().min(start + STRIPE_BYTES);
+                let (mut reassembler, mut output) = (Reassembler::new(5), vec![0; byte_count]);
+                reassembler.insert_chunk(5 + end as u64, &stream[end..]).unwrap();
+                reassembler.insert_chunk(5, &stream[..start]).unwrap();
+                assert_eq!(read_blocks(&mut reassembler, &mut output, 0), byte_count, "start = {start}");
+                assert!(output == data, "byte_count = {byte_count}, start = {start}");
+            }
+        }
+    }
+
+    #[test]
+    fn waits_for_a_gap_that_is_longer_than_a_stripe() {
+        let (data, stream) = create_stream(17_000);
+        let (mut reassembler, mut output) = (Reassembler::new(0), vec![0; data.len()]);
+        reassembler.insert_chunk(0, &stream[..3000]).unwrap();
+        reassembler.insert_chunk(3001 + STRIPE_BYTES as u64, &stream[3001 + STRIPE_BYTES..]).unwrap();
+        assert!(!reassembler.read_block(&mut output));
+        reassembler.insert_chunk(3000, &stream[3000..3001]).unwrap();
+        assert!(reassembler.read_block(&mut output) && output == data);
+    }
+
+    #[test]
+    fn reassembles_shuffled_and_late_chunks() {
+        let (data, stream) = create_stream(200_000);
+        for seed in 0..50 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let chunk_size = random.random_range(100..3000);
+            let mut chunks: Vec<_> = (0..).step_by(chunk_size).zip(stream.chunks(chunk_size)).collect();
+            chunks.chunks_mut(random.random_range(1..100)).for_each(|window| window.shuffle(random));
+            let (mut reassembler, mut output, mut read_count) = (Reassembler::new(0), vec![0; data.len()], 0);
+            for (offset, bytes) in chunks {
+                reassembler.insert_chunk(offset, bytes).unwrap();
+                read_count = read_blocks(&mut reassembler, &mut output, read_count);
+            }
+            assert!(output == data && reassembler.buffer.is_empty() && reassembler.gaps.len() == 1, "seed = {seed}");
+        }
+    }
+
+    #[test]
+    fn refuses_distant_data_and_too_many_gaps() {
+        assert!(Reassembler::new(0).insert_chunk(MAX_BUFFERED_BYTES, &[0]).is_err());
+        let mut reassembler = Reassembler::new(0);
+        let accepted = (1..).take_while(|index| reassembler.insert_chunk(2 * index, &[0]).is_ok());
+        assert_eq!(accepted.count(), MAX_GAP_COUNT);
+    }
+}
