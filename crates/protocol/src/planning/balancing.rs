@@ -206,15 +206,6 @@ impl<'a> Search<'a> {
     }
 }
 
-/// Routes one of the earliest groups through each unmeasured replica without work, so that it is measured.
-fn add_probes(model: &CostModel, groups: &mut [Group]) {
-    for (stage_index, stage) in model.stages.iter().enumerate() {
-        let is_idle = |replica_index: &usize| groups.iter().all(|group| group.route[stage_index] != *replica_index);
-        let unmeasured: Vec<_> = (0..stage.len()).filter(|index| !stage[*index].is_measured).filter(is_idle).collect();
-        groups.iter_mut().zip(unmeasured).for_each(|(group, replica_index)| group.route[stage_index] = replica_index);
-    }
-}
-
 /// Routes stay in a region while it has capacity, and a slow replica gets little work or none.
 pub(super) fn assign_balanced_routes(model: &CostModel) -> Assignment {
     let mut search = Search::new(model);
@@ -236,8 +227,7 @@ pub(super) fn assign_balanced_routes(model: &CostModel) -> Assignment {
             search.insert_group(group);
         }
     }
-    let mut groups = search.order_groups(groups);
-    add_probes(model, &mut groups);
+    let groups = search.order_groups(groups);
     let get_owners = |stage_index: usize| {
         groups.iter().flat_map(|group| std::iter::repeat_n(group.route[stage_index], group.microbatch_count)).collect()
     };

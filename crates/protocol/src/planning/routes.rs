@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::cost_model::{Assignment, CostModel, ReplicaCost};
+use super::cost_model::{Assignment, CostModel, ReplicaCost, count_microbatches};
 
 /// Bounds the search and the size of a plan. Microbatches of one group share a route.
 const MAX_GROUP_COUNT: usize = 128;
@@ -11,6 +11,8 @@ const MAX_GROUP_COUNT: usize = 128;
 const MAX_ROUND_COUNT: usize = 4;
 /// Shorter ranges would be dominated by rounding.
 const MIN_RANGE_LENGTH: usize = 16;
+/// Enough for a compute time. The replica's gradient then measures its uplink.
+const PROBE_MICROBATCH_COUNT: usize = 4;
 
 pub(super) fn get_group_size(model: &CostModel) -> usize {
     model.microbatch_count.div_ceil(MAX_GROUP_COUNT)
@@ -53,4 +55,14 @@ pub(super) fn assign_random_routes(model: &CostModel, rng: &mut impl Rng) -> Ass
         (0..model.microbatch_count).map(|microbatch_index| groups[microbatch_index / group_size]).collect()
     });
     stages.collect()
+}
+
+/// Gives some of the earliest microbatches to each unmeasured replica without work, so that it is measured.
+pub(super) fn add_probes(model: &CostModel, mut assignment: Assignment) -> Assignment {
+    for (stage, owners) in model.stages.iter().zip(&mut assignment) {
+        let counts = count_microbatches(stage.len(), owners);
+        let unmeasured = (0..stage.len()).filter(|index| !stage[*index].is_measured && counts[*index] == 0);
+        owners.chunks_mut(PROBE_MICROBATCH_COUNT).zip(unmeasured).for_each(|(probe, index)| probe.fill(index));
+    }
+    assignment
 }

@@ -115,7 +115,7 @@ fn give_a_very_slow_replica_no_work_and_no_shard() {
 }
 
 #[test]
-fn probe_an_unmeasured_replica_with_one_early_group() {
+fn probe_an_unmeasured_replica_with_the_earliest_microbatches() {
     let mut model = create_model([8, 4, 512], |index| (None, if index == 2 { 1.0 } else { 100.0 }, 1.0));
     let current = choose_routes(&model, Routing::Measured);
     model.stages[5][2].is_measured = false;
