@@ -23,6 +23,9 @@ const ATTEMPT_TIMEOUTS: [Duration; 5] = [
     Duration::from_secs(1),
     Duration::from_secs(5),
 ];
+/// The same for a peer that has never been connected, which may be a contact that thousands of nodes are dialing.
+/// Each new attempt would discard the work that it has put into the previous one.
+const FIRST_CONTACT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(8)];
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a connection is established or refused. It limits the rate of dials to a peer that closes them.
 const REDIAL_DELAY: Duration = Duration::from_millis(500);
@@ -57,8 +60,9 @@ impl Drop for DialGuard<'_> {
 }
 
 /// Dials `id` for as long as the peer table needs a connection to it.
-pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId) {
-    for timeout in ATTEMPT_TIMEOUTS.into_iter().cycle() {
+pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId, has_connected: bool) {
+    let timeouts: &[Duration] = if has_connected { &ATTEMPT_TIMEOUTS } else { &FIRST_CONTACT_TIMEOUTS };
+    for &timeout in timeouts.iter().cycle() {
         let Some(addresses) = shared.peers.begin_dial(id) else { return };
         let start_time = Instant::now();
         let wait_for_address_change = async {

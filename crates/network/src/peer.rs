@@ -40,6 +40,7 @@ struct Peer {
     sessions: Vec<Arc<Session>>,
     last_request_time: Option<Instant>,
     is_dialing: bool,
+    has_connected: bool,
     /// The connection was requested ahead of its first message or is not the first, so it is not transient.
     is_retained: bool,
     unreachable_since: Option<Instant>,
@@ -56,7 +57,7 @@ impl Peer {
     fn start_dialing(&mut self, shared: &Arc<Shared>, id: PeerId) {
         if !self.is_dialing && self.needs_connection() {
             self.is_dialing = true;
-            shared.spawn_task(dialer::dial_peer(shared.clone(), id));
+            shared.spawn_task(dialer::dial_peer(shared.clone(), id, self.has_connected));
         }
     }
 
@@ -213,6 +214,7 @@ impl PeerTable {
             evicted.inspect(|session| session.close("too many connections from one peer"));
         }
         session.record_use(peer.is_retained);
+        peer.has_connected = true;
         peer.sessions.push(session.clone());
         if peer.sessions.len() == 1 {
             peer.select_session(0);

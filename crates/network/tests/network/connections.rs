@@ -1,8 +1,8 @@
 //! Restarts, pauses, partitions and incompatible peers.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use shapeshift_network::{Incompatibility, LinkConditions, NetworkConfig, Priority};
+use shapeshift_network::{Incompatibility, LinkConditions, Network, NetworkConfig, Priority};
 
 use crate::support::*;
 
@@ -16,6 +16,25 @@ async fn replies_use_the_inbound_connection() {
     client.deliver_text(&mut server, "request").await;
     server.deliver_text(&mut client, "reply").await;
     assert_eq!(server.network.get_traffic().connection_count, 1);
+}
+
+#[tokio::test]
+async fn surge_of_dials_beyond_the_handshake_window_connects_each_peer_once() {
+    const CLIENT_COUNT: usize = 200;
+    let mut server = Node::start(build_config(0)).await;
+    let mut clients = Vec::new();
+    for key in 1..=CLIENT_COUNT as u8 {
+        clients.push(Network::bind(build_config(key)).await.unwrap());
+    }
+    for (client, _) in &clients {
+        client.set_peer_addresses(server.id, server.network.get_local_addresses());
+        client.send(server.id, Priority::Control, "request".into());
+    }
+    let mut senders = BTreeSet::new();
+    while senders.len() < CLIENT_COUNT {
+        assert!(senders.insert(server.receive_message().await.peer));
+    }
+    wait_until(|| server.network.get_traffic().connection_count == CLIENT_COUNT).await;
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ const INVITATION_FILE_NAME: &str = "invitation.log";
 /// The first timeout of a request to a contact. It covers a handshake, because the next contact costs another one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1500);
 /// A voter announces the assignment unasked, so polling only replaces lost messages and failed voters.
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(6);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(12);
 /// A source that is itself still joining does not answer, so the ledger request is repeated sooner.
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// After this many unanswered ledger requests the applicant asks the voter.

@@ -48,7 +48,7 @@ fn applicants_back_off_and_spread_their_retries_while_no_voter_answers() {
     }
     assert_eq!(request_counts[0], applicant_count);
     assert!(request_counts[1..].iter().all(|count| *count < applicant_count / 2), "{request_counts:?}");
-    assert!(request_counts.iter().sum::<usize>() <= 12 * applicant_count, "{request_counts:?}");
+    assert!(request_counts.iter().sum::<usize>() <= 8 * applicant_count, "{request_counts:?}");
 
     cluster.interceptor = Box::new(|_, _, _| true);
     cluster.wait_for_steps(1);
