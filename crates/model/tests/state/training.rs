@@ -17,7 +17,7 @@ fn follow_same_curve_with_rotation() {
         for losses in [&expected, &actual] {
             assert!(losses[29] < 0.5 * losses[0], "loss falls from {} only to {}, {config:?}", losses[0], losses[29]);
         }
-        // A narrow boundary amplifies rounding differences to 8% over 30 steps; the next test bounds three steps.
+        // A narrow boundary amplifies the momentum's rounding to a few percent; the next two tests cover it.
         if config.boundary_width.is_some() {
             continue;
         }
@@ -25,6 +25,22 @@ fn follow_same_curve_with_rotation() {
         for (step, (actual, expected)) in actual.iter().zip(expected).enumerate() {
             assert!((actual / expected - 1.0).abs() < 0.005, "step {step}: {actual} against {expected}, {config:?}");
         }
+    }
+}
+
+#[test]
+fn follow_same_curve_with_narrow_boundary_without_bf16() {
+    let config = ModelConfig { training_precision: TrainingPrecision::F32, ..list_configs()[2].clone() };
+    // The momentum is stored in bf16, so it must have no effect.
+    let optimizer = OptimizerConfig { muon_momentum: 0.0, adam_beta1: 0.0, ..OptimizerConfig::default() };
+    let mut trainers = [0, 2].map(|rotation_step_count| {
+        let emulation = ClusterEmulation { rotation_step_count, ..ClusterEmulation::default() };
+        ReferenceTrainer::new(&config, &optimizer, 7, 30).unwrap().with_emulation(emulation).unwrap()
+    });
+    for step in 0..30 {
+        let (inputs, targets) = create_batch(step, 72);
+        let [expected, actual] = trainers.each_mut().map(|trainer| trainer.train_step(&inputs, &targets).unwrap());
+        assert!((actual / expected - 1.0).abs() < 0.001, "step {step}: {actual} against {expected}");
     }
 }
 
