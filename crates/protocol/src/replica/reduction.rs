@@ -15,6 +15,7 @@ use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use shapeshift_model::{GradientCodec, Layout, StageState};
 
+use super::chunk_compression::{compress_part, decompress_part};
 use super::pipeline::SharedSum;
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{GradientPart, StepBody};
@@ -86,6 +87,8 @@ pub(super) struct Reduction {
     /// The end block of each matrix for whose update no job has been submitted. Empty with a single stripe.
     matrix_ends: Vec<usize>,
     update: Option<Arc<StreamedUpdate>>,
+    /// Turns encoded blocks into the bytes that are sent.
+    compress: fn(Vec<u8>) -> Bytes,
     /// Whether this node has sent or received a part, so that the missing ones are due.
     has_started: bool,
     has_contributed: bool,
@@ -123,7 +126,10 @@ impl Reduction {
             own_contribution: None,
             sum: None,
         });
+        // Entropy coding saves 9% at 8 bits, which is worth its CPU time only where bytes bind (`journal/codecs.md`).
+        let is_compressed = stripes.len() > 1 && config.codec.reduction_bits <= 8;
         Self {
+            compress: if is_compressed { compress_part } else { Bytes::from },
             revision: plan.revision,
             codec,
             contributors: scope.routes.get_owners(context.stage_index).iter().copied().collect(),
@@ -150,14 +156,16 @@ impl Reduction {
         for stripe in &self.stripes {
             let (codec, revision, sum, first_shard_index) =
                 (self.codec.clone(), self.revision, sum.clone(), stripe.start);
-            let ranges: Vec<_> = self.shards[stripe.clone()].iter().map(|shard| shard.blocks.clone()).collect();
+            let select_compression = |owner| if owner == context.member_id { Bytes::from } else { self.compress };
+            let shards = self.shards[stripe.clone()].iter();
+            let shards: Vec<_> = shards.map(|shard| (shard.blocks.clone(), select_compression(shard.owner))).collect();
             scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || {
                 let mut sum = sum.lock().unwrap_or_else(PoisonError::into_inner);
                 let sum = sum.as_mut().expect("a contributor has summed at least one microbatch");
-                let encode_shard = |blocks: Range<usize>| {
-                    codec.encode(sum.complete_values(codec.get_value_indices(blocks.clone())), blocks).into()
-                };
-                let parts = ranges.into_iter().map(encode_shard).collect();
+                let parts = shards.into_iter().map(|(blocks, compress)| {
+                    compress(codec.encode(sum.complete_values(codec.get_value_indices(blocks.clone())), blocks))
+                });
+                let parts = parts.collect();
                 StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { first_shard_index, parts, loss })
             });
         }
@@ -200,20 +208,18 @@ impl Reduction {
         }
     }
 
-    /// Whether `part` fits a shard of this reduction. A part of another revision is merely obsolete.
-    fn check_part(&self, context: &mut Context, sender: MemberId, part: &GradientPart) -> bool {
-        let Some(shard) = self.shards.get(part.shard_index).filter(|_| part.revision == self.revision) else {
-            return false;
-        };
+    /// Returns `part`, decompressed, if it fits a shard of this reduction. One of another revision is merely obsolete.
+    fn check_part(&self, context: &mut Context, sender: MemberId, part: GradientPart) -> Option<GradientPart> {
+        let shard = self.shards.get(part.shard_index).filter(|_| part.revision == self.revision)?;
         let (expected, received, loss) = (self.codec.get_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss);
-        let is_valid = expected == received && loss.is_finite();
-        if !is_valid {
+        let Some(bytes) = decompress_part(part.bytes, expected).filter(|_| loss.is_finite()) else {
             context.report_invalid_tensor(
                 sender,
                 format_args!("a gradient part has loss {loss} and {received} of {expected} bytes"),
             );
-        }
-        is_valid
+            return None;
+        };
+        Some(GradientPart { bytes, ..part })
     }
 
     pub fn receive_contribution(
@@ -223,9 +229,9 @@ impl Reduction {
         sender: MemberId,
         part: GradientPart,
     ) {
-        if !self.check_part(context, sender, &part) || !self.contributors.contains(&sender) {
+        let Some(part) = self.check_part(context, sender, part).filter(|_| self.contributors.contains(&sender)) else {
             return;
-        }
+        };
         let shard_index = part.shard_index;
         let shard = &mut self.shards[shard_index];
         if shard.owner == context.member_id && !shard.is_reducing {
@@ -247,13 +253,14 @@ impl Reduction {
             return;
         }
         shard.is_reducing = true;
-        let (codec, revision) = (self.codec.clone(), self.revision);
+        let (codec, revision, compress) = (self.codec.clone(), self.revision, self.compress);
         let (blocks, parts) = (shard.blocks.clone(), shard.contributions.clone());
         let limits = context.ledger.get_config().containment.clone();
         scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, move || {
             let contributions: Vec<_> = parts.values().map(|part| &part.bytes[..]).collect();
             let result = codec.reduce(&contributions, blocks.clone()).map_err(|error| error.to_string());
-            let result = result.and_then(|sum| check_norm(&codec, &limits, &sum, blocks.clone()).map(|()| sum.into()));
+            let result =
+                result.and_then(|sum| check_norm(&codec, &limits, &sum, blocks.clone()).map(|()| compress(sum)));
             let result = result.map_err(|error| {
                 let get_norm =
                     |part: &GradientPart| codec.compute_norm(&part.bytes, blocks.clone()).unwrap_or(f64::INFINITY);
@@ -266,9 +273,8 @@ impl Reduction {
     }
 
     pub fn receive_sum(&mut self, context: &mut Context, sender: MemberId, part: GradientPart) {
-        if !self.check_part(context, sender, &part) || self.shards[part.shard_index].owner != sender {
-            return;
-        }
+        let is_from_owner = |part: &GradientPart| self.shards[part.shard_index].owner == sender;
+        let Some(part) = self.check_part(context, sender, part).filter(is_from_owner) else { return };
         let shard = &mut self.shards[part.shard_index];
         match check_norm(&self.codec, &context.ledger.get_config().containment, &part.bytes, shard.blocks.clone()) {
             Ok(()) => (shard.sum, self.has_started) = (Some((part, context.now)), true),

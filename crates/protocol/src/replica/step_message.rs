@@ -39,6 +39,7 @@ pub struct GradientPart {
     pub shard_index: usize,
     /// The summed loss of the microbatches in this part; zero before the last stage.
     pub loss: f64,
+    /// The shard's encoded blocks, or a shorter Zstandard frame of them.
     pub bytes: Bytes,
 }
 

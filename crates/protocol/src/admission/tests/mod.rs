@@ -9,4 +9,5 @@ mod ledger_driver;
 mod lying;
 mod relaying;
 mod run;
+mod striping;
 mod surge;
