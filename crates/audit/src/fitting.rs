@@ -207,11 +207,11 @@ impl<'a> GapFitter<'a> {
                 let input = if index == 0 { StageInput::Tokens(tokens) } else { StageInput::Activations(&values) };
                 if weights.is_last_stage() {
                     let (_, input_gradient, tape) = weights.compute_loss(input, next_tokens, token_weight)?;
-                    gradient = input_gradient;
+                    gradient = input_gradient.to_vec();
                     weight_tapes.push((index, tape));
                 } else {
                     let (output, tape) = weights.forward(input)?;
-                    values = output;
+                    values = output.to_vec();
                     let error_gradient = observations.get(&(index + 1)).map(|targets| {
                         compute_error_gradient(&values, targets, activation_weight * token_weight * tokens.len() as f32)
                     });
@@ -224,7 +224,7 @@ impl<'a> GapFitter<'a> {
                     gradient.iter_mut().zip(error_gradient).for_each(|(sum, value)| *sum += value);
                 }
                 let (input_gradient, tape) = copy[index].get_weights().backward(tape, &gradient)?;
-                gradient = input_gradient;
+                gradient = input_gradient.to_vec();
                 weight_tapes.push((index, tape));
             }
         }

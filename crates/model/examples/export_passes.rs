@@ -26,7 +26,7 @@ fn run_training_pass(
     let (mut activations, mut tapes) = (Vec::new(), Vec::new());
     for weights in earlier_stages {
         let (output, tape) = weights.forward(select_input(weights, tokens, &activations))?;
-        activations = output;
+        activations = output.to_vec();
         tapes.push(tape);
     }
     let input = select_input(last_stage, tokens, &activations);

@@ -18,7 +18,7 @@ mod transform;
 mod update;
 mod weights;
 
-pub use codec::{CodecConfig, GradientCodec, decode_rows, encode_rows, get_encoded_byte_count};
+pub use codec::{CodecConfig, GradientCodec, decode_rows, decode_rows_with, encode_rows, get_encoded_byte_count};
 pub use config::{ModelConfig, TrainingPrecision};
 pub use error::ModelError;
 pub use evaluation::{compute_log_probabilities, compute_mean_loss};
@@ -28,6 +28,7 @@ pub use optimizer::OptimizerConfig;
 pub use passes::{GradientAccumulator, InferenceRequest, KeyValueCache, StageInput, Tape, WeightTape};
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_stages_repeatedly};
 pub use seed::Seed;
+pub use shapeshift_kernels::Buffer;
 pub use state::StageState;
 pub use transform::create_boundary_transform;
 pub use update::PartialUpdate;

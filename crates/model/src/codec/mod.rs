@@ -3,6 +3,8 @@
 mod gradient;
 mod quantize;
 
+use std::ops::DerefMut;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ModelError;
@@ -62,10 +64,21 @@ pub fn encode_rows(values: &[f32], row_width: usize, bits: u8) -> Vec<u8> {
 
 /// Inverts [`encode_rows`]. Refuses a wrong length and non-finite values.
 pub fn decode_rows(bytes: &[u8], row_count: usize, row_width: usize, bits: u8) -> Result<Vec<f32>, ModelError> {
+    decode_rows_with(bytes, row_count, row_width, bits, |length| vec![0.0; length])
+}
+
+/// Like [`decode_rows`], into the result of `allocate_values` for the number of values.
+pub fn decode_rows_with<Values: DerefMut<Target = [f32]>>(
+    bytes: &[u8],
+    row_count: usize,
+    row_width: usize,
+    bits: u8,
+    allocate_values: impl FnOnce(usize) -> Values,
+) -> Result<Values, ModelError> {
     check_bits("bits", bits)?;
     ModelError::check_config(row_width > 0, "row_width", row_width, "must be positive")?;
     ModelError::check_length("encoded rows", bytes.len(), get_encoded_byte_count(row_count, row_width, bits))?;
-    let mut values = vec![0.0; row_count * row_width];
+    let mut values = allocate_values(row_count * row_width);
     dequantize_rows(bytes, row_width, bits, &mut values)?;
     Ok(values)
 }

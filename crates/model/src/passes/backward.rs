@@ -73,7 +73,7 @@ impl BackwardPass<'_> {
     }
 
     /// Backpropagates from the end of the residual stream to the stage's input.
-    fn backpropagate_stage(mut self, tape: Tape, mut gradient: Buffer) -> (Vec<f32>, WeightTape) {
+    fn backpropagate_stage(mut self, tape: Tape, mut gradient: Buffer) -> (Buffer, WeightTape) {
         for (block, block_tape) in self.projector.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
             let block_tape = block_tape.convert_values(|values| values.into_buffer(self.projector.allocate_buffer));
             gradient = self.backpropagate_block(block, block_tape, gradient);
@@ -83,12 +83,12 @@ impl BackwardPass<'_> {
             .collect();
         let (input_gradient, embedding) = match tape.entry_input {
             Some(entry_input) => {
-                let input_gradient = self.projector.backpropagate_rows(&[(0, &gradient)]).to_vec();
+                let input_gradient = self.projector.backpropagate_rows(&[(0, &gradient)]);
                 self.record_product(0, entry_input, gradient);
                 (input_gradient, None)
             }
-            None if tape.stage_index == 0 => (Vec::new(), Some((tape.tokens, gradient))),
-            None => (gradient.to_vec(), None),
+            None if tape.stage_index == 0 => (Buffer::allocate(0), Some((tape.tokens, gradient))),
+            None => (gradient, None),
         };
         (input_gradient, WeightTape { row_count: tape.row_count, products: self.products, fused_blocks, embedding })
     }
@@ -97,7 +97,7 @@ impl BackwardPass<'_> {
 impl StageWeights {
     /// Backpropagates the gradient of [`Self::forward`]'s output. Returns the input's gradient, which is empty at
     /// stage 0, and the tape for [`Self::accumulate_gradient`].
-    pub fn backward(&self, mut tape: Tape, output_gradient: &[f32]) -> Result<(Vec<f32>, WeightTape), ModelError> {
+    pub fn backward(&self, mut tape: Tape, output_gradient: &[f32]) -> Result<(Buffer, WeightTape), ModelError> {
         self.check_input(tape.stage_index == self.get_stage_index(), || {
             format!("the tape is from stage {}", tape.stage_index)
         })?;
@@ -119,7 +119,7 @@ impl StageWeights {
         input: StageInput,
         targets: &[u32],
         token_weight: f32,
-    ) -> Result<(f64, Vec<f32>, WeightTape), ModelError> {
+    ) -> Result<(f64, Buffer, WeightTape), ModelError> {
         self.check_input(self.is_last_stage(), || "only the last stage takes compute_loss".into())?;
         let projector = self.create_training_projector(self.count_sequence_rows(input)?);
         ModelError::check_length("targets", targets.len(), projector.row_count)?;

@@ -182,11 +182,11 @@ impl Projector<'_> {
 
 impl StageWeights {
     /// Runs a training forward pass on any stage but the last. Returns the outgoing activations and the tape.
-    pub fn forward(&self, input: StageInput) -> Result<(Vec<f32>, Tape), ModelError> {
+    pub fn forward(&self, input: StageInput) -> Result<(Buffer, Tape), ModelError> {
         self.check_input(!self.is_last_stage(), || "the last stage takes compute_loss, not forward".into())?;
         let projector = self.create_training_projector(self.count_sequence_rows(input)?);
         let (residual, mut tape) = projector.apply_blocks(input, projector.precision);
-        let output = projector.compute_output(&residual).to_vec();
+        let output = projector.compute_output(&residual);
         tape.exit_input = self.get_config().boundary_width.map(|_| residual);
         Ok((output, tape))
     }

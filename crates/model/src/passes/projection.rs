@@ -54,8 +54,9 @@ impl StageWeights {
         self.pass_cache.lock_packed_matrices().clear();
     }
 
-    /// Makes the packed copies that training passes would otherwise make on first use.
+    /// Makes the packed copies and the RoPE table that training passes would otherwise make on first use.
     pub fn pack_training_matrices(&self) {
+        self.get_rope_table();
         let projector = self.create_training_projector(0);
         let matrices = self.get_layout().get_matrices().iter().enumerate();
         for (index, _) in matrices.filter(|(_, matrix)| matrix.role != MatrixRole::Embedding) {

@@ -3,6 +3,7 @@
 //! The parts are level-triggered. After any change, `Replica::advance` compares what the node holds with what the
 //! ledger schedules and starts whatever is missing, so that recovery has no code path of its own.
 
+mod accumulation;
 mod blob;
 mod catch_up;
 mod chain;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shapeshift_data::{DataError, Dataset};
 use shapeshift_model::{
-    ModelError, StageInput, StageState, Tape, WeightTape, compute_squared_norm, decode_rows, encode_rows,
+    Buffer, ModelError, StageInput, StageState, Tape, WeightTape, compute_squared_norm, decode_rows_with, encode_rows,
 };
 
 use super::step_message::TensorKind;
@@ -43,7 +43,7 @@ pub(super) enum PassInput {
 }
 
 struct ForwardValues {
-    output: Vec<f32>,
+    output: Buffer,
     tape: Tape,
     targets: Option<Vec<u32>>,
 }
@@ -69,9 +69,10 @@ impl Pass {
         encode_rows(values, self.genesis.config.model.get_boundary_width(), self.get_bits(kind)).into()
     }
 
-    fn decode(&self, kind: TensorKind, bytes: &[u8]) -> Result<Vec<f32>, PassError> {
+    fn decode(&self, kind: TensorKind, bytes: &[u8]) -> Result<Buffer, PassError> {
         let config = &self.genesis.config;
-        let values = decode_rows(bytes, self.get_token_count(), config.model.get_boundary_width(), self.get_bits(kind))
+        let (row_count, row_width) = (self.get_token_count(), config.model.get_boundary_width());
+        let values = decode_rows_with(bytes, row_count, row_width, self.get_bits(kind), Buffer::allocate)
             .map_err(|error| PassError::InvalidTensor(kind, error.to_string()))?;
         let rms = (compute_squared_norm(&values) / values.len() as f64).sqrt();
         let verdict = match kind {

@@ -3,15 +3,14 @@
 //! The replica keeps every tensor that it receives or produces until the step is saved. When the plan moves a
 //! microbatch, its neighbors send those tensors to the new owner, which redoes that microbatch alone.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use bytes::Bytes;
-use shapeshift_model::{GradientAccumulator, Tape, WeightTape};
+use shapeshift_model::Tape;
 
+use super::accumulation::{AccumulationBatch, SharedSum, get_weight_tape_limit, update_sum};
 use super::pass::{BackwardResult, ForwardResult, Pass, PassError, PassInput};
-use super::reduction::list_stripes;
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{StepBody, TensorKind};
 use crate::context::Context;
@@ -21,12 +20,6 @@ use crate::ledger::MemberId;
 
 /// Bounds the size of one request.
 const MAX_REQUESTED_TENSOR_COUNT: usize = 1024;
-
-/// Bounds the operands of the weight gradients that wait for a striped reduction.
-const MAX_DEFERRED_BYTE_COUNT: usize = 512 << 20;
-
-/// The sum of this replica's weight gradients. The first job that adds to it allocates it.
-pub(super) type SharedSum = Arc<Mutex<Option<GradientAccumulator>>>;
 
 #[derive(Default)]
 enum Progress {
@@ -73,9 +66,13 @@ impl Microbatch {
 }
 
 pub(crate) enum PipelineJobOutput {
-    Forward(Box<Result<ForwardResult, PassError>>),
-    Backward(Box<Result<BackwardResult, PassError>>),
-    Accumulated { sum_generation: u32 },
+    /// A pass's result follows its microbatch's index.
+    Forward(u32, Box<Result<ForwardResult, PassError>>),
+    Backward(u32, Box<Result<BackwardResult, PassError>>),
+    Accumulated {
+        indices: Vec<u32>,
+        sum_generation: u32,
+    },
 }
 
 #[derive(Default)]
@@ -85,6 +82,12 @@ pub(super) struct Pipeline {
     sum: Option<SharedSum>,
     sum_generation: u32,
     tape_byte_count: usize,
+    running_pass_count: usize,
+    /// The backward passes that have started and whose weight tapes are not yet released.
+    weight_tape_count: usize,
+    /// Microbatches without a tape whose backward pass waits for `weight_tape_count` to fall.
+    postponed_indices: BTreeSet<u32>,
+    next_batch: Option<AccumulationBatch>,
     /// How many microbatches have passed each phase, by the phase's first event.
     phase_counts: BTreeMap<StepPhase, usize>,
 }
@@ -94,15 +97,19 @@ impl Pipeline {
         Self { sum: Some(SharedSum::default()), ..Self::default() }
     }
 
-    /// Packs a large stage's weights while its first input is still on the way.
+    /// Packs the weights, and zeroes a small stage's sum, while the first input is still on the way.
     pub fn prepare_weights(&self, context: &mut Context, scope: &StepScope) {
         if let Some((_, state)) = scope.parent.clone()
-            && self.sum.is_some()
+            && let Some(sum) = self.sum.clone()
             && !scope.routes.owned_indices.is_empty()
-            && list_stripes(context.ledger.get_config(), context.stage_index).len() > 1
         {
+            let genesis = context.ledger.genesis.clone();
             scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, move || {
                 state.get_weights().pack_training_matrices();
+                // A large sum would add to the peak memory while the previous step's is alive.
+                if state.get_weights().retains_step_memory() {
+                    update_sum(&sum, &genesis, state, |_| ());
+                }
                 StepJobOutput::Prepared
             });
         }
@@ -219,46 +226,63 @@ impl Pipeline {
         let sequences = context.ledger.get_config().get_microbatch_sequences(scope.tag.position.step, index);
         let pass = Pass { genesis: context.ledger.genesis.clone(), state, sequences, input };
         let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
+        let is_backward = is_last_stage || gradient.is_some();
+        // A tape's memory passes to its weight tape. Any other backward pass needs more.
+        let needs_memory = is_backward && !matches!(batch.progress, Progress::Taped(Some(_)));
+        if needs_memory && self.weight_tape_count >= get_weight_tape_limit(context) {
+            self.postponed_indices.insert(index);
+            return;
+        }
         let run: Box<dyn FnOnce() -> PipelineJobOutput + Send> = if is_last_stage {
             let Some((activation, targets)) = activation.zip(batch.get_received(TensorKind::Targets)) else { return };
-            Box::new(move || PipelineJobOutput::Backward(Box::new(pass.run_loss(&activation, &targets))))
+            Box::new(move || PipelineJobOutput::Backward(index, Box::new(pass.run_loss(&activation, &targets))))
         } else if let Some(gradient) = gradient {
             let tape = match &mut batch.progress {
                 Progress::Taped(tape) => tape.take().map(|tape| *tape),
                 _ => None,
             };
             self.tape_byte_count -= tape.as_ref().map_or(0, Tape::get_byte_count);
-            Box::new(move || PipelineJobOutput::Backward(Box::new(pass.run_backward(tape, &gradient))))
+            Box::new(move || PipelineJobOutput::Backward(index, Box::new(pass.run_backward(tape, &gradient))))
         } else {
-            Box::new(move || PipelineJobOutput::Forward(Box::new(pass.run_forward())))
+            Box::new(move || PipelineJobOutput::Forward(index, Box::new(pass.run_forward())))
         };
         batch.progress = Progress::Running;
-        scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || {
-            StepJobOutput::Pipeline(index, run())
-        });
+        self.running_pass_count += 1;
+        self.weight_tape_count += usize::from(is_backward);
+        scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || StepJobOutput::Pipeline(run()));
     }
 
-    pub fn handle_job_output(
-        &mut self,
-        context: &mut Context,
-        scope: &StepScope,
-        index: u32,
-        output: PipelineJobOutput,
-    ) {
-        let result = match output {
-            PipelineJobOutput::Forward(result) => {
-                result.map(|result| self.finish_forward(context, scope, index, result))
+    pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: PipelineJobOutput) {
+        match output {
+            PipelineJobOutput::Forward(index, result) => {
+                let result = result.map(|result| self.finish_forward(context, scope, index, result));
+                self.finish_pass(context, scope, index, result);
             }
-            PipelineJobOutput::Backward(result) => {
-                result.map(|result| self.finish_backward(context, scope, index, result))
+            PipelineJobOutput::Backward(index, result) => {
+                self.weight_tape_count -= 1;
+                let result = result.map(|result| self.finish_backward(context, scope, index, result));
+                self.finish_pass(context, scope, index, result);
             }
-            PipelineJobOutput::Accumulated { sum_generation } => {
-                if sum_generation == self.sum_generation {
+            PipelineJobOutput::Accumulated { indices, sum_generation } => {
+                self.weight_tape_count -= indices.len();
+                for index in indices.into_iter().filter(|_| sum_generation == self.sum_generation) {
                     self.microbatches.entry(index).or_default().progress = Progress::Summed;
                 }
-                return;
             }
-        };
+        }
+        while self.weight_tape_count < get_weight_tape_limit(context)
+            && let Some(index) = self.postponed_indices.pop_first()
+        {
+            self.advance_microbatch(context, scope, index);
+        }
+        // A deferred job could not start before the running passes end anyway.
+        if let Some(batch) = self.next_batch.take_if(|batch| self.running_pass_count == 0 || batch.is_full(context)) {
+            batch.submit_job(context, scope);
+        }
+    }
+
+    fn finish_pass(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: Result<(), PassError>) {
+        self.running_pass_count -= 1;
         if let Err(error) = result {
             self.handle_pass_error(context, index, &error);
         }
@@ -282,13 +306,20 @@ impl Pipeline {
         let batch = self.microbatches.entry(index).or_default();
         batch.set_produced(TensorKind::Gradient, result.gradient);
         batch.loss = result.loss;
-        batch.progress = match &self.sum {
-            None => Progress::Summed,
-            Some(_) if !scope.routes.is_owned(index) => Progress::Waiting,
-            Some(sum) => {
-                submit_accumulation(context, scope, index, result.weight_tape, sum.clone(), self.sum_generation);
+        batch.progress = match (&self.sum, &scope.parent) {
+            (None, _) => Progress::Summed,
+            (Some(sum), Some((_, state))) if scope.routes.is_owned(index) => {
+                let sum_generation = self.sum_generation;
+                if let Some(batch) = self.next_batch.take_if(|batch| batch.sum_generation != sum_generation) {
+                    self.weight_tape_count -= batch.tapes.len();
+                }
+                let create_batch =
+                    || AccumulationBatch { state: state.clone(), sum: sum.clone(), sum_generation, tapes: Vec::new() };
+                self.next_batch.get_or_insert_with(create_batch).tapes.push((index, result.weight_tape));
+                self.weight_tape_count += 1;
                 Progress::Accumulating
             }
+            (Some(_), _) => Progress::Waiting,
         };
         self.record_phase(context, scope, StepPhase::FirstBackwardDone, StepPhase::LastBackwardDone);
     }
@@ -352,25 +383,4 @@ impl Pipeline {
             }
         }
     }
-}
-
-/// The weight gradient is deferred, so that the input gradient leaves first.
-fn submit_accumulation(
-    context: &mut Context,
-    scope: &StepScope,
-    index: u32,
-    weight_tape: WeightTape,
-    sum: SharedSum,
-    sum_generation: u32,
-) {
-    let Some((_, state)) = scope.parent.clone() else { return };
-    let (genesis, stage_index) = (context.ledger.genesis.clone(), context.stage_index);
-    scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, move || {
-        let create_sum = || {
-            let is_striped = list_stripes(&genesis.config, stage_index).len() > 1;
-            GradientAccumulator::new(state, if is_striped { MAX_DEFERRED_BYTE_COUNT } else { 0 })
-        };
-        sum.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert_with(create_sum).add_microbatch(weight_tape);
-        StepJobOutput::Pipeline(index, PipelineJobOutput::Accumulated { sum_generation })
-    });
 }

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use shapeshift_model::{GradientCodec, Layout, StageState};
 
+use super::accumulation::SharedSum;
 use super::chunk_compression::{compress_part, decompress_part};
-use super::pipeline::SharedSum;
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{GradientPart, StepBody};
 use super::update::StreamedUpdate;

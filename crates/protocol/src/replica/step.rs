@@ -27,7 +27,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum StepJobOutput {
     /// With the microbatch index.
-    Pipeline(u32, PipelineJobOutput),
+    Pipeline(PipelineJobOutput),
     /// With the plan revision.
     Reduction(u64, ReductionJobOutput),
     /// The job has done work in advance, whose result later jobs find in shared memory.
@@ -188,8 +188,8 @@ impl StepWork {
     pub fn handle_job_output(&mut self, context: &mut Context, output: StepJobOutput) {
         self.progress_time = context.now;
         match output {
-            StepJobOutput::Pipeline(index, output) => {
-                self.pipeline.handle_job_output(context, &self.scope, index, output);
+            StepJobOutput::Pipeline(output) => {
+                self.pipeline.handle_job_output(context, &self.scope, output);
                 self.contribute_finished_sum(context);
             }
             StepJobOutput::Prepared => {}

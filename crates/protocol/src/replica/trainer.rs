@@ -141,13 +141,15 @@ impl Trainer {
     }
 
     pub fn handle_job_result(&mut self, context: &mut Context, result: StepJobResult, duration: Duration) {
-        if let StepJobOutput::Pipeline(_, output) = &result.output {
-            let kind = match output {
-                PipelineJobOutput::Forward(_) => PassKind::Forward,
-                PipelineJobOutput::Backward(_) => PassKind::Backward,
-                PipelineJobOutput::Accumulated { .. } => PassKind::Accumulation,
+        if let StepJobOutput::Pipeline(output) = &result.output {
+            let (kind, microbatch_count) = match output {
+                PipelineJobOutput::Forward(..) => (PassKind::Forward, 1),
+                PipelineJobOutput::Backward(..) => (PassKind::Backward, 1),
+                PipelineJobOutput::Accumulated { indices, .. } => (PassKind::Accumulation, indices.len() as u32),
             };
-            self.speed.record_duration(context.now, kind, duration);
+            for _ in 0..microbatch_count {
+                self.speed.record_duration(context.now, kind, duration / microbatch_count);
+            }
         }
         if let Some(work) = self.steps.values_mut().find(|work| work.scope.work_id == result.work_id) {
             work.handle_job_output(context, result.output);
