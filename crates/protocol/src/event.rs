@@ -83,6 +83,11 @@ pub enum Event {
         member: PublicKey,
         is_available: bool,
     },
+    /// The coordinator withholds work from a replica that is alive.
+    Quarantined {
+        member: PublicKey,
+        cause: QuarantineCause,
+    },
     DownloadStarted {
         version: Version,
         byte_count: u64,
@@ -104,6 +109,18 @@ pub enum Event {
     StorageFailed {
         reason: String,
     },
+}
+
+/// Why the coordinator withholds work from a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QuarantineCause {
+    /// Its oldest job is a whole step late.
+    Straggler,
+    /// It has reported links as broken, and more of them than peers have reported to it.
+    UnreachablePeers,
+    /// Peers have reported their links to it as broken.
+    UnreachableMember,
 }
 
 /// The phases of a step on one node, in order.

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use super::{MemberSummary, Performance, StageReport};
 use crate::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
+use crate::context::Context;
+use crate::event::{Event, QuarantineCause};
 use crate::ledger::{Command, Ledger, MemberId};
 
 /// A report outranks those of smaller groups in its stage for this long.
@@ -79,16 +81,17 @@ impl Membership {
         members.map(|member| (member.member_id, &member.performance)).collect()
     }
 
-    pub fn decide(
-        &mut self,
-        ledger: &Ledger,
-        now: Instant,
-        step_duration: Option<Duration>,
-        commands: &mut Vec<Command>,
-    ) {
+    pub fn decide(&mut self, context: &mut Context, step_duration: Option<Duration>, commands: &mut Vec<Command>) {
+        let Context { ledger, now, .. } = *context;
         self.contact_times.retain(|_, time| now - *time <= ledger.get_config().membership.eviction_timeout);
-        self.quarantine_broken_links(ledger, now);
-        step_duration.into_iter().for_each(|duration| self.quarantine_stragglers(ledger, now, duration));
+        self.quarantine_deadlines.retain(|_, deadline| now < *deadline);
+        let stragglers = step_duration.map(|duration| self.find_stragglers(ledger, now, duration)).unwrap_or_default();
+        let stragglers = stragglers.into_iter().map(|member_id| (member_id, QuarantineCause::Straggler));
+        for (member_id, cause) in stragglers.chain(self.find_broken_link_end(ledger, now)) {
+            if self.quarantine_deadlines.insert(member_id, now + QUARANTINE_DURATION).is_none() {
+                context.emit_event(Event::Quarantined { member: ledger.members[&member_id].public_key, cause });
+            }
+        }
         self.expire_learners(ledger, now, commands);
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
@@ -210,8 +213,8 @@ impl Membership {
         Some((replicas, holders))
     }
 
-    /// Has a replica's microbatches redone when it is a whole step behind on its jobs while its peers are not.
-    fn quarantine_stragglers(&mut self, ledger: &Ledger, now: Instant, step_duration: Duration) {
+    /// Returns the replicas that are a whole step behind on their jobs while their peers are not.
+    fn find_stragglers(&self, ledger: &Ledger, now: Instant, step_duration: Duration) -> Vec<MemberId> {
         let limit = step_duration.max(MIN_STRAGGLER_DELAY).as_millis();
         let stragglers = self.get_reports(now).filter_map(|(_, received)| {
             let members = received.report.members.iter().filter(|member| ledger.is_available(member.member_id));
@@ -219,16 +222,15 @@ impl Membership {
                 members.map(|member| (u128::from(member.performance.job_delay_milliseconds), member.member_id));
             let (delay, member_id) = delays.clone().max().filter(|(delay, _)| *delay > limit)?;
             let prompt_count = delays.clone().filter(|(other, _)| 4 * other < delay).count();
-            (2 * prompt_count >= delays.count()).then_some((member_id, now + QUARANTINE_DURATION))
+            (2 * prompt_count >= delays.count()).then_some(member_id)
         });
-        self.quarantine_deadlines.extend(stragglers.collect::<Vec<_>>());
+        stragglers.collect()
     }
 
-    /// Takes one end of a broken link out of the plan, since both ends look healthy to their leads.
-    fn quarantine_broken_links(&mut self, ledger: &Ledger, now: Instant) {
-        self.quarantine_deadlines.retain(|_, deadline| now < *deadline);
+    /// Chooses one end of a broken link to take out of the plan, since both ends look healthy to their leads.
+    fn find_broken_link_end(&self, ledger: &Ledger, now: Instant) -> Option<(MemberId, QuarantineCause)> {
         if self.get_reports(now).all(|(_, received)| received.report.broken_links.is_empty()) {
-            return;
+            return None;
         }
         // A peer that no lead hears has crashed, which is not the link's fault.
         let heard = self.get_reports(now).flat_map(|(_, received)| &received.report.members);
@@ -237,19 +239,23 @@ impl Membership {
             heard.contains(id) && ledger.is_available(*id) && !self.quarantine_deadlines.contains_key(id)
         };
         let links = self.get_reports(now).flat_map(|(_, received)| &received.report.broken_links);
-        let mut counts = BTreeMap::<MemberId, usize>::new();
+        // For each member, the broken links that it reports, and those that are reported to it.
+        let mut counts = BTreeMap::<MemberId, (usize, usize)>::new();
         for (reporter, peer) in links.filter(|(reporter, peer)| is_working(reporter) && is_working(peer)) {
-            *counts.entry(*reporter).or_default() += 1;
-            *counts.entry(*peer).or_default() += 1;
+            counts.entry(*reporter).or_default().0 += 1;
+            counts.entry(*peer).or_default().1 += 1;
         }
         let has_substitute = |member_id: &MemberId| {
             let available = ledger.get_available_replicas(ledger.members[member_id].stage_index);
             available.filter(is_working).count() > 1
         };
-        let culprit = counts.into_iter().filter(|(member_id, _)| has_substitute(member_id)).max_by_key(|entry| entry.1);
-        if let Some((member_id, _)) = culprit {
-            self.quarantine_deadlines.insert(member_id, now + QUARANTINE_DURATION);
-        }
+        let candidates = counts.into_iter().filter(|(member_id, _)| has_substitute(member_id));
+        let (member_id, (outgoing_count, incoming_count)) = candidates.max_by_key(|(_, counts)| counts.0 + counts.1)?;
+        let is_reporter = outgoing_count > incoming_count;
+        Some((
+            member_id,
+            if is_reporter { QuarantineCause::UnreachablePeers } else { QuarantineCause::UnreachableMember },
+        ))
     }
 }
 
