@@ -52,11 +52,10 @@ pub enum AdmissionMessage {
     /// Asks a witness how new its ledger is.
     LedgerIndexRequest,
     LedgerIndex(u64),
-    /// A message between members of stage 0.
     Voter(VoterMessage),
 }
 
-/// A message between voters.
+/// A message between voters. Pledges also go to witnesses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum VoterMessage {
     /// The sender has proposed its commitment for this round of the draw.

@@ -21,6 +21,8 @@ mod ledger_requests;
 mod merkle;
 mod message;
 mod placement;
+mod pledge_quorum;
+mod pledge_records;
 mod proposal;
 mod recovery;
 mod role;

@@ -8,12 +8,14 @@ use rand::seq::IteratorRandom;
 use super::backoff::Backoff;
 use super::certificate::{Attestation, Certificate, CertificateError};
 use super::command::AdmissionCommand;
+use super::config::MINIMUM_VOTER_COUNT;
 use super::draw_voter::DrawVoter;
 use super::intake::Intake;
 use super::invitation::Redemption;
 use super::issuer::Issuer;
 use super::ledger_requests::LedgerRequests;
 use super::message::{AdmissionMessage, VoterMessage};
+use super::pledge_records::PledgeRecords;
 use super::proposal::Proposal;
 use super::recovery::Survey;
 use super::signer::Signer;
@@ -66,6 +68,8 @@ pub(crate) struct AdmissionRole {
     intake: Intake,
     ledger_requests: LedgerRequests,
     voter: Option<Voter>,
+    /// What voters have pledged to this member of another stage.
+    witness_records: Option<PledgeRecords>,
     survey: Option<Survey>,
 }
 
@@ -91,7 +95,7 @@ impl AdmissionRole {
         let voter = (context.stage_index == 0).then(|| Voter {
             draw: DrawVoter::default(),
             issuer: Issuer::default(),
-            signer: Signer::new(context.ledger, contents),
+            signer: Signer::new(context, contents),
             signed_change: None,
         });
         Self {
@@ -104,6 +108,7 @@ impl AdmissionRole {
             access_request_time: None,
             intake: Intake::default(),
             ledger_requests: LedgerRequests::default(),
+            witness_records: voter.is_none().then(|| PledgeRecords::new(contents)),
             voter,
             survey: None,
         }
@@ -159,9 +164,15 @@ impl AdmissionRole {
                 let result = context.accept_certificate(sender, &certificate);
                 report_certificate_error(context, sender, result);
             }
-            (AdmissionMessage::Voter(message), Some(sender)) if context.ledger.get_member_stage(sender) == Some(0) => {
-                if let Some(voter) = &mut self.voter {
-                    voter.handle_message(context, peer, sender, message);
+            (AdmissionMessage::Voter(message), Some(sender)) => {
+                match (&mut self.voter, &mut self.witness_records, message) {
+                    (Some(voter), _, message) => voter.handle_message(context, peer, sender, message),
+                    (_, Some(records), VoterMessage::Pledge { round, assignments })
+                        if context.ledger.admission.voter_set.contains(&peer) =>
+                    {
+                        records.handle_pledge(context, sender, round, &assignments)
+                    }
+                    _ => {}
                 }
             }
             (AdmissionMessage::Recover(proposal), Some(_)) if self.survey.is_none() => {
@@ -279,6 +290,9 @@ impl AdmissionRole {
 
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, is_durable: bool) {
         self.voter.iter_mut().for_each(|voter| voter.signer.handle_storage_result(context, request_id, is_durable));
+        self.witness_records
+            .iter_mut()
+            .for_each(|records| records.handle_storage_result(context, request_id, is_durable));
     }
 
     /// Replaces the activity of a node that may not receive its stage yet.
@@ -323,6 +337,10 @@ impl Voter {
     fn handle_message(&mut self, context: &mut Context, peer: PublicKey, sender: MemberId, message: VoterMessage) {
         let is_voter = context.ledger.admission.voter_set.contains(&peer);
         match message {
+            VoterMessage::PledgeReply { round, conflicts } if !is_voter => {
+                self.signer.handle_witness_reply(context, peer, round, !conflicts.is_empty())
+            }
+            _ if context.ledger.get_member_stage(sender) != Some(0) => {}
             VoterMessage::Secret { round, secret } => self.draw.handle_secret(context, round, secret),
             VoterMessage::SignatureRequest { voter_set_index, member_ids } => {
                 self.signer.handle_request(context, sender, voter_set_index, &member_ids);
@@ -333,7 +351,7 @@ impl Voter {
                 self.issuer.handle_signature(context, peer, root, signature)
             }
             VoterMessage::Pledge { round, assignments } => {
-                self.signer.handle_pledge(context, sender, round, assignments)
+                self.signer.records.handle_pledge(context, sender, round, &assignments)
             }
             VoterMessage::PledgeReply { round, conflicts } => {
                 self.signer.handle_pledge_reply(context, peer, round, &conflicts)
@@ -362,7 +380,11 @@ impl Voter {
             |(signed, time): &(Vec<PublicKey>, Instant)| *signed == toggled && context.now - *time < RETRY_INTERVAL;
         let (collected, signatures) = &ledger.admission.pending_change;
         let is_complete = *collected == toggled && signatures.get_count() > voter_set.voters.len() / 2;
-        if toggled.is_empty() || is_complete || self.signed_change.as_ref().is_some_and(is_signed) {
+        if toggled.is_empty()
+            || is_complete
+            || self.signed_change.as_ref().is_some_and(is_signed)
+            || !self.signer.quorum.verify_voter_set(context)
+        {
             return;
         }
         let next_set = voter_set.derive_next(&toggled);
@@ -371,8 +393,8 @@ impl Voter {
         };
         let uncertified: Vec<_> =
             toggled.iter().filter(is_uncertified).filter_map(|key| ledger.find_member_id(key)).collect();
-        // In a set of one, a lying coordinator would be the majority.
-        if uncertified.is_empty() && next_set.voters.len() >= 2 {
+        // Only the founders' recovery makes a set smaller than the minimum.
+        if uncertified.is_empty() && next_set.voters.len() >= voter_set.voters.len().clamp(2, MINIMUM_VOTER_COUNT) {
             let signature = context.environment.secret_key.sign(VOTER_SET_DOMAIN, &next_set);
             context.propose(AdmissionCommand::SignVoterSet { voter: context.environment.public_key, signature }.into());
             self.signed_change = Some((toggled, context.now));

@@ -2,7 +2,7 @@
 //!
 //! Two majorities of an odd number of voters can overlap in a single voter. If that one is a lying coordinator, it
 //! could show each half another ledger and get both halves' signatures. So a voter first pledges its assignments to
-//! the other voters directly, and signs only what none of them contradicts.
+//! the other voters directly, and signs only what none of them contradicts and a [`PledgeQuorum`] has recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -10,18 +10,17 @@ use std::time::{Duration, Instant};
 use super::certificate::{Assignment, BATCH_DOMAIN, BatchHeader};
 use super::merkle::MerkleTree;
 use super::message::VoterMessage;
+use super::pledge_quorum::{PledgeQuorum, list_witnesses};
+use super::pledge_records::PledgeRecords;
 use super::role::send_to_voters;
-use super::signatures::get_majority_size;
 use crate::context::Context;
-use crate::encoding::{decode_versioned, encode_versioned};
 use crate::identity::PublicKey;
-use crate::io::{StorageRequest, StoredContents};
+use crate::io::StoredContents;
 use crate::ledger::{Ledger, MemberId};
 
-const LOG_NAME: &str = "assignments.log";
 /// The most assignments in one batch, pledge or log record.
 pub(super) const MAX_BATCH_SIZE: usize = 2048;
-/// After this long, a pledge needs replies from only a majority of voters.
+/// After this long, a pledge no longer waits for every voter.
 const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(1);
 const PLEDGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Voters that pass their records to a new voter. With two, one of them is honest if a single voter lies.
@@ -45,72 +44,50 @@ impl Batch {
     }
 }
 
-/// The first stage seen for each identity, and the first identity seen for each invitation.
-#[derive(Default)]
-struct Records {
-    stages: BTreeMap<PublicKey, usize>,
-    invitations: BTreeMap<PublicKey, Assignment>,
-}
-
-impl Records {
-    fn contradicts(&self, assignment: &Assignment) -> bool {
-        self.stages.get(&assignment.identity).is_some_and(|stage_index| *stage_index != assignment.stage_index)
-            || self.invitations.get(&assignment.terms.key).is_some_and(|first| first.identity != assignment.identity)
-    }
-
-    /// Returns whether `assignment` is consistent with the records and was not among them.
-    fn insert(&mut self, assignment: &Assignment) -> bool {
-        if self.contradicts(assignment) || self.invitations.contains_key(&assignment.terms.key) {
-            return false;
-        }
-        self.stages.insert(assignment.identity, assignment.stage_index);
-        self.invitations.insert(assignment.terms.key, *assignment);
-        true
-    }
-}
-
 struct PledgeRound {
     round: u64,
     start_time: Instant,
     assignments: Vec<Assignment>,
     repliers: BTreeSet<PublicKey>,
+    /// The witnesses that have recorded all of `assignments`, or `None` if none was asked.
+    witnesses: Option<BTreeSet<PublicKey>>,
     /// The write of `assignments`, until it is durable.
     storage_request_id: Option<u64>,
 }
 
 pub(super) struct Signer {
-    records: Records,
+    pub records: PledgeRecords,
+    pub quorum: PledgeQuorum,
     /// The newest batch that each voter has asked this one to sign.
     requests: BTreeMap<MemberId, Batch>,
     pledge: Option<PledgeRound>,
-    /// Invitations whose assignment is on disk and was pledged without contradiction.
-    confirmed_invitations: BTreeSet<PublicKey>,
+    /// The assignments, by invitation, that are on disk and that a quorum has recorded.
+    confirmed_assignments: BTreeMap<PublicKey, Assignment>,
     /// Identities whose assignment another voter contradicts.
     disputed_identities: BTreeSet<PublicKey>,
     known_voters: Vec<PublicKey>,
 }
 
 impl Signer {
-    pub fn new(ledger: &Ledger, contents: &StoredContents) -> Self {
-        let mut records = Records::default();
-        for record in contents.logs.get(LOG_NAME).into_iter().flatten() {
-            for assignment in decode_versioned::<Vec<Assignment>>(record).unwrap_or_default() {
-                records.insert(&assignment);
-            }
-        }
+    pub fn new(context: &Context, contents: &StoredContents) -> Self {
         Self {
-            records,
+            records: PledgeRecords::new(contents),
+            quorum: PledgeQuorum::new(context.now),
             requests: BTreeMap::new(),
             pledge: None,
-            confirmed_invitations: BTreeSet::new(),
+            confirmed_assignments: BTreeMap::new(),
             disputed_identities: BTreeSet::new(),
-            known_voters: ledger.admission.get_voters().to_vec(),
+            known_voters: context.ledger.admission.get_voters().to_vec(),
         }
     }
 
     /// Whether this voter has evidence against `assignment`.
     pub fn is_disputed(&self, assignment: &Assignment) -> bool {
         self.records.contradicts(assignment) || self.disputed_identities.contains(&assignment.identity)
+    }
+
+    fn is_confirmed(&self, assignment: &Assignment) -> bool {
+        self.confirmed_assignments.get(&assignment.terms.key) == Some(assignment)
     }
 
     pub fn handle_request(
@@ -129,30 +106,6 @@ impl Signer {
         }
     }
 
-    pub fn handle_pledge(
-        &mut self,
-        context: &mut Context,
-        sender: MemberId,
-        round: u64,
-        mut assignments: Vec<Assignment>,
-    ) {
-        // The ledger bounds honest pledges, apart from those that are ahead of this node's copy.
-        let ledger = context.ledger;
-        let record_limit = ledger.members.len() + ledger.admission.revoked_invitations.len() + 2 * MAX_BATCH_SIZE;
-        if assignments.len() > MAX_BATCH_SIZE || self.records.invitations.len() > record_limit {
-            return context.reject_message(
-                sender,
-                format_args!("a pledge of {} assignments exceeds the limit", assignments.len()),
-            );
-        }
-        let conflicts = assignments.iter().filter(|assignment| self.records.contradicts(assignment)).copied().collect();
-        assignments.retain(|assignment| self.records.insert(assignment));
-        if !assignments.is_empty() {
-            store_assignments(context, &assignments);
-        }
-        context.send(sender, VoterMessage::PledgeReply { round, conflicts }.into());
-    }
-
     pub fn handle_pledge_reply(
         &mut self,
         context: &mut Context,
@@ -167,7 +120,17 @@ impl Signer {
         self.advance(context);
     }
 
+    /// A witness's conflict only withholds its own reply, so that a lying one cannot block an admission.
+    pub fn handle_witness_reply(&mut self, context: &mut Context, witness: PublicKey, round: u64, has_conflicts: bool) {
+        let pledge = self.pledge.as_mut().filter(|pledge| pledge.round == round && !has_conflicts);
+        if let Some(witnesses) = pledge.and_then(|pledge| pledge.witnesses.as_mut()) {
+            witnesses.insert(witness);
+            self.advance(context);
+        }
+    }
+
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, is_durable: bool) {
+        self.records.handle_storage_result(context, request_id, is_durable);
         if let Some(pledge) =
             self.pledge.as_mut().filter(|pledge| is_durable && pledge.storage_request_id == Some(request_id))
         {
@@ -177,6 +140,9 @@ impl Signer {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        if !self.quorum.verify_voter_set(context) {
+            return self.requests.clear();
+        }
         self.hand_over_records(context);
         self.finish_pledge(context);
         for (requester, batch) in std::mem::take(&mut self.requests) {
@@ -184,11 +150,7 @@ impl Signer {
                 let Assignment { identity, stage_index, .. } = assignment;
                 let reason = format_args!("stage {stage_index} for identity {identity} contradicts a voter's records");
                 context.reject_message(requester, reason);
-            } else if batch
-                .assignments
-                .iter()
-                .all(|assignment| self.confirmed_invitations.contains(&assignment.terms.key))
-            {
+            } else if batch.assignments.iter().all(|assignment| self.is_confirmed(assignment)) {
                 let signature = context.environment.secret_key.sign(BATCH_DOMAIN, &batch.header);
                 context.send(requester, VoterMessage::BatchSignature { root: batch.header.root, signature }.into());
             } else {
@@ -202,25 +164,41 @@ impl Signer {
 
     fn begin_pledge(&mut self, context: &mut Context) {
         let requested = self.requests.values().flat_map(|batch| &batch.assignments);
-        let unconfirmed = requested.filter(|assignment| !self.confirmed_invitations.contains(&assignment.terms.key));
+        let unconfirmed = requested.filter(|assignment| !self.is_confirmed(assignment));
         let assignments: Vec<Assignment> = unconfirmed.take(MAX_BATCH_SIZE).copied().collect();
-        for assignment in &assignments {
-            self.records.insert(assignment);
-        }
         let round = rand::Rng::random_range(&mut context.environment.rng, 1..=u64::MAX);
         send_to_voters(context, VoterMessage::Pledge { round, assignments: assignments.clone() });
-        let storage_request_id = Some(store_assignments(context, &assignments));
+        let storage_request_id = self.records.record_assignments(context, &assignments);
         let repliers = [context.environment.public_key].into();
-        self.pledge = Some(PledgeRound { round, start_time: context.now, assignments, repliers, storage_request_id });
+        self.pledge = Some(PledgeRound {
+            round,
+            start_time: context.now,
+            assignments,
+            repliers,
+            witnesses: None,
+            storage_request_id,
+        });
     }
 
-    fn finish_pledge(&mut self, context: &Context) {
-        let Some(pledge) = &self.pledge else { return };
+    fn finish_pledge(&mut self, context: &mut Context) {
+        let Some(pledge) = &mut self.pledge else { return };
         let (voters, elapsed) = (context.ledger.admission.get_voters(), context.now - pledge.start_time);
         let reply_count = voters.iter().filter(|voter| pledge.repliers.contains(voter)).count();
-        let required_count = if elapsed < UNANIMITY_TIMEOUT { voters.len() } else { get_majority_size(voters.len()) };
-        if pledge.storage_request_id.is_none() && reply_count >= required_count {
-            self.confirmed_invitations.extend(pledge.assignments.iter().map(|assignment| assignment.terms.key));
+        let has_waited = reply_count == voters.len() || elapsed >= UNANIMITY_TIMEOUT;
+        if has_waited && pledge.witnesses.is_none() && self.quorum.requires_witnesses(reply_count) {
+            pledge.witnesses = Some(BTreeSet::new());
+            let message = VoterMessage::Pledge { round: pledge.round, assignments: pledge.assignments.clone() };
+            for witness in list_witnesses(context.ledger) {
+                context.request_certificate(witness);
+                context.send(witness, message.clone().into());
+            }
+        }
+        if has_waited
+            && pledge.storage_request_id.is_none()
+            && self.quorum.is_reached(context, reply_count, pledge.witnesses.iter().flatten())
+        {
+            let assignments = pledge.assignments.iter();
+            self.confirmed_assignments.extend(assignments.map(|assignment| (assignment.terms.key, *assignment)));
             self.pledge = None;
         } else if elapsed >= PLEDGE_TIMEOUT {
             // Requesters repeat their requests.
@@ -239,7 +217,7 @@ impl Signer {
         if !senders.any(|sender| *sender == context.environment.public_key) {
             return;
         }
-        let assignments: Vec<Assignment> = self.records.invitations.values().copied().collect();
+        let assignments = self.records.get_assignments();
         for voter in voter_set.voters.iter().filter(|voter| !previous_voters.contains(voter)) {
             for chunk in assignments.chunks(MAX_BATCH_SIZE) {
                 context
@@ -248,9 +226,4 @@ impl Signer {
             }
         }
     }
-}
-
-fn store_assignments(context: &mut Context, assignments: &[Assignment]) -> u64 {
-    let record = encode_versioned(assignments).into();
-    context.environment.store(StorageRequest::AppendLog { name: LOG_NAME.to_owned(), record, sync: true })
 }

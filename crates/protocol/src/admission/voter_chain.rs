@@ -70,10 +70,15 @@ impl Ledger {
         })
     }
 
+    /// Returns the generation that the last recovery in the voter chain names. Unlike the index, the founders sign it.
+    pub(super) fn get_chain_generation_number(&self) -> Option<u64> {
+        find_generation_number(&self.admission.voter_set_changes)
+    }
+
     /// Whether this ledger's voter chain starts with that of `other`, or claims a later recovery.
     pub(super) fn supersedes_voter_chain(&self, other: &Self) -> bool {
-        let (changes, other_changes) = (&self.admission.voter_set_changes, &other.admission.voter_set_changes);
-        changes.starts_with(other_changes) || find_generation_number(changes) > find_generation_number(other_changes)
+        self.admission.voter_set_changes.starts_with(&other.admission.voter_set_changes)
+            || self.get_chain_generation_number() > other.get_chain_generation_number()
     }
 }
 

@@ -54,6 +54,8 @@ pub struct TestCluster {
     in_flight: Vec<(usize, usize, Message)>,
     /// These nodes reach only each other.
     pub partition: BTreeSet<usize>,
+    /// Nothing commits, and no voter receives a ledger from consensus.
+    pub is_consensus_stopped: bool,
     pub interceptor: Interceptor,
     /// Everything written to any disk and every event, if a test asks for it.
     pub written_bytes: Option<Vec<Bytes>>,
@@ -77,6 +79,7 @@ impl TestCluster {
             elapsed: Duration::ZERO,
             in_flight: Vec::new(),
             partition: BTreeSet::new(),
+            is_consensus_stopped: false,
             interceptor: Box::new(|_, _, _| true),
             written_bytes: None,
             run,
@@ -260,7 +263,7 @@ impl TestCluster {
             self.nodes[*index].process.as_ref().is_some_and(|node| node.get_ledger().is_some())
                 && !self.partition.contains(index)
         });
-        if voters.len() <= voter_count / 2 {
+        if voters.len() <= voter_count / 2 || self.is_consensus_stopped {
             self.leader = None;
             return;
         }

@@ -9,7 +9,6 @@ use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
 use crate::admission::certificate::{
     Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
 };
-use crate::admission::message::VoterMessage;
 use crate::admission::signatures::SignatureSet;
 use crate::admission::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSet, VoterSetChange};
 use crate::admission::{AdmissionMessage, FounderAction, InvitationError, InvitationToken, Redemption, Standing};
@@ -18,7 +17,7 @@ use crate::ledger::MemberId;
 use crate::replica::{SeedMessage, TransferMessage};
 use crate::{Ledger, Message, PublicKey, SecretKey, StoredContents};
 
-fn sign_by_all<T: serde::Serialize>(
+pub fn sign_by_all<T: serde::Serialize>(
     voter_set: &VoterSet,
     signers: &[SecretKey],
     domain: &str,
@@ -194,45 +193,6 @@ fn forged_certificate_is_refused_by_every_sender() {
         assert!(cluster.nodes[source].rejections.iter().any(|reason| reason.contains("lacks a majority of voters")));
     }
     assert!(cluster.nodes[accomplice].restricted_counts.is_empty());
-}
-
-/// With three voters, the coordinator's signature and either honest voter's make a majority.
-#[test]
-fn equivocating_coordinator_gets_signatures_for_one_stage_only() {
-    let mut cluster = TestCluster::form(create_config(8, 3));
-    let (coordinator, identity) = (0, cluster.run.create_key().get_public_key());
-    let terms = cluster.run.invite_identity(identity, false).get_terms();
-    cluster.stop_node(coordinator);
-    cluster.partition.extend([1, 2]);
-    let roots = Rc::new(RefCell::new(Vec::new()));
-    let seen_roots = roots.clone();
-    cluster.interceptor = Box::new(move |_, _, message| {
-        if let Message::Admission(AdmissionMessage::Voter(VoterMessage::BatchSignature { root, .. })) = message {
-            seen_roots.borrow_mut().push(*root);
-        }
-        !matches!(message, Message::Feed(_))
-    });
-    cluster.partition.insert(coordinator);
-
-    for (voter, stage_index) in [(1, 3), (2, 4)] {
-        let mut ledger = cluster.ledger.clone();
-        ledger.index += 100;
-        let member_id = ledger.add_member(identity, stage_index, Vec::new());
-        let mut record = ledger.admission.records[&MemberId(0)].clone();
-        record.invitation = Some(terms);
-        ledger.admission.records.insert(member_id, record);
-        // The second voter restarts in between, so only its disk remembers the first pledge.
-        cluster.restart_node(voter);
-        cluster.install_ledger(voter, &ledger);
-        cluster.inject_message(
-            coordinator,
-            voter,
-            VoterMessage::SignatureRequest { voter_set_index: 0, member_ids: vec![member_id] },
-        );
-        cluster.run_for(Duration::from_secs(2));
-    }
-    assert_eq!(*roots.borrow(), [Assignment { identity, stage_index: 3, terms }.get_digest()]);
-    assert!(has_rejection(&cluster, "contradicts a voter's records"));
 }
 
 #[test]

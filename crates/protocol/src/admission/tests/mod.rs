@@ -3,6 +3,7 @@
 mod cluster;
 mod coalition;
 mod containment;
+mod equivocation;
 mod founders;
 mod joining;
 mod ledger_driver;

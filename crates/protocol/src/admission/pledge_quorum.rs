@@ -1,0 +1,118 @@
+//! Decides whose replies a pledge needs, so that the quorums of any two pledges share an honest member.
+//!
+//! A *strict quorum* of voters shares two voters with every majority. A bare majority of an odd number of voters may
+//! share only the lying one with another, so it also needs a majority of the other stages' replicas as witnesses.
+//! A majority of every stage always suffices.
+
+use std::time::{Duration, Instant};
+
+use super::signatures::get_majority_size;
+use crate::context::Context;
+use crate::identity::PublicKey;
+use crate::ledger::{Ledger, MemberId};
+
+/// A lying coordinator can evict members. Quorums therefore follow a shrinking population only after this long.
+const SHRINK_DELAY: Duration = Duration::from_secs(600);
+
+/// The largest recent size of a population.
+struct PeakSize {
+    size: usize,
+    observation_time: Instant,
+}
+
+impl PeakSize {
+    fn observe_size(&mut self, now: Instant, size: usize) {
+        if size >= self.size || now - self.observation_time > SHRINK_DELAY {
+            *self = Self { size, observation_time: now };
+        }
+    }
+}
+
+pub(super) struct PledgeQuorum {
+    start_time: Instant,
+    /// The generation and the index of the newest verified voter set.
+    newest_set: (Option<u64>, usize),
+    voter_count: PeakSize,
+    witness_count: PeakSize,
+    /// A ledger index, with its number of available witnesses.
+    available_witness_count: Option<(u64, usize)>,
+}
+
+/// Returns the size of the smallest set of voters that shares two voters with every majority, or all if there are two.
+fn get_strict_quorum_size(voter_count: usize) -> usize {
+    (voter_count.div_ceil(2) + 1).min(voter_count)
+}
+
+/// Returns the replicas of all stages but the first.
+pub(super) fn list_witnesses(ledger: &Ledger) -> impl Iterator<Item = MemberId> + '_ {
+    ledger.replicas.iter().skip(1).flatten().copied()
+}
+
+impl PledgeQuorum {
+    pub fn new(now: Instant) -> Self {
+        let [voter_count, witness_count] = [(); 2].map(|()| PeakSize { size: 0, observation_time: now });
+        Self { start_time: now, newest_set: (None, 0), voter_count, witness_count, available_witness_count: None }
+    }
+
+    /// Returns whether the ledger's voter set is the end of a valid chain, and no older than one that this process has
+    /// seen. Otherwise the ledger is forged, and a voter signs nothing.
+    pub fn verify_voter_set(&mut self, context: &mut Context) -> bool {
+        let Context { ledger, now, .. } = *context;
+        let voter_set = &ledger.admission.voter_set;
+        let position = (ledger.get_chain_generation_number(), ledger.admission.voter_set_changes.len());
+        let chain = &mut context.environment.gate.get_verifier(ledger).chain;
+        if position < self.newest_set || chain.verify_set(ledger, position.1) != Some(voter_set) {
+            return false;
+        }
+        if std::mem::replace(&mut self.newest_set, position).0 != position.0 {
+            // The founders have named these voters.
+            self.voter_count.size = 0;
+        }
+        let cached = self.available_witness_count.filter(|(index, _)| *index == ledger.index);
+        let count_available = || (ledger.index, list_witnesses(ledger).filter(|id| ledger.is_available(*id)).count());
+        let (_, witness_count) = *self.available_witness_count.insert(cached.unwrap_or_else(count_available));
+        self.voter_count.observe_size(now, voter_set.voters.len());
+        self.witness_count.observe_size(now, witness_count);
+        true
+    }
+
+    /// Whether `reply_count` voters are a majority, but not a strict quorum.
+    pub fn requires_witnesses(&self, reply_count: usize) -> bool {
+        (get_majority_size(self.voter_count.size)..get_strict_quorum_size(self.voter_count.size)).contains(&reply_count)
+    }
+
+    /// Whether `reply_count` voters and `witnesses` are a quorum. A witness counts once its certificate is verified.
+    pub fn is_reached<'a>(
+        &self,
+        context: &Context,
+        reply_count: usize,
+        witnesses: impl Iterator<Item = &'a PublicKey>,
+    ) -> bool {
+        if !self.requires_witnesses(reply_count) {
+            return reply_count >= get_strict_quorum_size(self.voter_count.size);
+        }
+        if self.witness_count.size == 0 {
+            return context.now - self.start_time > SHRINK_DELAY;
+        }
+        let is_certified = |witness: &&PublicKey| {
+            context
+                .environment
+                .gate
+                .get_certified_stage(context.ledger, witness)
+                .is_some_and(|stage_index| stage_index > 0)
+        };
+        witnesses.filter(is_certified).count() >= get_majority_size(self.witness_count.size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strict_quorum_is_the_smallest_that_shares_two_voters_with_every_majority() {
+        for voter_count in 2..100 {
+            assert_eq!(get_strict_quorum_size(voter_count) + get_majority_size(voter_count) - voter_count, 2);
+        }
+    }
+}

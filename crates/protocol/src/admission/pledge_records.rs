@@ -1,0 +1,105 @@
+//! A node's durable record of the assignments that voters have pledged to it.
+//!
+//! Voters keep one, and so do the members of other stages that voters have used as witnesses.
+
+use std::collections::BTreeMap;
+
+use super::certificate::Assignment;
+use super::message::VoterMessage;
+use super::signer::MAX_BATCH_SIZE;
+use crate::context::Context;
+use crate::encoding::{decode_versioned, encode_versioned};
+use crate::identity::PublicKey;
+use crate::io::{StorageRequest, StoredContents};
+use crate::ledger::MemberId;
+
+const LOG_NAME: &str = "assignments.log";
+
+/// The first stage seen for each identity, and the first identity seen for each invitation.
+#[derive(Default)]
+pub(super) struct PledgeRecords {
+    stages: BTreeMap<PublicKey, usize>,
+    invitations: BTreeMap<PublicKey, Assignment>,
+    /// Recorded assignments, by invitation, whose write has not succeeded, with the ID of that write.
+    unsynced_writes: BTreeMap<PublicKey, u64>,
+    /// Each voter's newest pledge, with the ID of the write that its reply waits for.
+    pending_replies: BTreeMap<MemberId, (u64, VoterMessage)>,
+}
+
+impl PledgeRecords {
+    pub fn new(contents: &StoredContents) -> Self {
+        let mut records = Self::default();
+        for record in contents.logs.get(LOG_NAME).into_iter().flatten() {
+            for assignment in decode_versioned::<Vec<Assignment>>(record).unwrap_or_default() {
+                records.insert_assignment(&assignment);
+            }
+        }
+        records
+    }
+
+    pub fn get_assignments(&self) -> Vec<Assignment> {
+        self.invitations.values().copied().collect()
+    }
+
+    pub fn contradicts(&self, assignment: &Assignment) -> bool {
+        self.stages.get(&assignment.identity).is_some_and(|stage_index| *stage_index != assignment.stage_index)
+            || self.invitations.get(&assignment.terms.key).is_some_and(|first| first.identity != assignment.identity)
+    }
+
+    /// Returns whether `assignment` is consistent with the records and was not among them.
+    fn insert_assignment(&mut self, assignment: &Assignment) -> bool {
+        if self.contradicts(assignment) || self.invitations.contains_key(&assignment.terms.key) {
+            return false;
+        }
+        self.stages.insert(assignment.identity, assignment.stage_index);
+        self.invitations.insert(assignment.terms.key, *assignment);
+        true
+    }
+
+    /// Records those of `assignments` that nothing contradicts. Returns the ID of the write that makes them durable, or
+    /// `None` if they already are.
+    pub fn record_assignments(&mut self, context: &mut Context, assignments: &[Assignment]) -> Option<u64> {
+        let mut unwritten = assignments.to_vec();
+        unwritten.retain(|assignment| {
+            self.insert_assignment(assignment)
+                || (self.unsynced_writes.contains_key(&assignment.terms.key) && !self.contradicts(assignment))
+        });
+        if unwritten.is_empty() {
+            return None;
+        }
+        let record = encode_versioned(&unwritten).into();
+        let request_id =
+            context.environment.store(StorageRequest::AppendLog { name: LOG_NAME.to_owned(), record, sync: true });
+        self.unsynced_writes.extend(unwritten.iter().map(|assignment| (assignment.terms.key, request_id)));
+        Some(request_id)
+    }
+
+    /// Records a voter's pledge, and replies once that is durable.
+    pub fn handle_pledge(&mut self, context: &mut Context, sender: MemberId, round: u64, assignments: &[Assignment]) {
+        // The ledger bounds honest pledges, apart from those that are ahead of this node's copy.
+        let ledger = context.ledger;
+        let record_limit = ledger.members.len() + ledger.admission.revoked_invitations.len() + 2 * MAX_BATCH_SIZE;
+        if assignments.len() > MAX_BATCH_SIZE || self.invitations.len() > record_limit {
+            let assignment_count = assignments.len();
+            return context
+                .reject_message(sender, format_args!("a pledge of {assignment_count} assignments exceeds the limit"));
+        }
+        let request_id = self.record_assignments(context, assignments);
+        let conflicts = assignments.iter().filter(|assignment| self.contradicts(assignment)).copied().collect();
+        let reply = VoterMessage::PledgeReply { round, conflicts };
+        match request_id {
+            _ if round == 0 => {}
+            Some(request_id) => drop(self.pending_replies.insert(sender, (request_id, reply))),
+            None => context.send(sender, reply.into()),
+        }
+    }
+
+    pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, is_durable: bool) {
+        self.unsynced_writes.retain(|_, write_id| !is_durable || *write_id != request_id);
+        for (voter, (_, reply)) in self.pending_replies.extract_if(.., |_, (write_id, _)| *write_id == request_id) {
+            if is_durable {
+                context.send(voter, reply.into());
+            }
+        }
+    }
+}
