@@ -396,7 +396,8 @@ impl Participant {
         report.registration.clone_from(&self.registration);
         report.health.is_current &= self.admission.has_access(context.ledger, context.member_id);
         report.health.is_leaving = self.leave_deadline.is_some();
-        report.unreachable_members = self.broken_links.find_unreachable_members(context);
+        let has_contact = self.group.has_coordinator_contact(context.now);
+        report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         self.group.set_own_report(context, report);
         let proposals = std::mem::take(&mut context.environment.proposals);
         match (&mut self.coordinator, self.group.hints.get_hint()) {

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use shapeshift_network::LinkConditions;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{NodeDirectory, NodeSettings};
-use shapeshift_protocol::Event;
+use shapeshift_protocol::event::{Event, QuarantineCause};
 
 use crate::harness::{NodeEntry, Workspace, copy_directory, is_running, send_signal, wait_for, wait_until};
 
@@ -61,6 +61,28 @@ fn rotates_with_a_paused_minority_and_waits_without_a_majority() {
 #[test]
 fn rotates_with_a_partitioned_minority_and_waits_without_a_majority() {
     check_majority_rule(|node| set_partition(node, 1), |node| set_partition(node, 0));
+}
+
+#[test]
+fn quarantines_nobody_for_links_that_a_healed_partition_had_cut() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --replicas 4"));
+    local.wait_for_step(10);
+    let minority = [0, 1, 2].map(|stage_index| rank_replicas(&workspace, stage_index).remove(0));
+    minority.iter().for_each(|node| set_partition(node, 1));
+    // Longer than the 5 s after which a node calls a link broken.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    minority.iter().for_each(|node| set_partition(node, 0));
+    for node in &minority {
+        workspace.wait_for_progress(&node.data_dir);
+        workspace.wait_for_available_replica(&node.data_dir);
+    }
+    let events = workspace.read_nodes().into_iter().flat_map(|node| node.read_events());
+    // A busy machine can make a node a true straggler.
+    let is_link_quarantine =
+        |event: &Event| matches!(event, Event::Quarantined { cause, .. } if *cause != QuarantineCause::Straggler);
+    assert_eq!(events.filter(is_link_quarantine).collect::<Vec<_>>(), []);
 }
 
 /// Starts a copy of `node` in the directory `name`, on a new port.

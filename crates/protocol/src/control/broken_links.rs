@@ -4,25 +4,39 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
+use crate::io::Output;
 use crate::ledger::MemberId;
 
 /// Longer than it takes to notice a crash, so that a crash is not mistaken for a broken link.
 const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REPORTED_LINK_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct BrokenLinks {
     /// Since when each process, by member and incarnation, has been both available and unreachable.
     start_times: BTreeMap<(MemberId, u64), Instant>,
+    probe_time: Option<Instant>,
 }
 
 impl BrokenLinks {
-    pub fn find_unreachable_members(&mut self, context: &Context) -> Vec<MemberId> {
+    pub fn find_unreachable_members(&mut self, context: &mut Context, has_coordinator_contact: bool) -> Vec<MemberId> {
+        // A node that is cut off as a whole has an outdated ledger, and its links need time to recover afterwards.
+        if !has_coordinator_contact {
+            self.start_times.clear();
+            return Vec::new();
+        }
         let Context { ledger, now, .. } = *context;
         let links = context.environment.links.iter().filter(|(_, link)| !link.unreachable_duration.is_zero());
         let members = links.filter_map(|(peer, _)| ledger.find_member_id(peer)).filter(|id| ledger.is_available(*id));
         let processes = members.map(|member_id| (member_id, ledger.members[&member_id].incarnation));
         self.start_times = processes.map(|key| (key, self.start_times.get(&key).copied().unwrap_or(now))).collect();
+        // The transport redials only while messages wait, so an idle link would stay unreachable after its repair.
+        if !self.start_times.is_empty() && self.probe_time.is_none_or(|time| now - time >= PROBE_INTERVAL) {
+            self.probe_time = Some(now);
+            let peers = self.start_times.keys().map(|(member_id, _)| ledger.members[member_id].public_key);
+            context.environment.outputs.extend(peers.map(Output::Connect));
+        }
         let broken = self.start_times.iter().filter(|(_, start_time)| now - **start_time > BROKEN_LINK_TIMEOUT);
         broken.map(|((member_id, _), _)| *member_id).take(MAX_REPORTED_LINK_COUNT).collect()
     }
