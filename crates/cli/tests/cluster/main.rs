@@ -9,6 +9,7 @@ mod lifecycle;
 mod options;
 mod outages;
 mod scenarios;
+mod secrets;
 mod test_peer;
 mod training;
 mod volunteer;

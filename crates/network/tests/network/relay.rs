@@ -1,6 +1,10 @@
 //! The self-hosted relay.
 
+use std::sync::{Arc, Mutex};
+
 use shapeshift_network::{NetworkConfig, Priority, Relay, RelayConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::*;
 
@@ -20,6 +24,49 @@ async fn relay_only_node_exchanges_messages_with_a_node_without_a_relay() {
     hidden.network.send(public.id, Priority::Bulk, vec![5; 4 << 20].into());
     assert!(public.receive_message().await.bytes == vec![5; 4 << 20]);
     assert!(public.get_link(hidden.id).is_relayed);
+}
+
+/// Forwards TCP connections to `relay`. Returns its own URL, and the bytes that the relay has sent to its clients,
+/// which WebSocket does not mask.
+async fn start_recording_proxy(relay: &Relay) -> (String, Arc<Mutex<Vec<u8>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay_address = relay.get_url().trim_start_matches("http://").trim_end_matches('/').to_owned();
+    let (url, recording) = (format!("http://{}/", listener.local_addr().unwrap()), Arc::new(Mutex::new(Vec::new())));
+    let shared_recording = recording.clone();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut client_reader, mut client_writer) = client.into_split();
+            let (mut relay_reader, mut relay_writer) = TcpStream::connect(&relay_address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut relay_writer).await });
+            let recording = shared_recording.clone();
+            tokio::spawn(async move {
+                let mut buffer = Vec::new();
+                while relay_reader.read_buf(&mut buffer).await? > 0 {
+                    recording.lock().unwrap().extend(&buffer);
+                    client_writer.write_all(&std::mem::take(&mut buffer)).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    (url, recording)
+}
+
+#[tokio::test]
+async fn relay_sees_identities_but_no_plaintext() {
+    let relay = start_relay().await;
+    let (url, recording) = start_recording_proxy(&relay).await;
+    let [first, second] =
+        [1, 2].map(|key| NetworkConfig { relay: Some(url.clone()), is_relay_only: true, ..build_config(key) });
+    let (sender, mut receiver) = Node::start_pair(first, second).await;
+    let (marker, repetition_count) = (b"weights of stage", 4096);
+    sender.network.send(receiver.id, Priority::Bulk, marker.repeat(repetition_count).into());
+    assert!(receiver.receive_message().await.bytes == marker.repeat(repetition_count));
+
+    let recording = recording.lock().unwrap();
+    assert!(recording.len() > marker.len() * repetition_count);
+    assert!(recording.windows(32).any(|window| window == sender.id));
+    assert!(!recording.windows(marker.len()).any(|window| window == marker));
 }
 
 #[tokio::test]

@@ -11,10 +11,13 @@ use crate::admission::certificate::{
 };
 use crate::admission::signatures::SignatureSet;
 use crate::admission::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSet, VoterSetChange};
-use crate::admission::{AdmissionMessage, FounderAction, InvitationError, InvitationToken, Redemption, Standing};
-use crate::io::ExitReason;
+use crate::admission::{
+    AdmissionMessage, Audience, FounderAction, InvitationError, InvitationToken, Redemption, Standing,
+};
+use crate::io::{ExitReason, Input, TICK_INTERVAL};
 use crate::ledger::MemberId;
 use crate::replica::{SeedMessage, TransferMessage};
+use crate::serving::{ServingMessage, ServingRequest};
 use crate::{Ledger, Message, PublicKey, SecretKey, StoredContents};
 
 pub fn sign_by_all<T: serde::Serialize>(
@@ -143,6 +146,64 @@ fn request_for_another_stage_is_refused() {
     request_state(&mut cluster, requester, 4);
     assert!(has_rejection(&cluster, "not a member of stage 4"));
     assert_eq!(cluster.nodes[requester].restricted_counts.get(&4), None);
+}
+
+/// The liar asks every other stage for its state and for every seed, and sends it a genuine inference batch.
+#[test]
+fn coordinator_gateway_and_stage_lead_receive_nothing_beyond_their_neighbors() {
+    for (stage_index, rank) in [(0, 0), (0, 2), (2, 0)] {
+        let mut config = create_config(7, 3);
+        config.rotation.interval = Duration::from_secs(1);
+        let mut cluster = TestCluster::form(config);
+        let liar = cluster.list_replicas(stage_index)[rank];
+        let status = cluster.get_status(liar);
+        assert_eq!((status.is_coordinator, status.is_lead), ((stage_index, rank) == (0, 0), rank == 0));
+        let stages: Vec<_> = cluster.nodes.iter().map(|node| node.stage_index.unwrap()).collect();
+        let (batch, ledger) = (Rc::new(RefCell::new(None)), cluster.ledger.clone());
+        let observed_batch = batch.clone();
+        cluster.interceptor = Box::new(move |sender, recipient, message| {
+            let sender_stage = stages[sender];
+            let is_permitted = match &*message {
+                Message::Serving(ServingMessage::Batch(content)) if recipient != liar => {
+                    observed_batch.borrow_mut().get_or_insert_with(|| content.clone());
+                    true
+                }
+                _ if recipient != liar => true,
+                Message::Seed(SeedMessage::Seed { boundary_index, .. }) => {
+                    [stage_index, stage_index + 1].contains(boundary_index)
+                }
+                Message::Serving(ServingMessage::Results { .. }) => stage_index == 0,
+                _ => match message.get_audience(&ledger) {
+                    Some(Audience::OwnStage) => sender_stage == stage_index,
+                    audience => audience.is_none() || sender_stage.abs_diff(stage_index) == 1,
+                },
+            };
+            assert!(is_permitted, "stage {sender_stage} has sent {message:?} to stage {stage_index}");
+            true
+        });
+        let gateway = cluster.list_replicas(0)[rank];
+        cluster.handle_input(gateway, Input::Serving { request_id: 1, request: ServingRequest::Probe });
+        cluster.wait_until(|_| batch.borrow().is_some());
+        let rotation_count = cluster.ledger.rotation_count;
+        while cluster.ledger.rotation_count < rotation_count + 2 {
+            let epoch = cluster.ledger.next_epoch - 1;
+            for source_stage in (0..7).filter(|index| *index != stage_index) {
+                let version = cluster.ledger.get_saved_version(source_stage).unwrap();
+                let seed_requests = (0..7).map(|boundary_index| SeedMessage::Request { epoch, boundary_index });
+                let source = cluster.list_replicas(source_stage)[0];
+                for message in seed_requests.map(Message::Seed).chain([
+                    Message::Transfer(TransferMessage::SnapshotRequest { version }),
+                    Message::Transfer(TransferMessage::SuccessorRequest { parent: version }),
+                    Message::Serving(ServingMessage::Batch(batch.borrow().clone().unwrap())),
+                ]) {
+                    cluster.inject_message(liar, source, message);
+                }
+            }
+            cluster.run_for(TICK_INTERVAL);
+            assert!(cluster.elapsed < Duration::from_secs(90), "the rotations did not finish");
+        }
+        assert!(has_rejection(&cluster, "not a member of stage 4"));
+    }
 }
 
 #[test]
