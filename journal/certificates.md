@@ -23,12 +23,30 @@ voter A are a majority, and so are the coordinator and voter B. A lying Raft lea
 and neither breaks its rule. The same holds for every odd voter count.
 
 - A quorum with an overlap of two would need all three of three voters, so one crash would stop admission.
-- Chosen: a voter first pledges the assignment to the other voters directly and signs only if none contradicts it. It
-  waits 1 s for all of them, then settles for a majority. A dead voter therefore costs a joiner 1 s, and the liar must
-  also cut the honest voters off from each other. `equivocating_coordinator_gets_signatures_for_one_stage_only` tests it.
+- First choice: a voter pledges the assignment to the other voters directly and signs only if none contradicts it. It
+  waits 1 s for all of them, then settles for a majority. A liar that also cut the honest voters off from each other
+  still got two certificates.
+- A stage that is a function of the invitation would need no quorum. It cannot fill depleted stages or form a run.
+- A quorum with an overlap of two, except that a bare majority may certify stage 0, lets three voters replace a dead
+  one. But a replica that lost its disk would wait for a certificate although a majority of every stage is up.
+- Chosen: the pledge needs a quorum with an overlap of two, or else a bare majority of voters and a majority of the other
+  stages' replicas. One liar cannot be the overlap of both. Certificates keep their size, because every majority has
+  an honest signer that ran the pledge. The witnesses cost a message to every replica, but only while exactly a bare
+  majority of an odd set answers.
 
-Two lying voters can still evict the honest ones step by step. Refusing to sign the removal of a voter that still
-answers would close that, but could freeze the chain after an ordinary eviction. It was not built.
+Writing the tests showed three more ways for one liar:
+
+| Attack | Fix |
+| --- | --- |
+| Name only itself and one honest voter as the ledger's voter set. The signature still counted under the true set. | A voter verifies the chain before it signs, and never returns to an earlier set. |
+| List an accomplice as a present voter, so that the check for new voters' certificates skips it. | The same. |
+| Evict everyone on the other side of the partition, so that each side is a whole quorum. | Quorums use the largest sizes of the last 10 minutes, and no set shrinks below three. |
+
+The last fix is a delay, not a proof. The chain can fork, because a voter signs any proposed successor. One successor
+per set would end that, but a proposal whose new voter dies would then block all changes, and abandoning it safely is a
+view change of a Byzantine consensus protocol. Refusing to remove a voter that still answers does not help either: the
+coordinator writes the addresses. Neither was built, so [security.md](../docs/security.md#limits) lists forks and two
+lying voters as limits.
 
 ## Formation
 
