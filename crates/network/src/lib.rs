@@ -24,6 +24,7 @@ mod scheduler;
 mod session;
 mod statistics;
 mod stream;
+mod timers;
 
 pub use address::{format_emulated_address, is_emulated_address, is_relay_url, validate_address};
 pub use config::{CongestionControl, NetworkConfig};
@@ -33,3 +34,4 @@ pub use message::{Incoming, MAX_MESSAGE_BYTES, PeerId, Priority};
 pub use network::Network;
 pub use relay::{Relay, RelayConfig};
 pub use statistics::{LinkStatistics, Traffic};
+pub use timers::Timer;

@@ -27,12 +27,14 @@ use crate::{
     hello::Hello,
     peer::PeerTable,
     scheduler::Scheduler,
+    timers::{Timer, Timers},
 };
 
 const INCOMING_CHANNEL_CAPACITY: usize = 1024;
 /// The memory for large messages of one priority that are being received or wait in the channel.
 const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The shortest and the longest interval between checks of the connections.
+const MAINTENANCE_INTERVALS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(300)];
 /// The limit for each phase of [`Network::close`].
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -50,6 +52,7 @@ pub(crate) struct Shared {
     pub received_bytes: [AtomicU64; 4],
     advertised_addresses: Vec<String>,
     relay_url: Option<String>,
+    timers: Timers,
     runtime: tokio::runtime::Handle,
     cancellation: CancellationToken,
 }
@@ -77,7 +80,8 @@ impl Network {
         let emulator = emulator.transpose().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
         let estimator = Arc::new(Mutex::new(UplinkEstimator::new(Instant::now())));
         let controller_factory = congestion::build_controller_factory(config.congestion_control, estimator.clone());
-        let endpoint = Endpoint::bind(&config, emulator.as_ref(), controller_factory).await?;
+        let timers = Timers::start().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
+        let endpoint = Endpoint::bind(&config, emulator.as_ref(), controller_factory, &timers).await?;
         let estimator = (config.congestion_control == CongestionControl::SharedUplink).then_some(estimator);
         let (incoming, receiver) = mpsc::channel(INCOMING_CHANNEL_CAPACITY);
         let shared = Arc::new(Shared {
@@ -93,6 +97,7 @@ impl Network {
             received_bytes: Default::default(),
             advertised_addresses: config.advertise,
             relay_url: config.relay,
+            timers,
             runtime: tokio::runtime::Handle::current(),
             cancellation: CancellationToken::new(),
         });
@@ -163,6 +168,11 @@ impl Network {
         }
     }
 
+    /// Returns a timer that expires at `latest`, or after `earliest` if the network's thread wakes for another timer.
+    pub fn create_timer(&self, earliest: Instant, latest: Instant) -> Timer {
+        self.shared.timers.create_timer(earliest, latest)
+    }
+
     /// Changes the emulated link, including its partition. Fails if the network was bound without `emulated_link`.
     pub fn set_link_conditions(&self, conditions: LinkConditions) -> Result<(), NetworkError> {
         conditions.validate()?;
@@ -188,7 +198,11 @@ impl Network {
 }
 
 async fn run_maintenance(shared: Arc<Shared>) {
-    while shared.cancellation.run_until_cancelled(time::sleep(MAINTENANCE_INTERVAL)).await.is_some() {
+    let create_timer = || {
+        let [earliest, latest] = MAINTENANCE_INTERVALS.map(|interval| Instant::now() + interval);
+        shared.timers.create_timer(earliest, latest)
+    };
+    while shared.cancellation.run_until_cancelled(create_timer()).await.is_some() {
         shared.peers.check_peers(&shared);
     }
     shared.peers.clear();

@@ -1,7 +1,7 @@
 //! The event loop: feeds the state machine and carries out its outputs.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shapeshift_model::Seed;
 use shapeshift_network::{Incoming, Priority};
@@ -13,7 +13,6 @@ use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_IN
 use shapeshift_protocol::message::Message;
 use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
 
 use crate::breakpoint::Breakpoints;
 use crate::capacity::check_capacity;
@@ -31,8 +30,8 @@ use crate::settings::NodeSettings;
 use crate::stage_zero::StageZero;
 use crate::transport::Transport;
 
-/// Link statistics and addresses are sampled once in this many ticks.
-const LINK_SAMPLE_TICK_COUNT: u64 = 5;
+/// Link statistics and addresses are sampled on the first tick after this interval.
+const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
 
 pub(crate) struct Driver {
     pub node: Node,
@@ -61,7 +60,7 @@ pub(crate) struct DriverState {
     pub failure: Option<NodeError>,
     incompatibility: Option<String>,
     malformed_message_count: u64,
-    tick_count: u64,
+    link_sample_time: Option<Instant>,
 }
 
 impl Driver {
@@ -82,8 +81,7 @@ impl Driver {
     }
 
     async fn run_loop(&mut self, is_on_network_thread: bool) -> Result<(), NodeError> {
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut tick_timer = self.transport.network.create_timer(Instant::now(), Instant::now());
         loop {
             while let Some(output) = self.node.poll_output() {
                 self.execute_output(output).await?;
@@ -100,7 +98,11 @@ impl Driver {
                     Command::Call(function) => function(self),
                 },
                 Some(incoming) = self.messages.recv() => self.handle_message(incoming),
-                _ = ticks.tick() => self.handle_tick(),
+                () = &mut tick_timer => {
+                    self.handle_tick();
+                    let now = Instant::now();
+                    tick_timer.set_window(now + TICK_INTERVAL, now + self.node.get_max_tick_interval());
+                }
             }
         }
     }
@@ -128,7 +130,8 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
-        if self.state.tick_count.is_multiple_of(LINK_SAMPLE_TICK_COUNT) {
+        if self.state.link_sample_time.is_none_or(|time| time.elapsed() >= LINK_SAMPLE_INTERVAL) {
+            self.state.link_sample_time = Some(Instant::now());
             let links;
             (links, self.state.incompatibility) = self.transport.sample_links();
             self.handle_input(links);
@@ -146,7 +149,6 @@ impl Driver {
                 self.state.stage_zero = Some(stage_zero);
             }
         }
-        self.state.tick_count += 1;
         self.handle_input(Input::Tick);
     }
 

@@ -19,8 +19,10 @@ use crate::message::Message;
 use crate::replica::ReplicaJobResult;
 use crate::serving::{BatchOutput, ServingRequest, ServingResponse};
 
-/// How often the driver feeds `Input::Tick`.
+/// How often the driver feeds `Input::Tick`, unless `Node::get_max_tick_interval` allows a longer interval.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest interval between the ticks of a replica that only follows its lead.
+pub(crate) const FOLLOWER_TICK_INTERVAL: Duration = Duration::from_millis(150);
 
 /// What a node needs to start.
 pub struct NodeOptions {

@@ -1,7 +1,7 @@
 //! The top of the state machine: one node, from its start to its exit.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shapeshift_model::StageState;
 
@@ -9,7 +9,7 @@ use crate::admission::{Applicant, InvitationError, InvitationToken, read_stored_
 use crate::context::Environment;
 use crate::encoding::DecodeError;
 use crate::identity::PublicKey;
-use crate::io::{ExitReason, Input, NodeOptions, Output, StoredContents};
+use crate::io::{ExitReason, FOLLOWER_TICK_INTERVAL, Input, NodeOptions, Output, StoredContents, TICK_INTERVAL};
 use crate::ledger::{Ledger, read_endorsed_ledger};
 use crate::message::Message;
 use crate::participant::Participant;
@@ -113,6 +113,12 @@ impl Node {
             }
             _ => {}
         }
+    }
+
+    /// How long the driver may postpone the next `Input::Tick`, so that an idle node is woken less often.
+    pub fn get_max_tick_interval(&self) -> Duration {
+        let is_follower = self.participant.as_ref().is_some_and(|role| role.is_follower(self.environment.now));
+        if is_follower { FOLLOWER_TICK_INTERVAL } else { TICK_INTERVAL }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

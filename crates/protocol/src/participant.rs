@@ -113,6 +113,14 @@ impl Participant {
         self.process.feed.get_ledger()
     }
 
+    /// Whether this node is a current replica outside stage 0, and has a working lead other than itself.
+    pub fn is_follower(&self, now: Instant) -> bool {
+        self.process.stage_index > 0
+            && self.replica.is_current()
+            && !self.group.is_lead()
+            && self.group.has_coordinator_contact(now)
+    }
+
     pub fn get_saved_state(&self) -> Option<(Version, Arc<StageState>)> {
         let version = self.get_ledger().get_saved_version(self.process.stage_index)?;
         Some((version, self.replica.find_state(version)?))

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::io::{ExitReason, Job, JobLane, JobResult, StorageRequest, TICK_INTERVAL};
+use shapeshift_protocol::io::{ExitReason, Job, JobLane, JobResult, StorageRequest};
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
@@ -224,7 +224,8 @@ impl World {
         match timer {
             ProcessTimer::Tick => {
                 let is_paused = process.paused_inputs.is_some();
-                self.schedule_process(index, TICK_INTERVAL, ProcessTimer::Tick);
+                let interval = process.node.get_max_tick_interval();
+                self.schedule_process(index, interval, ProcessTimer::Tick);
                 if !is_paused && self.rng.random_bool(0.2) {
                     let links = self.network.get_link_states(self.now, index);
                     let peers = links.map(|(peer, link)| (self.machines[peer].public_key, link)).collect();

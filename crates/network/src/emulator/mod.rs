@@ -2,7 +2,6 @@
 
 mod conditions;
 mod link;
-mod timer;
 mod tunnel;
 
 use std::{
@@ -26,8 +25,9 @@ use noq::{
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
-use timer::Timer;
 use tunnel::TunnelSocket;
+
+use crate::timers::{Timer, Timers};
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_SEGMENT_COUNT: NonZeroUsize = NonZeroUsize::new(10).unwrap();
@@ -84,12 +84,12 @@ impl Emulator {
     }
 
     /// Returns the socket on which QUIC runs.
-    pub fn create_socket(self: &Arc<Self>) -> io::Result<Box<dyn AsyncUdpSocket>> {
+    pub fn create_socket(self: &Arc<Self>, timers: &Timers) -> io::Result<Box<dyn AsyncUdpSocket>> {
         Ok(Box::new(Receiver {
             emulator: self.clone(),
             socket: TunnelSocket::new(self.socket.try_clone()?)?,
             downlink: Downlink::new(Instant::now(), rand::random()),
-            timer: Timer::new()?,
+            timer: timers.create_timer(Instant::now(), Instant::now()),
             buffer: vec![0; MAX_TUNNEL_DATAGRAM_BYTES],
         }))
     }
@@ -217,7 +217,12 @@ impl AsyncUdpSocket for Receiver {
         }
         let delivery_time = self.downlink.get_next_deadline(&conditions);
         if let Some(deadline) = self.socket.prepare_wait(context, &conditions, delivery_time)? {
-            self.timer.schedule_wakeup(context, deadline)?;
+            self.timer.set_window(deadline, deadline);
+            if Pin::new(&mut self.timer).poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        } else {
+            self.timer.cancel_wakeup();
         }
         Poll::Pending
     }

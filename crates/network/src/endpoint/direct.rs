@@ -7,12 +7,14 @@ use std::{
 };
 
 use iroh::TransportAddr;
-use noq::{ClientConfig, EndpointConfig, MtuDiscoveryConfig, Runtime, ServerConfig, TokioRuntime, TransportConfig};
+use noq::{ClientConfig, EndpointConfig, MtuDiscoveryConfig, Runtime, ServerConfig, TransportConfig};
 use socket2::SockRef;
 use tokio::task::JoinSet;
 
-use super::{Connection, ControllerFactory, DialError, KEEP_ALIVE_INTERVAL, apply_transport_settings, tls};
-use crate::{NetworkConfig, PeerId, emulator::Emulator};
+use super::{
+    Connection, ControllerFactory, DialError, KEEP_ALIVE_INTERVAL, apply_transport_settings, runtime::QuicRuntime, tls,
+};
+use crate::{NetworkConfig, PeerId, emulator::Emulator, timers::Timers};
 
 /// The UDP payload of a 1,500-byte IPv6 packet.
 const EMULATED_MTU: u16 = 1452;
@@ -40,7 +42,9 @@ impl DirectEndpoint {
         local_id: &PeerId,
         emulator: Option<&Arc<Emulator>>,
         controller_factory: &ControllerFactory,
+        timers: &Timers,
     ) -> io::Result<Self> {
+        let runtime = Arc::new(QuicRuntime(timers.clone()));
         let credentials = tls::Credentials::new(&config.secret_key, local_id);
         let build_path_config = |configure_mtu: &dyn Fn(&mut TransportConfig)| {
             let mut transport = TransportConfig::default();
@@ -56,7 +60,7 @@ impl DirectEndpoint {
             let path = build_path_config(&|transport| {
                 transport.initial_mtu(EMULATED_MTU).min_mtu(EMULATED_MTU).mtu_discovery_config(None);
             });
-            (emulator.create_socket()?, path, None)
+            (emulator.create_socket(timers)?, path, None)
         } else {
             let socket = UdpSocket::bind(config.listen)?;
             // Some systems refuse a size above their limit instead of capping it. The default size also works.
@@ -66,11 +70,10 @@ impl DirectEndpoint {
             let jumbo_path = build_path_config(&|transport| {
                 transport.mtu_discovery_config(Some(MtuDiscoveryConfig::default().upper_bound(JUMBO_MTU).clone()));
             });
-            (TokioRuntime.wrap_udp_socket(socket)?, build_path_config(&|_| {}), Some(jumbo_path))
+            (runtime.wrap_udp_socket(socket)?, build_path_config(&|_| {}), Some(jumbo_path))
         };
         let server_config = Some((*standard_path.server).clone());
-        let endpoint =
-            noq::Endpoint::new_with_abstract_socket(endpoint_config, server_config, socket, Arc::new(TokioRuntime))?;
+        let endpoint = noq::Endpoint::new_with_abstract_socket(endpoint_config, server_config, socket, runtime)?;
         Ok(Self { endpoint, credentials, standard_path, jumbo_path })
     }
 
@@ -140,7 +143,8 @@ mod tests {
     fn bind_endpoint(seed: u8, claimed_seed: u8) -> DirectEndpoint {
         let controller_factory: ControllerFactory = Arc::new(CubicConfig::default());
         let config = NetworkConfig::new([seed; 32], [0; 32], 1);
-        DirectEndpoint::bind(&config, &get_id(claimed_seed), None, &controller_factory).unwrap()
+        DirectEndpoint::bind(&config, &get_id(claimed_seed), None, &controller_factory, &Timers::start().unwrap())
+            .unwrap()
     }
 
     /// Returns the client's and the server's result.

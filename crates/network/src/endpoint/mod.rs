@@ -5,6 +5,7 @@
 
 mod connection;
 mod direct;
+mod runtime;
 mod tls;
 mod traversing;
 
@@ -15,7 +16,7 @@ use direct::DirectEndpoint;
 use iroh::{EndpointAddr, EndpointId, TransportAddr};
 use tokio::sync::OnceCell;
 
-use crate::{NetworkConfig, NetworkError, PeerId, Priority, emulator::Emulator};
+use crate::{NetworkConfig, NetworkError, PeerId, Priority, emulator::Emulator, timers::Timers};
 
 /// The same in every protocol version; the version is negotiated in the hello message.
 const ALPN: &[u8] = b"shapeshift";
@@ -88,12 +89,13 @@ impl Endpoint {
         config: &NetworkConfig,
         emulator: Option<&Arc<Emulator>>,
         controller_factory: ControllerFactory,
+        timers: &Timers,
     ) -> Result<Self, NetworkError> {
         let local_id = *iroh::SecretKey::from_bytes(&config.secret_key).public().as_bytes();
         let has_fixed_address = !config.advertise.is_empty() || !config.listen.ip().is_unspecified();
         let (mut direct, mut traversing) = (None, None);
         if emulator.is_some() || (has_fixed_address && config.relay.is_none()) {
-            let endpoint = DirectEndpoint::bind(config, &local_id, emulator, &controller_factory);
+            let endpoint = DirectEndpoint::bind(config, &local_id, emulator, &controller_factory, timers);
             direct = Some(endpoint.map_err(|error| NetworkError::from_bind_error(config.listen, &error))?);
         } else {
             traversing = Some(traversing::bind_endpoint(config, &controller_factory).await?);

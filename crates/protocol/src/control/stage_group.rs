@@ -21,6 +21,9 @@ use crate::message::Message;
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// A new lead gives members this long to find it before it reports them as silent.
 const TAKEOVER_GRACE: Duration = Duration::from_millis(2000);
+/// A member sends its heartbeat in reply to its lead's, within these bounds.
+const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_REPLY_INTERVAL: Duration = Duration::from_millis(280);
 const FIRST_LEAD_CANDIDATE_COUNT: usize = 3;
 /// A new lead delays its first report and broadcast by this much for each further better member that it has not heard. Otherwise
 /// every member of a stage that is still connecting would dial its whole stage and the voters.
@@ -103,7 +106,10 @@ impl StageGroup {
         let mut detector = previous.map_or_else(|| FailureDetector::new(context.now), |peer| peer.detector);
         detector.record_arrival(context.now);
         self.peers.insert(sender, Peer { detector, heartbeat, arrival_time: context.now, has_failed_as_lead: false });
-        if is_news {
+        // An immediate reply carries the transport's acknowledgement, and the lead reads all replies in one wakeup.
+        let is_reply_due = self.lead_id == Some(sender)
+            && self.heartbeat_time.take_if(|time| context.now - *time >= MIN_REPLY_INTERVAL).is_some();
+        if is_news || is_reply_due {
             self.advance(context);
         }
     }
@@ -151,8 +157,10 @@ impl StageGroup {
         let followed = self.lead_id.and_then(|id| Some((id, self.peers.get(&id)?.heartbeat.demotion_count)));
         self.lead_monitor.observe_lead(context.now, followed, self.hints.get_hint(), context.ledger.index);
         self.choose_lead(context);
+        let is_follower = self.lead_id.is_some() && !self.is_lead();
+        let interval = if is_follower { MAX_REPLY_INTERVAL } else { HEARTBEAT_INTERVAL };
         let may_report = self.lead.as_ref().is_some_and(|lead| self.may_report(context, lead));
-        if self.heartbeat_time.is_none_or(|time| context.now - time >= HEARTBEAT_INTERVAL) {
+        if self.heartbeat_time.is_none_or(|time| context.now - time >= interval) {
             self.send_heartbeats(context, may_report);
         }
         if let Some(mut lead) = self.lead.take_if(|_| may_report) {

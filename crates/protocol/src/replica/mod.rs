@@ -113,6 +113,10 @@ impl Replica {
         std::mem::take(&mut self.has_news)
     }
 
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context, is_lead: bool) {
         self.seeds.exchange_seeds(context, is_lead);
         self.advance(context);

@@ -1,6 +1,6 @@
-//! A timer with microsecond resolution on Linux. Tokio's timer rounds up to whole milliseconds.
+//! One wakeup with microsecond resolution on Linux. Tokio's timer rounds up to whole milliseconds.
 
-pub(super) use implementation::Timer;
+pub(super) use implementation::AlarmClock;
 
 #[cfg(target_os = "linux")]
 mod implementation {
@@ -14,12 +14,12 @@ mod implementation {
     use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
     use tokio::io::{Interest, unix::AsyncFd};
 
-    pub struct Timer {
+    pub struct AlarmClock {
         descriptor: AsyncFd<OwnedFd>,
         deadline: Option<Instant>,
     }
 
-    impl Timer {
+    impl AlarmClock {
         #[allow(deprecated, reason = "the replacement is unsafe; an `OwnedFd` that is never swapped is sound here")]
         pub fn new() -> io::Result<Self> {
             let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
@@ -50,9 +50,9 @@ mod implementation {
 mod implementation {
     use std::{io, pin::Pin, task::Context, time::Instant};
 
-    pub struct Timer(Pin<Box<tokio::time::Sleep>>);
+    pub struct AlarmClock(Pin<Box<tokio::time::Sleep>>);
 
-    impl Timer {
+    impl AlarmClock {
         pub fn new() -> io::Result<Self> {
             Ok(Self(Box::pin(tokio::time::sleep_until(Instant::now().into()))))
         }
