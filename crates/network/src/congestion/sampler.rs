@@ -19,8 +19,12 @@ const EMPTY_BIN_TIMEOUT: Duration = Duration::from_millis(600);
 /// Smaller bins hold only control traffic, whose delay varies with delayed acknowledgements.
 const MIN_BIN_BYTES: f64 = 2000.0;
 const MIN_DATA_PACKET_BYTES: u64 = 1000;
-/// A longer pause between bins ends a train.
+/// A pause that exceeds the pacing interval by this much ends a train.
 const MAX_SEND_GAP: Duration = Duration::from_millis(50);
+/// A bottleneck takes the same time for every byte. A train that is this many times slower than the capacity, and whose
+/// intervals differ by more than `MAX_SERVICE_TIME_RATIO`, has only met descheduled processes.
+const SUSPECT_SLOWDOWN: f64 = 4.0;
+const MAX_SERVICE_TIME_RATIO: f64 = 2.5;
 const MIN_SAMPLE_INTERVALS: u32 = 4;
 const MIN_SAMPLE_SECONDS: f64 = 0.02;
 /// A sample of this size is complete regardless of its duration.
@@ -107,6 +111,8 @@ struct Train {
     acked_bytes: f64,
     send_seconds: f64,
     delay_growth_seconds: f64,
+    /// The extremes of the intervals' seconds per byte.
+    service_time_range: Option<(f64, f64)>,
 }
 
 #[derive(Debug, Default)]
@@ -156,14 +162,15 @@ impl RateSampler {
         bin.delay_sum += byte_count * queueing_delay.as_secs_f64();
     }
 
-    /// Consumes resolved bins until they complete a sample. The newest bin may still grow, so it stays.
-    pub fn take_sample(&mut self, now: Instant) -> Option<RateSample> {
+    /// Consumes resolved bins until they complete a sample. The newest bin may still grow, so it stays. `capacity` is
+    /// the present estimate in bytes per second.
+    pub fn take_sample(&mut self, now: Instant, capacity: f64) -> Option<RateSample> {
         while self.bins.len() > 1 {
             let previous_ack_time = self.previous_bin.and_then(|bin| bin.last_ack_time);
             let bin = self.bins.pop_front_if(|bin| bin.is_resolved(now, previous_ack_time))?;
             if bin.acked_bytes >= MIN_BIN_BYTES
                 && let Some(previous) = self.previous_bin.replace(bin)
-                && let Some(sample) = self.add_interval(&previous, &bin)
+                && let Some(sample) = self.add_interval(&previous, &bin, capacity)
             {
                 return Some(sample);
             }
@@ -171,9 +178,9 @@ impl RateSampler {
         None
     }
 
-    fn add_interval(&mut self, previous: &Bin, bin: &Bin) -> Option<RateSample> {
+    fn add_interval(&mut self, previous: &Bin, bin: &Bin, capacity: f64) -> Option<RateSample> {
         let gap = bin.start_time - previous.start_time;
-        if gap > MAX_SEND_GAP {
+        if gap > MAX_SEND_GAP + Duration::from_secs_f64(previous.sent_bytes / capacity) {
             self.train = Train::default();
             return None;
         }
@@ -188,6 +195,10 @@ impl RateSampler {
         train.acked_bytes += (previous.get_delivered_bytes() + bin.get_delivered_bytes()) / 2.0;
         train.send_seconds += send_seconds;
         train.delay_growth_seconds += delay_growth;
+        let service_time = (send_seconds + delay_growth) * 2.0 / (previous.sent_bytes + bin.sent_bytes);
+        let (shortest, longest) = train.service_time_range.get_or_insert((service_time, service_time));
+        (*shortest, *longest) = (shortest.min(service_time), longest.max(service_time));
+        let is_even = *longest <= MAX_SERVICE_TIME_RATIO * *shortest;
 
         // A shrinking delay may be compressed acknowledgements, so it does not shorten the sample.
         let seconds = train.send_seconds + train.delay_growth_seconds.max(0.0);
@@ -196,12 +207,14 @@ impl RateSampler {
             return None;
         }
         let train = std::mem::take(train);
+        let rate = train.acked_bytes / seconds;
+        let is_plausible = is_even || rate * SUSPECT_SLOWDOWN > capacity;
         Some(RateSample {
             route: train.route,
-            rate: train.acked_bytes / seconds,
+            rate,
             send_rate: train.sent_bytes / train.send_seconds,
             delay_seconds: bin.delay_sum / bin.acked_bytes,
-            has_growing_delay: train.growing_interval_count == train.interval_count,
+            has_growing_delay: train.growing_interval_count == train.interval_count && is_plausible,
             unacknowledged_fraction: 1.0 - train.acked_bytes / train.sent_bytes,
         })
     }
@@ -220,7 +233,7 @@ mod tests {
         send_times.clone().for_each(|time| sampler.record_sent(time, 0, 1500));
         send_times.for_each(|time| sampler.record_ack(end_time, time, 1500, Duration::ZERO));
         assert!(sampler.bins.iter().all(|bin| bin.acked_bytes == bin.sent_bytes));
-        let sample = sampler.take_sample(end_time).unwrap();
+        let sample = sampler.take_sample(end_time, 12.5e6).unwrap();
         assert!((sample.rate / 22.5e6 - 1.0).abs() < 1e-6, "{sample:?}");
     }
 }

@@ -19,6 +19,8 @@ struct Simulation {
     application_rate: f64,
     /// The receiver acknowledges nothing for this long, starting 10 ms after the first packet of a burst arrives.
     receiver_pause: Duration,
+    /// The packets that the scheduler releases at once.
+    slice_packet_count: u64,
 }
 
 impl Simulation {
@@ -29,6 +31,7 @@ impl Simulation {
             now,
             application_rate: f64::INFINITY,
             receiver_pause: Duration::ZERO,
+            slice_packet_count: 1,
         }
     }
 
@@ -44,7 +47,9 @@ impl Simulation {
             while packet_count > 0 && next_send_time <= self.now {
                 packet_count -= 1;
                 let rate = self.estimator.get_pacing_rate(self.now).min(self.application_rate);
-                next_send_time += Duration::from_secs_f64(PACKET_BYTES as f64 / rate);
+                if packet_count.is_multiple_of(self.slice_packet_count) {
+                    next_send_time += Duration::from_secs_f64((self.slice_packet_count * PACKET_BYTES) as f64 / rate);
+                }
                 self.estimator.record_grant(self.now, PACKET_BYTES as usize);
                 self.estimator.record_sent(self.now, path_id, PACKET_BYTES);
                 link_idle_time =
@@ -96,6 +101,29 @@ fn follows_a_drop_in_capacity() {
     simulation.send_burst(0, 20.0 * MEGABIT, 5_000_000);
     let (throughput, delay) = simulation.send_burst(0, 20.0 * MEGABIT, 5_000_000);
     assert!(throughput > 19.5 * MEGABIT && delay < Duration::from_millis(60), "{throughput}, {delay:?}");
+}
+
+#[test]
+fn recovers_from_an_estimate_near_the_minimum_rate() {
+    let mut simulation = Simulation { slice_packet_count: 3, ..Simulation::new() };
+    simulation.send_burst(0, 0.3 * MEGABIT, 600_000);
+    assert!(simulation.estimator.get_measured_rate().unwrap() < 0.4 * MEGABIT);
+    simulation.send_burst(0, 100.0 * MEGABIT, 5_000_000);
+    assert!(simulation.send_burst(0, 100.0 * MEGABIT, 5_000_000).0 > 90.0 * MEGABIT);
+}
+
+#[test]
+fn uneven_pauses_of_the_receivers_do_not_lower_the_rate() {
+    let start_time = Instant::now();
+    let mut estimator = UplinkEstimator::new(start_time);
+    let delays = [0, 30, 50, 600, 900, 900].map(Duration::from_millis);
+    let send_times = (0..).map(|index| start_time + Duration::from_micros(2600) * index);
+    send_times.clone().take(delays.len()).for_each(|time| estimator.record_sent(time, 0, 32_500));
+    for (send_time, delay) in send_times.zip(delays) {
+        estimator.record_ack(send_time + ROUND_TRIP_TIME + delay, 0, send_time, 32_500, delay);
+    }
+    estimator.update_capacity(start_time + Duration::from_secs(1));
+    assert!(estimator.get_measured_rate().unwrap() > 90.0 * MEGABIT);
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl UplinkEstimator {
 
     /// Applies the samples that recent acknowledgements completed.
     pub(super) fn update_capacity(&mut self, now: Instant) {
-        while let Some(sample) = self.sampler.take_sample(now) {
+        while let Some(sample) = self.sampler.take_sample(now, self.capacity.max(MIN_RATE)) {
             self.apply_sample(now, sample);
         }
     }

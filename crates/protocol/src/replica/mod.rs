@@ -22,6 +22,7 @@ mod step;
 mod step_message;
 mod trainer;
 mod transfer;
+mod turnaround;
 mod update;
 mod warm_up;
 

@@ -4,7 +4,7 @@
 //! microbatch, its neighbors send those tensors to the new owner, which redoes that microbatch alone.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shapeshift_model::Tape;
@@ -13,6 +13,7 @@ use super::accumulation::{AccumulationBatch, SharedSum, get_weight_tape_limit, u
 use super::pass::{BackwardResult, ForwardResult, Pass, PassError, PassInput};
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{StepBody, TensorKind};
+use super::turnaround::{Turnaround, TurnaroundLink};
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
@@ -88,6 +89,7 @@ pub(super) struct Pipeline {
     /// Microbatches without a tape whose backward pass waits for `weight_tape_count` to fall.
     postponed_indices: BTreeSet<u32>,
     next_batch: Option<AccumulationBatch>,
+    turnaround: Turnaround,
     /// How many microbatches have passed each phase, by the phase's first event.
     phase_counts: BTreeMap<StepPhase, usize>,
 }
@@ -173,6 +175,8 @@ impl Pipeline {
         *slot = Some((sender, bytes));
         match kind {
             TensorKind::Activation => {
+                self.turnaround.record_arrival(context.now);
+                self.release_gradients(context, scope);
                 self.record_phase(context, scope, StepPhase::FirstInputReceived, StepPhase::LastInputReceived)
             }
             TensorKind::Gradient => {
@@ -181,6 +185,23 @@ impl Pipeline {
             TensorKind::Targets => {}
         }
         self.advance_microbatch(context, scope, index);
+    }
+
+    /// At the last stage, sends the finished gradients once they no longer compete with activations.
+    pub fn release_gradients(&mut self, context: &mut Context, scope: &StepScope) {
+        if self.turnaround.is_released() || context.stage_index + 1 < context.ledger.get_stage_count() {
+            return;
+        }
+        let mut inputs = self.microbatches.values().map(|batch| &batch.received[TensorKind::Activation as usize]);
+        let Some((sender, bytes)) = inputs.find_map(Option::as_ref) else { return };
+        let get_transmission_time = |rate: u64| Duration::from_secs_f64(bytes.len() as f64 / rate.max(1) as f64);
+        let link = TurnaroundLink {
+            round_trip_time: context.get_round_trip_time(*sender),
+            transmission_time: context.environment.uplink_bytes_per_second.map(get_transmission_time),
+        };
+        if self.turnaround.try_release(context.now, scope.routes.owned_indices.len(), &link) {
+            scope.routes.owned_indices.iter().for_each(|index| self.advance_microbatch(context, scope, *index));
+        }
     }
 
     fn record_phase(&mut self, context: &mut Context, scope: &StepScope, first: StepPhase, last: StepPhase) {
@@ -198,8 +219,10 @@ impl Pipeline {
         if !scope.routes.is_owned(index) {
             return;
         }
+        let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
+        let may_send = !is_last_stage || self.turnaround.is_released();
         let batch = self.microbatches.entry(index).or_default();
-        for (kind, tensor) in TensorKind::ALL.into_iter().zip(&mut batch.produced) {
+        for (kind, tensor) in TensorKind::ALL.into_iter().zip(&mut batch.produced).filter(|_| may_send) {
             if let Some((tensor, destination)) = tensor.as_mut().zip(scope.routes.get_destination(context, kind, index))
                 && tensor.delivery.is_none_or(|(recipient, _)| recipient != destination)
             {
@@ -225,7 +248,6 @@ impl Pipeline {
         };
         let sequences = context.ledger.get_config().get_microbatch_sequences(scope.tag.position.step, index);
         let pass = Pass { genesis: context.ledger.genesis.clone(), state, sequences, input };
-        let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
         let is_backward = is_last_stage || gradient.is_some();
         // A tape's memory passes to its weight tape. Any other backward pass needs more.
         let needs_memory = is_backward && !matches!(batch.progress, Progress::Taped(Some(_)));

@@ -230,7 +230,12 @@ impl StepWork {
         chain.derive_version(context, derivation, move || update.finish(&genesis.config, &shards));
     }
 
-    pub fn retry_missing_parts(&mut self, context: &mut Context) {
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.pipeline.release_gradients(context, &self.scope);
+        self.retry_missing_parts(context);
+    }
+
+    fn retry_missing_parts(&mut self, context: &mut Context) {
         if context.now - self.progress_time < RETRY_INTERVAL || self.scope.parent.is_none() {
             return;
         }

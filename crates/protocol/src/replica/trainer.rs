@@ -166,6 +166,6 @@ impl Trainer {
             context.reject_message(sender, format_args!("ledger entry {index}, which {tag:?} needs, has not arrived"));
         }
         let unsaved_steps = self.steps.range_mut(context.ledger.get_saved_step() + 1..);
-        unsaved_steps.for_each(|(_, work)| work.retry_missing_parts(context));
+        unsaved_steps.for_each(|(_, work)| work.handle_tick(context));
     }
 }
