@@ -11,6 +11,7 @@ mod history;
 mod import;
 mod inference;
 mod logging;
+mod process_tuning;
 mod progress;
 mod report;
 mod run_config;

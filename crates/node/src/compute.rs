@@ -80,7 +80,7 @@ fn get_thread_cpu_time() -> Duration {
 /// On Linux the nice value belongs to the thread, and threads that it starts inherit it.
 fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(std::env::var("XNICE").map_or(COMPUTE_NICE_INCREMENT, |v| v.parse().unwrap())); //TMP
+    let _ = rustix::process::nice(COMPUTE_NICE_INCREMENT);
 }
 
 /// A blocking queue that is ordered by priority, then by arrival. `None` means closed.

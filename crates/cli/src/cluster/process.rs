@@ -14,7 +14,7 @@ const SUPERVISOR_VARIABLE: &str = "SHAPESHIFT_SUPERVISOR_PID";
 
 /// mimalloc settings for many small nodes on one machine, where zeroing a huge page for each thread's heap costs more
 /// than it saves (`journal/node-runtime.md`). A variable that the user has set takes precedence.
-const SMALL_NODE_ENVIRONMENT: [(&str, &str); 2] = [("MIMALLOC_ALLOW_THP", "0"), ("MIMALLOC_PURGE_DELAY", "10000")];
+const SMALL_NODE_ENVIRONMENT: [(&str, &str); 1] = [("MIMALLOC_ALLOW_THP", "0")];
 
 /// Starts `command` with its standard error appended to `error_path`.
 ///

@@ -25,6 +25,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Every other node is polled at most once a second, and less often so that the total stays below this rate.
 const MAX_POLLS_PER_SECOND: f64 = 50.0;
+/// With more nodes a core, context switches cost more than the latency that they save.
+const MAX_PREEMPTING_NODES_PER_CORE: usize = 10;
 /// A status of the run that is older than this gives way to any other node's.
 const STALE_STATUS_AGE: Duration = Duration::from_secs(2);
 /// `nodes.json` first appears once every stage is known, or after this time.
@@ -89,6 +91,9 @@ impl Supervisor {
         supervisor
             .display
             .show_message(&format!("Starting {node_count} nodes for {stage_count} stages in {path}{resumption}"));
+        if node_count > MAX_PREEMPTING_NODES_PER_CORE * std::thread::available_parallelism()?.get() {
+            crate::process_tuning::select_batch_scheduling();
+        }
         for node_index in supervisor.list_present_nodes() {
             supervisor.nodes[node_index].start_process(&supervisor.cluster.genesis.config.model)?;
         }

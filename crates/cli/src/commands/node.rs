@@ -75,6 +75,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    crate::process_tuning::retain_freed_memory();
     raise_descriptor_limit();
     let (options, _lock) = prepare_directory(arguments)?;
     crate::logging::log_to_file(&options.directory.get_log_path())?;

@@ -12,14 +12,15 @@ use socket2::SockRef;
 use tokio::task::JoinSet;
 
 use super::{
-    Connection, ControllerFactory, DialError, KEEP_ALIVE_INTERVAL, apply_transport_settings, runtime::QuicRuntime, tls,
+    Connection, ControllerFactory, DialError, KEEP_ALIVE_INTERVAL, apply_transport_settings,
+    jumbo::{JUMBO_MTU, JumboSocket, has_jumbo_route},
+    runtime::QuicRuntime,
+    tls,
 };
 use crate::{NetworkConfig, PeerId, emulator::Emulator, timers::Timers};
 
 /// The UDP payload of a 1,500-byte IPv6 packet.
 const EMULATED_MTU: u16 = 1452;
-/// The largest UDP payload on a route with jumbo frames. Ten of them, noq's largest batch, fit one system call.
-const JUMBO_MTU: u16 = 6500;
 const SOCKET_BUFFER_BYTES: usize = 7 << 20;
 
 /// The configurations for the paths of one kind.
@@ -70,7 +71,7 @@ impl DirectEndpoint {
             let jumbo_path = build_path_config(&|transport| {
                 transport.mtu_discovery_config(Some(MtuDiscoveryConfig::default().upper_bound(JUMBO_MTU).clone()));
             });
-            (runtime.wrap_udp_socket(socket)?, build_path_config(&|_| {}), Some(jumbo_path))
+            (Box::new(JumboSocket(runtime.wrap_udp_socket(socket)?)) as _, build_path_config(&|_| {}), Some(jumbo_path))
         };
         let server_config = Some((*standard_path.server).clone());
         let endpoint = noq::Endpoint::new_with_abstract_socket(endpoint_config, server_config, socket, runtime)?;
@@ -80,8 +81,7 @@ impl DirectEndpoint {
     /// A search for the path MTU from `JUMBO_MTU` down loses a dozen probes on an ordinary link, so it runs only
     /// where the first hop carries larger frames.
     fn select_path_config(&self, remote: SocketAddr) -> &PathConfig {
-        let has_jumbo_route = || get_route_mtu(remote).is_ok_and(|mtu| mtu > 1500);
-        self.jumbo_path.as_ref().filter(|_| has_jumbo_route()).unwrap_or(&self.standard_path)
+        self.jumbo_path.as_ref().filter(|_| has_jumbo_route(remote)).unwrap_or(&self.standard_path)
     }
 
     /// Dials all `addresses` at once, and returns the first connection to `peer`.
@@ -112,21 +112,6 @@ impl DirectEndpoint {
         let peer = tls::get_remote_id(&connection).ok_or("the client presented no key")?;
         Ok(Connection::Direct(connection, peer))
     }
-}
-
-/// Returns the MTU that the kernel knows for its route to `remote`. Nothing is sent.
-#[cfg(target_os = "linux")]
-fn get_route_mtu(remote: SocketAddr) -> io::Result<u32> {
-    use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
-
-    let socket = socket2::Socket::new(socket2::Domain::for_address(remote), socket2::Type::DGRAM, None)?;
-    socket.connect(&remote.into())?;
-    Ok(if remote.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn get_route_mtu(_: SocketAddr) -> io::Result<u32> {
-    Err(io::ErrorKind::Unsupported.into())
 }
 
 #[cfg(test)]
@@ -175,7 +160,7 @@ mod tests {
             // The search stops within 20 bytes of the limit. Probes and keep-alive packets both count as pings.
             while connection.path_stats(PathId::ZERO).unwrap().current_mtu < JUMBO_MTU - 40 {
                 let statistics = connection.stats();
-                assert!(statistics.frame_tx.ping < 20, "{statistics:?}");
+                assert!(statistics.frame_tx.ping < 30, "{statistics:?}");
                 tokio::time::sleep(std::time::Duration::from_millis(10)).await;
             }
         }

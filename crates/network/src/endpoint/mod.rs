@@ -5,6 +5,7 @@
 
 mod connection;
 mod direct;
+mod jumbo;
 mod runtime;
 mod tls;
 mod traversing;

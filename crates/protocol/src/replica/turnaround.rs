@@ -6,8 +6,8 @@
 
 use std::time::{Duration, Instant};
 
-/// Activations fill a link if they arrive at no less than this fraction of its rate.
-const SATURATED_FRACTION: f64 = 0.6;
+/// Activations fill a link if they arrive at no less than this fraction of its measured rate, which is noisy.
+const SATURATED_FRACTION: f64 = 0.4;
 
 /// The link on which a replica of the last stage exchanges microbatches.
 pub(super) struct TurnaroundLink {
@@ -38,11 +38,14 @@ impl Turnaround {
     pub fn try_release(&mut self, now: Instant, owned_count: usize, link: &TurnaroundLink) -> bool {
         let Some(first_arrival_time) = self.first_arrival_time.filter(|_| !self.is_released) else { return false };
         let transmission_time = link.transmission_time.unwrap_or_default();
-        let remaining_time = transmission_time * owned_count.saturating_sub(self.arrival_count) as u32;
+        let elapsed_time = now - first_arrival_time;
+        let arrival_interval = transmission_time.max(elapsed_time / self.arrival_count as u32);
+        let remaining_count = owned_count.saturating_sub(self.arrival_count) as u32;
+        let is_short = transmission_time * owned_count as u32 <= 2 * link.round_trip_time;
         // The first round trip is too short to tell a slow stream from jitter.
         let saturated_time = (transmission_time * self.arrival_count as u32).div_f64(SATURATED_FRACTION);
-        let is_saturated = now - first_arrival_time <= saturated_time + link.round_trip_time;
-        self.is_released = remaining_time <= link.round_trip_time || !is_saturated;
+        let is_saturated = elapsed_time <= saturated_time + link.round_trip_time;
+        self.is_released = is_short || !is_saturated || arrival_interval * remaining_count <= link.round_trip_time;
         self.is_released
     }
 }
@@ -67,7 +70,8 @@ mod tests {
     fn holds_gradients_only_behind_a_long_burst_at_the_link_rate() {
         let transmission_time = Some(Duration::from_millis(2));
         assert_eq!(count_arrivals_before_release(400, 2, transmission_time), 360);
-        assert_eq!(count_arrivals_before_release(40, 2, transmission_time), 1);
+        assert_eq!(count_arrivals_before_release(400, 4, transmission_time), 380);
+        assert_eq!(count_arrivals_before_release(80, 2, transmission_time), 1);
         assert_eq!(count_arrivals_before_release(400, 20, transmission_time), 7);
         assert_eq!(count_arrivals_before_release(400, 2, None), 1);
     }
