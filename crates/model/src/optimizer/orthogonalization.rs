@@ -11,9 +11,12 @@ use crate::numeric::{compute_squared_norm, get_min_task_length, scale_values};
 /// Below this norm, underflow makes the Gram matrix inaccurate.
 const MIN_GRAM_NORM: f64 = 1e-24;
 
-/// `P` is the identity plus `weight * (R + shift * I)⁻¹` for each `(weight, shift)`. That is a least-squares fit, over
-/// the logarithm of the singular value, to five Newton-Schulz iterations (`journal/optimizer.md`).
-const PARTIAL_FRACTIONS: [(f32, f32); 2] = [(0.0075, 1.4e-5), (0.13, 0.006)];
+/// `P` is this multiple of the identity, plus `weight * (R + shift * I)⁻¹` for each of the [`PARTIAL_FRACTIONS`].
+/// It takes a dominant singular value to 0.45; taking that to 1.1 raises the loss by 6% (`journal/optimizer.md`).
+const IDENTITY_WEIGHT: f32 = 0.3;
+/// Each `(weight, shift)` takes the singular values around `sqrt(shift)` to about 1. Together they cover the range of
+/// five Newton-Schulz iterations.
+const PARTIAL_FRACTIONS: [(f32, f32); 2] = [(0.007, 1.4e-5), (0.14, 0.006)];
 
 /// Adds `scale` times the orthogonalized `matrix` to `output`: a matrix with the same singular vectors and singular
 /// values near 1. The Frobenius norm of `matrix` must not exceed 1, and a negligible `matrix` adds nothing.
@@ -50,7 +53,7 @@ fn sum_partial_fractions(gram: &[f32], size: usize) -> Buffer {
     let mut terms: Vec<_> = terms.map(|(weight, shift)| compute_partial_fraction(gram, size, weight, shift)).collect();
     let mut sum = terms.swap_remove(0);
     terms.iter().for_each(|term| add_values(&mut sum, term));
-    sum.iter_mut().step_by(size + 1).for_each(|diagonal| *diagonal += 1.0);
+    sum.iter_mut().step_by(size + 1).for_each(|diagonal| *diagonal += IDENTITY_WEIGHT);
     sum
 }
 
@@ -97,15 +100,36 @@ mod tests {
         (0..row_count.min(column_count)).map(project_output).collect()
     }
 
+    /// Returns what the rational function makes of `singular_values`, in exact arithmetic.
+    fn map_singular_values(singular_values: &[f32]) -> Vec<f32> {
+        let norm = singular_values.iter().map(|value| value.powi(4)).sum::<f32>().powf(0.25);
+        let get_gain = |value: f32| PARTIAL_FRACTIONS.map(|(weight, shift)| weight / (value * value + shift));
+        let values = singular_values.iter().map(|value| value / norm);
+        values.map(|value| value * (IDENTITY_WEIGHT + get_gain(value).iter().sum::<f32>())).collect()
+    }
+
     #[test]
     fn equalize_singular_values_and_keep_null_space() {
         let singular_values = Vec::from_iter((0..20).map(|index| 0.5 * 0.77f32.powi(index)));
         for (row_count, column_count) in [(40, 100), (100, 40), (64, 64), (300, 700)] {
-            for (rank, iteration_count) in [0, 1, 20].into_iter().flat_map(|rank| [(rank, None), (rank, Some(5))]) {
-                let result = orthogonalize_spectrum(row_count, column_count, &singular_values[..rank], iteration_count);
-                assert!(result[..rank].iter().all(|value| (0.6..1.25).contains(value)), "rank {rank}: {result:?}");
-                assert!(result[rank..].iter().all(|value| value.abs() < 1e-2), "rank {rank}: {result:?}");
+            for rank in [0, 1, 20] {
+                let [rational, iterated] = [None, Some(5)]
+                    .map(|count| orthogonalize_spectrum(row_count, column_count, &singular_values[..rank], count));
+                assert!(iterated[..rank].iter().all(|value| (0.6..1.25).contains(value)), "rank {rank}: {iterated:?}");
+                for (actual, expected) in rational.iter().zip(map_singular_values(&singular_values[..rank])) {
+                    assert!((actual - expected).abs() < 0.02 && (0.4..1.05).contains(actual), "{rational:?}");
+                }
+                assert!(
+                    rational[rank..].iter().chain(&iterated[rank..]).all(|value| value.abs() < 1e-2),
+                    "rank {rank}"
+                );
             }
         }
+    }
+
+    #[test]
+    fn raise_shift_above_negative_eigenvalue() {
+        let term = compute_partial_fraction(&[1.0, 0.0, 0.0, -2e-5], 2, 0.007, 1.4e-5);
+        assert!((term[3] / (0.028 / 2.04e-4) - 1.0).abs() < 1e-3, "{:?}", &term[..]);
     }
 }
