@@ -45,6 +45,33 @@ without a separate measurement of each gain:
 
 An idle node of a 32 x 3 cluster used 11 ms of CPU a second, in 69 wake-ups, of which 20 are the protocol's ticks.
 
+## Wakeups
+
+With 640 processes on 32 cores, every wakeup starts with cold caches and costs about 170 microseconds. A system call
+trace of one follower showed about 14 wakeups in each idle quarter second: five ticks, three that only moved a timer
+within Tokio's wheel or met a postponed deadline, two for connection checks, and five for two heartbeats and their
+acknowledgements.
+
+The table is for 12 stages of 20 replicas on 12 cores, which is `dorado`'s load for each node. Other jobs kept the
+machine's remaining cores, and so the sibling hyperthreads, busy. Each row includes the ones above it.
+
+| Change | Network thread, ms a node and step | Its context switches | Passes, ms | Step, s |
+| --- | --- | --- | --- | --- |
+| Start | 104 | 502 | 96 | 4.55 |
+| Plain QUIC on the emulator ([plain-quic.md](plain-quic.md)) | 68 | 456 | 79 | 3.30 |
+| One timer queue with windows; 150 ms ticks for followers; heartbeats as replies; fused passes | 89 | 307 | 68 | 3.71 |
+| `SCHED_BATCH` | 66 | 215 | 53 | 3.06 |
+| The same with compute threads at nice 0 (not adopted) | 67 | 172 | 61 | 2.93 |
+
+Each row is one run, and the load changed between them, so only the context switches are reliable. The third row's CPU
+time rose although its wakeups fell. `local` selects `SCHED_BATCH` above ten nodes a core. A node with its own core would
+only wait longer for its compute thread's time slice.
+
+Three other runs, one of them of the starting version, had steps of 27 s. That is one node's traffic at the minimum
+pacing rate of 32 KB/s. Receivers that waited for a core in turn had looked like a growing queue, and below 80 KB/s the
+gaps between slices ended every packet train, so no later sample could raise the estimate. A deep drop now needs
+evenly spaced acknowledgements, and the allowed gap follows the pacing rate.
+
 ## Allocator
 
 mimalloc, with 16 nodes, 8 steps of 32,768 tokens, and 600 ms links so that memory lies idle between passes:
@@ -57,6 +84,7 @@ mimalloc, with 16 nodes, 8 steps of 32,768 tokens, and 600 ms links so that memo
 
 Three further runs stalled for unrelated reasons (consensus lost its quorum at that round-trip time) and are left out, so
 the first and last rows rest on one run each. Fewer page faults were expected to be cheaper. They were not: a huge page
-is zeroed whole, and a small node touches little of it. `local` therefore gives nodes with stages of up to a million
-parameters the last row's settings. A volunteer's single large node keeps the defaults. The system allocator was not
+is zeroed whole, and a small node touches little of it. `local` therefore turns huge pages off for stages of up to a million
+parameters. Every node has the purge delay of 10 s: on separate machines it shortened a large step from 3.0 s to 2.6 s.
+ The system allocator was not
 measured.

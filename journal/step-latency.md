@@ -13,6 +13,31 @@ the last. Keeping 256 MiB of buffers a thread cut page faults by a third and did
 A reduction in one round for stage 0 was rejected by arithmetic: three copies of its gradient take 60 ms to upload, and
 save 40 ms of propagation. Overlapped steps were not built.
 
+On separate machines the link is exactly saturated for the length of a burst, so a delay of the first microbatch is never
+made up, and adds to the step at each of 62 hops. The first backward pass of a step took 3.1 ms on average and 10 ms at
+the 90th percentile, against 0.6 ms for later ones, because it packed weights and faulted pages in. That work now
+happens while the replica is idle.
+
+Hiding stage 0's reduction needs its update to be one step stale. That exposes stage 1's reduction, so it saves at most
+one round trip, 2.7% of a step. It was not built: staleness costs more loss than the 2% bound leaves
+([staleness.md](staleness.md)).
+
+## Large batches: the turnaround
+
+With 410 microbatches a replica, gradients from the last stage meet activations on the downlinks of the stages before it.
+The queue there made both senders slow down, and each node had to run both directions at once. The bound is the same
+either way, because the second-to-last stage must upload both. So the last stage now holds its gradients while
+activations arrive near the link's rate, until one round trip before the last is due.
+
+| Slice of [plain-quic.md](plain-quic.md), one run each | Gradients at once | Held |
+| --- | --- | --- |
+| 6,500-byte datagrams, bound by CPU time | 2.56 s | 2.59 s |
+| 18,000-byte datagrams | 2.95 s | 2.29 s |
+
+A burst of up to two round trips is never held, nor is a stream below 40% of the link's rate, where a slow stage
+upstream makes the overlap useful. The first threshold of 60% released too early on noisy machines. If backward passes
+take a third longer than the link, holding can cost up to a sixth of the burst; that case is computed, not measured.
+
 ## dorado: the shared cores bind
 
 A step's passes need 70 core-seconds at the speed of a lone core, and took about 130 with 640 processes on the machine.
