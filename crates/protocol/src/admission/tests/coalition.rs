@@ -71,13 +71,17 @@ fn run_coalition(driver: &mut LedgerDriver, strategy: Strategy, identity_count: 
 #[test]
 fn open_coalition_never_holds_a_guarded_stage_and_receives_a_quarter_of_the_stages_an_epoch() {
     for (strategy, identity_count) in STRATEGIES.into_iter().flat_map(|strategy| [(strategy, 50), (strategy, 200)]) {
-        let mut driver = LedgerDriver::form(create_config(32, 20), 1);
-        let (held_stages, max_stage_count) = run_coalition(&mut driver, strategy, identity_count);
-        assert!(
-            held_stages.iter().all(|stage_index| (8..31).contains(stage_index)),
-            "{strategy:?} held {held_stages:?}"
-        );
-        assert!((1..=8).contains(&max_stage_count), "{strategy:?} received {max_stage_count} stages in one epoch");
+        for (unguarded_stages, expected_stages) in [(None, 1..2), (Some((8..31).collect()), 8..31)] {
+            let mut config = create_config(32, 20);
+            config.placement.unguarded_stages = unguarded_stages;
+            let (held_stages, max_stage_count) =
+                run_coalition(&mut LedgerDriver::form(config, 1), strategy, identity_count);
+            assert!(
+                held_stages.iter().all(|index| expected_stages.contains(index)),
+                "{strategy:?} held {held_stages:?}"
+            );
+            assert!((1..=8).contains(&max_stage_count), "{strategy:?} received {max_stage_count} stages in one epoch");
+        }
     }
 }
 
