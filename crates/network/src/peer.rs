@@ -318,7 +318,7 @@ impl PeerTable {
         let state = self.state.lock();
         let describe_link = |peer: &Peer| {
             let current = peer.sessions.first();
-            let path_state = current.and_then(|session| session.connection.get_path_state());
+            let path_state = current.and_then(|session| session.get_path_state());
             let queued_tensor_bytes = peer.queues[Priority::Tensor as usize].get_payload_bytes()
                 + current.map_or(0, |session| session.get_unwritten_tensor_bytes());
             LinkStatistics {

@@ -60,6 +60,8 @@ struct Activity {
     /// When sent frames were first observed without a later received datagram.
     unanswered_since: Option<Instant>,
     is_unresponsive: bool,
+    /// The last result of `get_path_state`, and when it was read.
+    path_state: Option<((Duration, bool), Instant)>,
 }
 
 impl Session {
@@ -73,6 +75,7 @@ impl Session {
             sent_frame_count: 0,
             unanswered_since: None,
             is_unresponsive: false,
+            path_state: None,
         };
         Arc::new(Self {
             peer: connection.get_remote_id(),
@@ -132,6 +135,15 @@ impl Session {
 
     pub fn has_written(&self) -> bool {
         self.activity.lock().last_write_time.is_some()
+    }
+
+    /// Returns the connection's round-trip time and whether it is relayed, as of at most `QUIET_CHECK_INTERVAL` ago.
+    pub fn get_path_state(&self) -> Option<(Duration, bool)> {
+        let (mut activity, now) = (self.activity.lock(), Instant::now());
+        if activity.path_state.is_none_or(|(_, time)| now - time >= QUIET_CHECK_INTERVAL) {
+            activity.path_state = self.connection.get_path_state().map(|state| (state, now));
+        }
+        activity.path_state.map(|(state, _)| state)
     }
 
     /// Returns since when the peer has not replied, as of the last `update_responsiveness`.

@@ -9,7 +9,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, verify_tls13_signature_with_raw_key},
+    crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys,
@@ -27,6 +27,11 @@ use crate::PeerId;
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
+/// Offers only X25519. The default's first choice is P-384, which is then most of a handshake's CPU time.
+pub(super) fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() })
+}
+
 /// This node's key, from which both sides' TLS configurations are built.
 pub(super) struct Credentials {
     provider: Arc<CryptoProvider>,
@@ -35,7 +40,7 @@ pub(super) struct Credentials {
 
 impl Credentials {
     pub fn new(secret_key: &[u8; 32], local_id: &PeerId) -> Self {
-        let provider = iroh_relay::tls::default_provider();
+        let provider = create_provider();
         let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, secret_key].concat());
         let signer = provider.key_provider.load_private_key(private_key.into()).expect("any 32 bytes are a valid seed");
         let key = Arc::new(CertifiedKey::new(vec![[PUBLIC_KEY_PREFIX, local_id].concat().into()], signer));

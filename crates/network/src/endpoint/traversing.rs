@@ -6,7 +6,7 @@ use iroh::{
     endpoint::{Builder, NetReportConfig, PortmapperConfig, QuicTransportConfig},
 };
 
-use super::{ALPN, ControllerFactory, apply_transport_settings};
+use super::{ALPN, ControllerFactory, apply_transport_settings, tls};
 use crate::{NetworkConfig, NetworkError, address, relay};
 
 pub(super) async fn bind_endpoint(
@@ -19,7 +19,7 @@ pub(super) async fn bind_endpoint(
     // Even without a relay of its own, a node needs the relay transport to dial peers through theirs.
     let relay = config.relay.as_deref().map(relay::build_client_config).transpose()?;
     let mut builder = Builder::empty()
-        .crypto_provider(iroh_relay::tls::default_provider())
+        .crypto_provider(tls::create_provider())
         .secret_key(SecretKey::from_bytes(&config.secret_key))
         .alpns(vec![ALPN.to_vec()])
         .portmapper_config(PortmapperConfig::Disabled)
