@@ -17,7 +17,7 @@ const MAX_DEFERRED_BYTE_COUNT: usize = 512 << 20;
 const MAX_BATCH_WORK: usize = 90_000_000;
 const MAX_BATCH_LENGTH: usize = 4;
 /// The weight tapes that may exist at once whatever the memory limit, so that the compute thread has work.
-const MIN_WEIGHT_TAPE_LIMIT: usize = 4;
+const MIN_WEIGHT_TAPE_LIMIT: usize = 2;
 
 /// The sum of this replica's weight gradients. The first job that needs it allocates it.
 pub(super) type SharedSum = Arc<Mutex<Option<GradientAccumulator>>>;
