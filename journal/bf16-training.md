@@ -11,7 +11,7 @@ multiply-adds per cycle.
 Both operands of every weight product are rounded to bf16 as they are packed. Sums, the residual stream between
 products, attention, the weights and the gradient sums stay f32, so nothing outside the passes changes. Replicas need
 not agree on gradient bits, because all of them apply the same reduced bytes. `Update`, `Fold`, probes and inference
-never use bf16.
+never use bf16. Small stages later got a fused path with bf16 attention; `small-stage-passes.md` has its speed and loss.
 
 ## Speed
 

@@ -59,5 +59,5 @@ Width 128, one sequence, bf16, 8 or 16 microbatches in flight, unless stated.
 
 ## Not tried
 
-Packing a shared left operand once for query, key and value (all bf16 packing is 5% of a pass); attention in bf16 (its
-products are about 10% of a pass); reading several panels at once in matrix-vector products.
+Reading several panels at once in matrix-vector products. Shared left operands and bf16 attention exist only for small
+stages (`small-stage-passes.md`); the table above predates that path.
