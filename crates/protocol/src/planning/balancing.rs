@@ -110,17 +110,21 @@ impl<'a> Search<'a> {
     }
 
     /// Scales each kind of work to one window. The backward traffic of a stage lags its forward traffic by the latency
-    /// of the later stages, so the two together have more time. Weight gradients have the whole step.
+    /// of the later stages, so the two together have more time. Weight gradients may lag by that of the earlier stages.
     fn update_service_seconds(&mut self, latency_seconds: f64) {
         let window = (self.step_seconds - latency_seconds).max(MIN_WINDOW_SECONDS);
-        let stage_count = self.model.stages.len() as f64;
+        let hop_seconds = LAG_FRACTION * latency_seconds / self.model.stages.len() as f64;
         self.service_seconds = build_table(self.model, |stage_index, replica| {
             let pass_seconds = PASS_FRACTION * replica.compute_seconds;
-            let lag = LAG_FRACTION * latency_seconds * (1.0 - (stage_index + 1) as f64 / stage_count);
-            let one_direction = pass_seconds.max(replica.forward_upload_seconds).max(replica.backward_upload_seconds);
-            let both_directions = replica.get_upload_seconds().max(2.0 * pass_seconds) * window / (window + lag);
-            let step_window = window + LAG_FRACTION * (latency_seconds - replica.reduction_seconds).max(0.0);
-            one_direction.max(both_directions).max(replica.compute_seconds * window / step_window)
+            let backward_lag = hop_seconds * (self.model.stages.len() - 1 - stage_index) as f64;
+            let weight_lag = (hop_seconds * stage_index as f64 - replica.reduction_seconds).max(0.0);
+            let limits = [
+                (pass_seconds.max(replica.forward_upload_seconds).max(replica.backward_upload_seconds), 0.0),
+                (replica.get_upload_seconds().max(2.0 * pass_seconds), backward_lag),
+                (2.0 * pass_seconds, weight_lag),
+                (replica.compute_seconds, backward_lag + weight_lag),
+            ];
+            limits.into_iter().map(|(seconds, lag)| seconds * window / (window + lag)).fold(0.0, f64::max)
         });
     }
 
