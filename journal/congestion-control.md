@@ -60,7 +60,26 @@ without a trial: every node's first connection goes to the same few contacts, so
   packet. A second loss probe is limited to the size of the first, and the ACK_FREQUENCY frame is written without a size
   check. The extension is off; 24 runs of the random fault test then had no panic.
 
-## Not solved
+## Random loss
 
-At 0.2% loss a hop is 40 ms late with every controller, because a loss in the last round trip of a burst costs a
-retransmission. Only forward error correction would remove that.
+At 0.2% loss a hop was 40 ms late with every controller, because a loss in the last round trip of a burst costs a
+retransmission. A simulation of `uneven` put that at 0.4 to 0.6 s of a 3 s step, without the reduction's two rounds.
+
+| Option | Verdict |
+| --- | --- |
+| One stream a message | Not built. The lost message is still a round trip late, and a step waits for its last message. |
+| Parity in QUIC datagrams | Not built. A datagram is smaller than a packet's stream data, and can share a packet with the data that it protects. |
+| Parity below QUIC | Not built. It would work only where this crate owns the socket. |
+| An XOR stripe in the stream, read out of order (**kept**) | One lost packet is one contiguous range, so it is repairable wherever it falls. |
+
+`chain --loss 0.2 --nodes 6 --steps 16 --stage-peers 0`, three runs of each side by side, in the development profile on a
+loaded machine. BBRv3 never sends parity and tied with the default before, so it is the control.
+
+| Delay of a burst's last message, ms | Mean | Median | Maximum |
+| --- | --- | --- | --- |
+| BBRv3, no parity | 42, 36, 48 | 41-52 | 87-361 |
+| Parity | 11, 12, 12 | 7 | 82-86 |
+| No loss | 0.7, 0.7, 1.5 | 0.5-1.0 | 4-7 |
+
+Of the remaining 11 ms, 6 are the parity's own bytes. The rest is probably blocks with two losses and bursts sent before
+the third loss was seen. The gain of parity alone in `uneven` was not measured.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 const MAX_SAMPLE_COUNT: usize = 64;
 /// The first jobs of a process pay for page faults and for packing the weights.
 const MIN_SAMPLE_COUNT: usize = 3;
-/// An idle replica then reports no measurements. It counts as typical, so it gets work and is measured again.
+/// An idle replica then reports no measurements. The planner gives it a little work, which measures it again.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The jobs that one microbatch needs. The last stage has no separate forward job.
