@@ -44,6 +44,10 @@ pub struct TrainingConfig {
     pub microbatch_sequences: usize,
     /// How many steps may run ahead of the saved step.
     pub max_unsaved_steps: u64,
+    /// Starts a step halfway through the previous one, on weights that are one update old. It nearly doubles the steps
+    /// a second where latency binds. It is off because a synchronous run with twice the batch reaches a lower loss in
+    /// the same time; try it once a larger batch no longer helps (`journal/staleness.md`).
+    pub overlap_steps: bool,
     pub routing: Routing,
     /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
     /// one matrix overlap the transfer of others.
@@ -69,6 +73,7 @@ impl Default for TrainingConfig {
             batch_tokens: 8192,
             microbatch_sequences: 1,
             max_unsaved_steps: 2,
+            overlap_steps: false,
             routing: Routing::default(),
             reduction_stripe_bytes: 2 << 20,
         }
@@ -159,6 +164,12 @@ impl RunConfig {
             "training.max_unsaved_steps",
             max_unsaved_steps,
             "between 1 and 8",
+        )?;
+        require(
+            !self.training.overlap_steps || max_unsaved_steps >= 3,
+            "training.max_unsaved_steps",
+            max_unsaved_steps,
+            "at least 3 with training.overlap_steps",
         )?;
         let stripe_bytes = self.training.reduction_stripe_bytes;
         require(stripe_bytes >= 256, "training.reduction_stripe_bytes", stripe_bytes, "at least 256")?;

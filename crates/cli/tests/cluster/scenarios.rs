@@ -1,12 +1,21 @@
 //! `--scenario`: the shipped fault scenarios, uneven nodes and churn.
 
+use std::collections::BTreeSet;
+
 use rustix::process::Signal;
+use shapeshift_protocol::event::Event;
+use shapeshift_protocol::version::Position;
 
 use crate::harness::{Workspace, send_signal, wait_until};
 
-/// Runs a shipped scenario until its last fault has fired and the cluster has rotated twice more.
 fn run_shipped_scenario(name: &str, last_fault_index: usize, step_count: u64) {
     let workspace = Workspace::new();
+    complete_scenario(&workspace, name, last_fault_index, step_count);
+    workspace.assert_matches_reference(7);
+}
+
+/// Runs a shipped scenario until its last fault has fired and the cluster has rotated twice more.
+fn complete_scenario(workspace: &Workspace, name: &str, last_fault_index: usize, step_count: u64) {
     let scenario = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     workspace.write_file("scenario.toml", &std::fs::read_to_string(scenario).unwrap());
     let options = "--scenario scenario.toml --seed 7 --rotation-interval 300ms --link 100mbit,20ms --keep-running";
@@ -21,8 +30,32 @@ fn run_shipped_scenario(name: &str, last_fault_index: usize, step_count: u64) {
     local.wait_for_success();
     assert!(!local.read_output().contains("warning: the node"), "a node failed");
     assert!(!local.read_output().contains("on nodes []"), "a fault had no target");
-    workspace.assert_matches_reference(7);
     workspace.check_history();
+}
+
+#[test]
+fn overlapped_steps_survive_a_crash_at_each_point_of_a_rotation() {
+    let workspace = Workspace::new();
+    workspace.append_config("overlap_steps = true\nmax_unsaved_steps = 3");
+    complete_scenario(&workspace, "rotation-crashes", 6, 80);
+    let report = workspace.read_json("report.json");
+    assert!(report["validation_loss"].as_f64().unwrap() < 0.7 * report["loss_curve"][0].as_f64().unwrap());
+    let mut overlap_count = 0;
+    for history in workspace.read_histories() {
+        let mut computed_positions = BTreeSet::new();
+        for record in history {
+            match record.event {
+                Event::VersionComputed { record } => drop(computed_positions.insert(record.version.position)),
+                Event::StepStarted { position, .. } => {
+                    let is_computed =
+                        |age| computed_positions.contains(&Position { step: position.step - age, ..position });
+                    overlap_count += usize::from(position.step >= 2 && !is_computed(1) && is_computed(2));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(overlap_count > 0, "no step started before its parent was computed");
 }
 
 #[test]

@@ -29,7 +29,10 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 
 /// Offers only X25519. The default's first choice is P-384, which is then most of a handshake's CPU time.
 pub(super) fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() })
+    Arc::new(CryptoProvider {
+        kx_groups: vec![ring::kx_group::X25519],
+        ..(*iroh_relay::tls::default_provider()).clone()
+    })
 }
 
 /// This node's key, from which both sides' TLS configurations are built.

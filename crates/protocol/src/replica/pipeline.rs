@@ -101,7 +101,7 @@ impl Pipeline {
 
     /// Packs the weights, and zeroes a small stage's sum, while the first input is still on the way.
     pub fn prepare_weights(&self, context: &mut Context, scope: &StepScope) {
-        if let Some((_, state)) = scope.parent.clone()
+        if let Some(state) = scope.get_pass_state().cloned()
             && let Some(sum) = self.sum.clone()
             && !scope.routes.owned_indices.is_empty()
         {
@@ -115,6 +115,10 @@ impl Pipeline {
                 StepJobOutput::Prepared
             });
         }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.microbatches.values().any(|batch| !matches!(batch.progress, Progress::Waiting))
     }
 
     pub fn release_sum(&mut self) {
@@ -241,8 +245,8 @@ impl Pipeline {
         }
         let activation = batch.get_received(TensorKind::Activation);
         let corpus = scope.dataset.clone().filter(|_| context.stage_index == 0).map(PassInput::Corpus);
-        let Some((input, (_, state))) =
-            corpus.or(activation.clone().map(PassInput::Activation)).zip(scope.parent.clone())
+        let Some((input, state)) =
+            corpus.or(activation.clone().map(PassInput::Activation)).zip(scope.get_pass_state().cloned())
         else {
             return;
         };
@@ -328,9 +332,9 @@ impl Pipeline {
         let batch = self.microbatches.entry(index).or_default();
         batch.set_produced(TensorKind::Gradient, result.gradient);
         batch.loss = result.loss;
-        batch.progress = match (&self.sum, &scope.parent) {
+        batch.progress = match (&self.sum, scope.get_pass_state()) {
             (None, _) => Progress::Summed,
-            (Some(sum), Some((_, state))) if scope.routes.is_owned(index) => {
+            (Some(sum), Some(state)) if scope.routes.is_owned(index) => {
                 let sum_generation = self.sum_generation;
                 if let Some(batch) = self.next_batch.take_if(|batch| batch.sum_generation != sum_generation) {
                     self.weight_tape_count -= batch.tapes.len();

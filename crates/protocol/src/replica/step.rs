@@ -44,13 +44,20 @@ pub(crate) struct StepJobResult {
 pub(super) struct StepScope {
     pub work_id: u64,
     pub tag: StepTag,
-    /// The weights of the step. Tensors that arrive before them wait.
+    /// The version that the step updates. Tensors that arrive before it wait, unless `stale_state` is set.
     pub parent: Option<(Version, Arc<StageState>)>,
+    /// With overlapped steps: the parent's parent, in the same epoch, if the passes start before the parent exists.
+    stale_state: Option<Arc<StageState>>,
     pub dataset: Option<Arc<Dataset>>,
     pub routes: Routes,
 }
 
 impl StepScope {
+    /// The weights on which the passes run.
+    pub fn get_pass_state(&self) -> Option<&Arc<StageState>> {
+        self.stale_state.as_ref().or(self.parent.as_ref().map(|(_, state)| state))
+    }
+
     pub fn get_parent_digest(&self) -> Option<Digest> {
         self.parent.as_ref().map(|(version, _)| version.digest)
     }
@@ -83,26 +90,37 @@ pub(super) struct StepWork {
     pub successor_waiters: BTreeSet<MemberId>,
     progress_time: Instant,
     pub last_shard_time: Option<Instant>,
+    /// When the passes first had weights.
+    pub start_time: Option<Instant>,
 }
 
 impl StepWork {
     pub fn new(work_id: u64, tag: StepTag, now: Instant) -> Self {
         Self {
-            scope: StepScope { work_id, tag, parent: None, dataset: None, routes: Routes::default() },
+            scope: StepScope {
+                work_id,
+                tag,
+                parent: None,
+                stale_state: None,
+                dataset: None,
+                routes: Routes::default(),
+            },
             pipeline: Pipeline::new(),
             reduction: None,
             is_update_known: false,
             successor_waiters: BTreeSet::new(),
             progress_time: now,
             last_shard_time: None,
+            start_time: None,
         }
     }
 
-    /// Follows the plan of an unsaved step, and starts work when `parent` or `dataset` arrive.
+    /// Follows the plan of an unsaved step, and starts work when weights or `dataset` arrive.
     pub fn follow_ledger(
         &mut self,
         context: &mut Context,
         parent: Option<(Version, Arc<StageState>)>,
+        stale_state: Option<Arc<StageState>>,
         dataset: Option<&Arc<Dataset>>,
     ) {
         let StepTag { position, attempt } = self.scope.tag;
@@ -110,13 +128,20 @@ impl StepWork {
         let has_new_parent = self.scope.parent.is_none() && parent.is_some();
         let has_new_dataset = self.scope.dataset.is_none() && dataset.is_some();
         (self.scope.parent, self.scope.dataset) = (parent, dataset.cloned());
-        if has_new_parent && context.stage_index == 0 {
-            context.emit_event(Event::StepStarted { position, attempt });
+        let has_new_stale_state = self.scope.stale_state.is_none() && stale_state.is_some();
+        if (has_new_parent || has_new_stale_state) && !self.pipeline.has_started() {
+            self.scope.stale_state = stale_state;
         }
-        if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_dataset) {
+        if self.start_time.is_none() && self.scope.get_pass_state().is_some() {
+            self.start_time = Some(context.now);
+            if context.stage_index == 0 {
+                context.emit_event(Event::StepStarted { position, attempt });
+            }
+        }
+        if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_stale_state || has_new_dataset) {
             return;
         }
-        if has_new_parent {
+        if has_new_parent || has_new_stale_state {
             self.pipeline.prepare_weights(context, &self.scope);
         }
         self.pipeline.advance_all(context, &self.scope);
@@ -147,10 +172,11 @@ impl StepWork {
         self.pipeline.release_sum();
     }
 
-    /// Called once the chain has the step's version, from which peers can fetch the whole update.
-    pub fn release_reduction(&mut self) {
+    /// Called once the chain has the step's version, from which peers can fetch the whole update. The first call returns
+    /// the step's start time.
+    pub fn release_reduction(&mut self) -> Option<Instant> {
         self.mark_update_known();
-        self.reduction = None;
+        self.reduction.take().and(self.start_time)
     }
 
     pub fn handle_message(&mut self, context: &mut Context, message: CheckedMessage) {
@@ -203,6 +229,7 @@ impl StepWork {
 
     fn contribute_finished_sum(&mut self, context: &mut Context) {
         if let Some(reduction) = self.reduction.as_mut().filter(|reduction| reduction.awaits_contribution(context))
+            && self.scope.parent.is_some()
             && let Some((sum, loss)) = self.pipeline.get_finished_sum(&self.scope)
         {
             reduction.contribute(context, &self.scope, sum, loss);
@@ -247,7 +274,7 @@ impl StepWork {
     }
 }
 
-/// The position of the weights on which the step that produces `position` runs.
+/// The position of the version that the step which produces `position` updates.
 pub(super) fn get_parent_position(position: Position) -> Position {
     Position { step: position.step - 1, epoch: position.epoch }
 }

@@ -1,6 +1,7 @@
 //! The steps that a replica has open, and the messages that are ahead of its ledger.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use super::step_message::{StepMessage, StepTag};
 use crate::context::Context;
 use crate::ledger::{MemberId, Transition};
 use crate::planning::{PassKind, SpeedEstimate};
-use crate::version::Version;
+use crate::version::{Position, Version};
 
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
 const MAX_DEFERRED_COUNT: usize = 4096;
@@ -30,6 +31,8 @@ pub(super) struct Trainer {
     deferred_messages: VecDeque<(Instant, MemberId, StepMessage)>,
     deferred_byte_count: usize,
     successor_waiters: Vec<(MemberId, Version)>,
+    /// The time from the last finished step's start to its update.
+    step_latency: Option<Duration>,
     pub speed: SpeedEstimate,
 }
 
@@ -59,9 +62,13 @@ impl Trainer {
         });
         if chain.is_anchored(context) {
             for held in chain.iter() {
-                if let Some(Transition::Update(position)) = ledger.get_transition(Some(held.version.position))
-                    && position.step <= max_step
-                {
+                // A fold ends the sequence, so no step runs on the weights of another epoch.
+                let get_next = |position: &Position| match ledger.get_transition(Some(*position)) {
+                    Some(Transition::Update(next)) if next.step <= max_step => Some(next),
+                    _ => None,
+                };
+                let step_count = 1 + usize::from(ledger.get_config().training.overlap_steps);
+                for position in successors(Some(held.version.position), get_next).skip(1).take(step_count) {
                     self.open_step(StepTag { position, attempt: ledger.attempt }, context.now);
                 }
             }
@@ -78,19 +85,32 @@ impl Trainer {
         })
     }
 
+    /// Whether `step` may run on stale weights. Stage 0 staggers the steps, so that the later half of the
+    /// stages already has the update.
+    fn may_overlap(&self, context: &Context, step: u64) -> bool {
+        let previous_start_time = self.steps.get(&(step - 1)).and_then(|previous| previous.start_time);
+        let is_halfway = |(time, latency): (Instant, Duration)| context.now - time >= latency / 2;
+        context.ledger.get_config().training.overlap_steps
+            && step >= 2
+            && (context.stage_index > 0 || previous_start_time.zip(self.step_latency).is_some_and(is_halfway))
+    }
+
     fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
+        let may_overlap = self.may_overlap(context, step);
         let Some(work) = self.steps.get_mut(&step) else { return };
         let position = work.scope.tag.position;
         let find_held = |position| chain.iter().find(|held| held.version.position == position);
         let parent = find_held(get_parent_position(position)).filter(|_| chain.is_anchored(context));
         let parent = parent.map(|held| (held.version, held.state.clone()));
         if let Some((version, _)) = parent.as_ref().filter(|_| find_held(position).is_some()) {
-            work.release_reduction();
+            self.step_latency = work.release_reduction().map(|time| context.now - time).or(self.step_latency);
             let waiters = std::mem::take(&mut work.successor_waiters).into_iter();
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
         if step > context.ledger.get_saved_step() {
-            work.follow_ledger(context, parent, self.dataset.as_ref());
+            let is_stale = may_overlap && parent.is_none() && chain.is_anchored(context);
+            let stale = is_stale.then(|| find_held(get_parent_position(get_parent_position(position)))).flatten();
+            work.follow_ledger(context, parent, stale.map(|held| held.state.clone()), self.dataset.as_ref());
         }
         work.apply_finished_update(context, chain);
     }
