@@ -12,6 +12,7 @@ import random
 import subprocess
 import threading
 import time
+import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -21,7 +22,8 @@ from pathlib import Path
 
 from completion_client import create_session, request_answer
 from promise_faults import FaultInjector, Recorder
-from promise_verdicts import CONFIG_PATH, QUOTA_TOKENS, Verdicts
+from promise_profiles import PROFILES, Profile
+from promise_verdicts import QUOTA_TOKENS, Verdicts
 from running_cluster import BINARY, Record, RunningCluster, create_parser, query_status, run_command
 from safetensors import safe_open
 
@@ -91,7 +93,8 @@ class Clients:
             request: Record = {"prompt": random.choice(PROMPTS), "max_tokens": random.choice([3, 12, 40])}
             request |= {"temperature": random.choice([0, 1]), "seed": 7}
             while not self.is_abandoned:
-                url = f"http://{random.choice(self.injector.list_stage_nodes(0)).http_address}"
+                gateways = [node.http_address for node in self.injector.nodes if node.http_address]
+                url = f"http://{random.choice(gateways)}"
                 async with create_session() as session:
                     answer = await request_answer(session, url, api_key, request, request_id if is_retrying else None)
                 is_broken = answer.error is not None and answer.error["code"] == "connection"
@@ -122,6 +125,15 @@ def record_reference(recorder: Recorder, options: list[object], step_count: int)
         process.kill()
 
 
+def record_control(recorder: Recorder, output_directory: Path, options: list[object], step_count: int) -> None:
+    """Record the first `step_count` losses of a cluster without faults, rotation or emulated links."""
+    with ExitStack() as stack:
+        cluster = RunningCluster(output_directory, [*options, "--replicas", 2, "--rotation-interval", "1h"], stack)
+        cluster.wait_until(lambda: any(step["step"] >= step_count for step in cluster.read_steps()[-1:]))
+    for step in cluster.read_steps():
+        recorder.add_record("control", step=step["step"], loss=step["loss"])
+
+
 def record_usage(injector: FaultInjector) -> None:
     """Record the accounts once the reservations of lost gateways have been released."""
 
@@ -134,13 +146,18 @@ def record_usage(injector: FaultInjector) -> None:
     injector.recorder.add_record("usage", members=read_usage()["members"])
 
 
-def record_run(output_directory: Path, seed: int, duration_seconds: float, eviction_timeout: str) -> None:
-    config_path = output_directory.with_name(f"{output_directory.name}.toml")
-    config_path.write_text(f'{CONFIG_PATH.read_text()}\n[membership]\neviction_timeout = "{eviction_timeout}"\n')
+def record_run(
+    output_directory: Path, profile: Profile, seed: int, duration_seconds: float, eviction_timeout: str
+) -> None:
+    config_path, scenario_path = (Path(f"{output_directory}{suffix}") for suffix in (".toml", "-scenario.toml"))
+    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    profile.write_config(config_path, eviction_timeout)
+    scenario_path.write_text(profile.scenario)
     training_options: list[object] = ["--config", config_path, "--seed", seed]
-    options = [*training_options, "--replicas", 3 + seed % 3, "--link", "100mbit,30ms", "--keep-running"]
+    options = [*training_options, "--replicas", 3 + seed % 3, "--scenario", scenario_path, "--keep-running"]
     with ExitStack() as stack:
         cluster, recorder = RunningCluster(output_directory, options, stack), Recorder(output_directory)
+        recorder.add_record("config", **tomllib.loads(config_path.read_text()))
         cluster.wait_until(lambda: (cluster.directory / "nodes.json").exists() and cluster.read_steps())
         (output_directory / "exports").mkdir()
         for member in MEMBERS:
@@ -164,19 +181,29 @@ def record_run(output_directory: Path, seed: int, duration_seconds: float, evict
         for future in futures:
             future.result()
         record_usage(injector)
-    reference_options = [*training_options, "--data-dir", output_directory / "reference"]
-    record_reference(recorder, reference_options, cluster.read_steps()[-1]["step"])
+    step_count = cluster.read_steps()[-1]["step"]
+    record_reference(recorder, [*training_options, "--data-dir", output_directory / "reference"], step_count)
+    if "codec" not in profile.overrides:
+        record_control(recorder, output_directory / "control", training_options, step_count)
+    recorder.add_record("end")
 
 
 def main() -> None:
     parser = create_parser(__doc__)
+    parser.add_argument("--profile", choices=PROFILES, default="uniform", help="see promise_profiles.py")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults, and 3 + seed %% 3 replicas a stage")
     parser.add_argument("--seconds", type=float, default=240, help="how long faults are injected")
     parser.add_argument("--eviction-timeout", default="60s")
     arguments = parser.parse_args()
     if not arguments.output_directory.exists():
         try:
-            record_run(arguments.output_directory, arguments.seed, arguments.seconds, arguments.eviction_timeout)
+            record_run(
+                arguments.output_directory,
+                PROFILES[arguments.profile],
+                arguments.seed,
+                arguments.seconds,
+                arguments.eviction_timeout,
+            )
         except TimeoutError as error:
             print(f"the run ended early: {error}")
     raise SystemExit(0 if Verdicts(arguments.output_directory).check_record() else 1)

@@ -53,10 +53,16 @@ class Node:
             with suppress(ProcessLookupError):
                 os.kill(self.pid, number)
 
+    def read_link(self) -> Record | None:
+        """Return the conditions of the node's emulated link, if it has one."""
+        link: Record | None = json.loads((self.directory / "node.json").read_text())["settings"]["supervision"]["link"]
+        return link
+
     def set_partition(self, partition: int) -> None:
         """Move the node's emulated link to one side of a partition. No command does this, so it uses the socket."""
-        supervision = json.loads((self.directory / "node.json").read_text())["settings"]["supervision"]
-        request = json.dumps({"SetLinkConditions": supervision["link"] | {"partition": partition}}).encode()
+        if (link := self.read_link()) is None:
+            return
+        request = json.dumps({"SetLinkConditions": link | {"partition": partition}}).encode()
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(30)
             connection.connect(str(self.directory / "control.sock"))
@@ -82,19 +88,20 @@ class FaultInjector:
         ]
         self.stage_count = 1 + max(node.stage_index for node in self.nodes)
         self.status: Record = {}
+        self.has_emulated_links = self.nodes[0].read_link() is not None
         self.copy_count = 0
 
     def list_faults(self) -> list[Callable[[], None]]:
-        return [
+        return [self.partition_minorities] * self.has_emulated_links + [
             self.kill_minorities,
             self.pause_minorities,
-            self.partition_minorities,
             self.damage_minority_disks,
             self.kill_coordinator,
             self.kill_stage,
             self.kill_everything,
             self.clone_node,
             self.join_node,
+            self.join_without_minorities,
             self.overlap_faults,
         ]
 
@@ -185,7 +192,7 @@ class FaultInjector:
         return selected
 
     def list_local_nodes(self) -> list[Node]:
-        """Return the nodes that `local` created. Only they have emulated links."""
+        """Return the nodes that `local` created."""
         return [node for node in self.nodes if node.directory.parent == self.cluster.directory]
 
     def sleep_randomly(self, max_seconds: float) -> None:
@@ -289,20 +296,31 @@ class FaultInjector:
         self.expect_condition("the original fences its clone", lambda: clone.poll() is not None)
 
     def join_node(self) -> None:
-        invitation = run_command("invite", "--data-dir", self.cluster.directory).strip()
+        """Add an open or a vetted identity. A vetted one can draw stage 0 and become a voter."""
         directory = self.cluster.output_directory / f"joiner-{len(self.nodes)}"
-        options = ["--data-dir", directory, "--invite", invitation, "--listen", "127.0.0.1:0", "--threads", 1]
+        self.cluster.prepare_joiner(directory, is_vetted=self.random.random() < 0.5)
+        options = ["--data-dir", directory, "--listen", "127.0.0.1:0"]
         pid = self.cluster.spawn_process("node", *options).pid
         self.expect_condition("a joiner gets a stage", lambda: query_status(directory).get("stage_index") is not None)
+        self.expect_condition("a joiner receives its stage", lambda: query_status(directory).get("held_position"))
         status = query_status(directory)
-        self.nodes.append(Node(directory, status["identity"], status["stage_index"], pid))
+        node = Node(directory, status["identity"], status["stage_index"], pid)
+        self.recorder.add_record("joiner", node=directory.name, stage_index=node.stage_index)
+        self.nodes.append(node)
+
+    def join_without_minorities(self) -> None:
+        """With a minority of the voters down, the joiner's certificate can need witnesses from the other stages."""
+        nodes = self.select_minorities(self.nodes)
+        self.stop_nodes(nodes)
+        self.join_node()
+        self.start_nodes(nodes)
 
     def overlap_faults(self) -> None:
         """Restart, pause and partition any nodes in quick succession, without regard to majorities."""
         paused: set[Node] = set()
         local_nodes = self.list_local_nodes()
         for node in self.random.sample(local_nodes, len(local_nodes) * 3 // 4):
-            action = self.random.choice(["restart", "pause", "partition"])
+            action = self.random.choice(["restart", "pause"] + ["partition"] * self.has_emulated_links)
             self.recorder.add_record("overlap", node=node.directory.name, action=action)
             if action == "restart":
                 self.stop_nodes([node])

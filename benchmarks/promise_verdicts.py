@@ -2,20 +2,26 @@
 
 import itertools
 import json
-import tomllib
 from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
-from running_cluster import ROOT, Record, read_lines
+from running_cluster import Record, read_lines
 from safetensors import deserialize
 
-CONFIG_PATH = ROOT / "benchmarks/configs/promises.toml"
-MODEL = tomllib.loads(CONFIG_PATH.read_text())["model"]
 TOLERANCE = 1e-3
 LOSS_TOLERANCE = 0.002
+CONTROL_LOSS_TOLERANCE = 1e-5
 QUOTA_TOKENS = 600
+REQUIRED_PROMISES = [
+    "P1: a probe is at least as new as every earlier report",
+    "P1: replicas export the same bytes",
+    "P2: the loss follows the reference",
+    "P3: an identity has one stage",
+    "P4: an answer equals NumPy on the exported step",
+    "a charge follows the prices",
+]
 Array = NDArray[np.float64]
 
 
@@ -30,38 +36,38 @@ def read_stage(path: Path) -> dict[str, Array]:
     }
 
 
-def normalize_rows(rows: Array) -> Array:
-    return np.asarray(rows / np.sqrt((rows**2).mean(-1, keepdims=True) + MODEL["norm_epsilon"]))
+def normalize_rows(model: Record, rows: Array) -> Array:
+    return np.asarray(rows / np.sqrt((rows**2).mean(-1, keepdims=True) + model["norm_epsilon"]))
 
 
 def compute_log_softmax(rows: Array) -> Array:
     return np.asarray(rows - np.logaddexp.reduce(rows, axis=-1, keepdims=True))
 
 
-def apply_rope(heads: Array) -> Array:
+def apply_rope(model: Record, heads: Array) -> Array:
     first, second = np.split(heads, 2, axis=-1)
-    frequencies = MODEL["rope_theta"] ** -(np.arange(first.shape[-1]) / first.shape[-1])
+    frequencies = model["rope_theta"] ** -(np.arange(first.shape[-1]) / first.shape[-1])
     angles = np.outer(np.arange(heads.shape[1]), frequencies)
     cosine, sine = np.cos(angles), np.sin(angles)
     return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
 
 
-def evaluate_model(stages: list[dict[str, Array]], tokens: list[int]) -> Array:
+def evaluate_model(model: Record, stages: list[dict[str, Array]], tokens: list[int]) -> Array:
     """Return the next-token log-probabilities after each of `tokens`, in f64, as docs/model.md describes the model."""
     rows = stages[0]["embedding"][tokens]
     mask = np.triu(np.full((len(tokens), len(tokens)), -np.inf), 1)
     for stage in stages:
         query, key, value = (
-            (normalize_rows(rows) @ stage[name]).reshape(len(tokens), MODEL["head_count"], -1).swapaxes(0, 1)
+            (normalize_rows(model, rows) @ stage[name]).reshape(len(tokens), model["head_count"], -1).swapaxes(0, 1)
             for name in ("query", "key", "value")
         )
-        scores = apply_rope(query) @ apply_rope(key).swapaxes(1, 2) / np.sqrt(query.shape[-1]) + mask
+        scores = apply_rope(model, query) @ apply_rope(model, key).swapaxes(1, 2) / np.sqrt(query.shape[-1]) + mask
         attended = (np.exp(compute_log_softmax(scores)) @ value).swapaxes(0, 1).reshape(rows.shape)
         rows = rows + attended @ stage["attention_output"]
-        gate, up = normalize_rows(rows) @ stage["gate"], normalize_rows(rows) @ stage["up"]
+        gate, up = normalize_rows(model, rows) @ stage["gate"], normalize_rows(model, rows) @ stage["up"]
         rows = rows + (gate / (1 + np.exp(-gate)) * up) @ stage["down"]
         rows = rows @ stage["exit"] if "exit" in stage else rows
-    return compute_log_softmax(normalize_rows(rows) @ stages[-1]["head"].T)
+    return compute_log_softmax(normalize_rows(model, rows) @ stages[-1]["head"].T)
 
 
 class Verdicts:
@@ -73,6 +79,7 @@ class Verdicts:
         for line in (output_directory / "record.jsonl").read_text().splitlines():
             record = json.loads(line)
             self.records[record["kind"]].append(record)
+        self.model = self.records["config"][0]["model"]
         self.counts: Counter[str] = Counter()
         self.violations: dict[str, list[object]] = defaultdict(list)
         self.max_errors: dict[str, float] = defaultdict(float)
@@ -123,11 +130,12 @@ class Verdicts:
 
     def check_losses(self) -> None:
         """A tensor of another epoch, or a lost or repeated microbatch, takes the run off the reference's curve."""
-        expected = {record["step"]: record["loss"] for record in self.records["reference"]}
-        for step in read_lines(self.directory / "cluster/steps.jsonl"):
-            if step["step"] in expected and step["loss"] is not None:
-                difference = np.array(step["loss"] - expected[step["step"]])
-                self.require_close("P2: the loss follows the reference", difference, LOSS_TOLERANCE, step)
+        for kind, tolerance in [("reference", LOSS_TOLERANCE), ("control", CONTROL_LOSS_TOLERANCE)]:
+            expected = {record["step"]: record["loss"] for record in self.records[kind]}
+            for step in read_lines(self.directory / "cluster/steps.jsonl"):
+                if expected.get(step["step"]) is not None and step["loss"] is not None:
+                    difference = np.array(step["loss"] - expected[step["step"]])
+                    self.require_close(f"P2: the loss follows the {kind}", difference, tolerance, step)
 
     def check_confinement(self) -> None:
         assignments = [pair for status in self.records["status"] for pair in status["stages"].items()]
@@ -148,15 +156,17 @@ class Verdicts:
         models: dict[int, list[dict[str, Array]]] = {}
         tokens = list(b"The stages of two epochs")
         for (step, epoch), exports in versions.items():
-            if len(exports) < MODEL["stage_count"]:
+            if len(exports) < self.model["stage_count"]:
                 continue
             stages = [read_stage(self.directory / "exports" / exports[index]["digest"]) for index in sorted(exports)]
             if (first_stages := models.setdefault(step, stages)) is not stages:
-                expected = evaluate_model(first_stages, tokens)
-                difference = evaluate_model(stages, tokens) - expected
+                expected = evaluate_model(self.model, first_stages, tokens)
+                difference = evaluate_model(self.model, stages, tokens) - expected
                 self.require_close("rotation keeps the exported function", difference, TOLERANCE, (step, epoch))
                 for index in range(1, len(stages)):
-                    error = np.abs(evaluate_model(first_stages[:index] + stages[index:], tokens) - expected).max()
+                    error = np.abs(
+                        evaluate_model(self.model, first_stages[:index] + stages[index:], tokens) - expected
+                    ).max()
                     self.require_condition("stages of two epochs do not fit", error > 0.1, (step, epoch, index))
         return models
 
@@ -185,7 +195,7 @@ class Verdicts:
                 self.require_condition("P4: one request and version give the same bits", is_met, (first, answer))
             if stages := models.get(answer["versions"][0][0]):
                 prompt = list(request["prompt"].encode())
-                rows = evaluate_model(stages, prompt + tokens[:-1])[len(prompt) - 1 :]
+                rows = evaluate_model(self.model, stages, prompt + tokens[:-1])[len(prompt) - 1 :]
                 expected = rows[np.arange(len(tokens)), tokens]
                 difference = expected - answer["log_probabilities"]
                 self.require_close("P4: an answer equals NumPy on the exported step", difference, TOLERANCE, answer)
@@ -212,6 +222,14 @@ class Verdicts:
                 if account["member"] == "quota":
                     self.require_condition("a quota is never exceeded", token_count <= QUOTA_TOKENS, account)
 
+    def check_completeness(self) -> None:
+        """A run that ended early, or whose clients saw nothing, proves nothing."""
+        self.require_condition("the run reached its end", self.records["end"], "no record of kind end")
+        for promise in REQUIRED_PROMISES:
+            self.require_condition("the record has evidence for a promise", self.counts[promise], promise)
+        for path in [*self.directory.glob("*.txt"), *self.directory.glob("cluster/*/stderr.txt")]:
+            self.require_condition("no process panics", b"panicked" not in path.read_bytes(), path)
+
     def check_record(self) -> bool:
         """Print every promise with its evidence, and return whether all were kept."""
         self.check_durability()
@@ -220,6 +238,7 @@ class Verdicts:
         self.check_confinement()
         self.check_answers(self.check_exports())
         self.check_usage()
+        self.check_completeness()
         for record in self.records["expectation"]:
             self.require_condition(record["expectation"], record["is_met"], record)
             self.max_errors[record["expectation"]] = max(self.max_errors[record["expectation"]], record["seconds"])

@@ -1,0 +1,70 @@
+"""The clusters of check_promises.py. Each profile overrides configs/promises.toml to reach other code paths."""
+
+import json
+import tomllib
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from running_cluster import ROOT, Record
+
+CONFIG_PATH = ROOT / "benchmarks/configs/promises.toml"
+STRIPES = {"reduction_stripe_bytes": 8192}
+# A cluster that saves few steps needs a shorter warm-up, or one wrong gradient would not move its loss.
+SHORT_WARM_UP = {"steps": 600_000}
+
+
+@dataclass(frozen=True)
+class Profile:
+    """`overrides` maps a table of the configuration to its changed keys. An empty `scenario` is plain loopback."""
+
+    scenario: str
+    overrides: dict[str, Record] = field(default_factory=dict)
+
+    def write_config(self, path: Path, eviction_timeout: str) -> None:
+        tables = tomllib.loads(CONFIG_PATH.read_text()) | {"membership": {"eviction_timeout": eviction_timeout}}
+        lines = []
+        for name, table in tables.items():
+            values = table | self.overrides.get(name, {})
+            lines += [f"[{name}]", *(f"{key} = {json.dumps(value)}" for key, value in values.items())]
+        path.write_text("\n".join(lines) + "\n")
+
+
+def describe_links(round_trip: str, uplinks: list[str], loss: float = 0, remote_round_trip: str | None = None) -> str:
+    """Return a scenario with one class of links for each of `uplinks`, in two regions if `remote_round_trip` is set."""
+    scenario = f'[regions]\nround_trip_within = "{round_trip}"\n'
+    if remote_round_trip:
+        scenario += f'names = ["near", "far"]\nround_trip_between = "{remote_round_trip}"\n'
+    downlink = uplinks[0]
+    return scenario + "".join(
+        f'[[links]]\nuplink = "{uplink}"\ndownlink = "{downlink}"\nloss = {loss}\n' for uplink in uplinks
+    )
+
+
+PROFILES = {
+    "uniform": Profile(describe_links("30ms", ["100mbit"])),
+    # Plain QUIC. A tensor of 32 KiB fills the largest datagram.
+    "loopback": Profile("", {"training": STRIPES | {"batch_tokens": 2048, "microbatch_sequences": 4}}),
+    # Parity, and plans with unequal shares.
+    "uneven": Profile(
+        describe_links("10ms", ["100mbit", "20mbit", "5mbit"], 0.01, "60ms")
+        + "[[compute]]\nslowdown = 1\n[[compute]]\nslowdown = 8\n",
+        {"training": STRIPES | SHORT_WARM_UP | {"batch_tokens": 2048}},
+    ),
+    # A lane's activations take several round trips, so the last stage holds its gradients.
+    "saturated": Profile(describe_links("20ms", ["10mbit"]), {"training": SHORT_WARM_UP | {"batch_tokens": 8192}}),
+    # As many stages as the mission has.
+    "deep": Profile(
+        describe_links("10ms", ["100mbit"], 0.002),
+        {"model": {"stage_count": 32}, "rotation": {"interval": "3s"}, "training": SHORT_WARM_UP},
+    ),
+    # The default precision and codecs, with fused passes and entropy-coded stripes, on a longer pipeline with parity.
+    "compressed": Profile(
+        describe_links("20ms", ["100mbit"], 0.005),
+        {
+            "model": {"stage_count": 8, "width": 64, "training_precision": "bf16"},
+            "codec": {"activation_bits": 8, "gradient_bits": 8, "reduction_bits": 8},
+            "optimizer": {"muon_momentum": 0.8, "adam_beta1": 0.9},
+            "training": STRIPES | {"batch_tokens": 1024},
+        },
+    ),
+}
