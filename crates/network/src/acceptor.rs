@@ -20,6 +20,12 @@ use crate::{endpoint::Handshake, network::Shared};
 const HANDSHAKE_WINDOW: usize = 64;
 /// A handshake that takes longer continues outside the window, so that silent dialers cannot block the queue.
 const WINDOW_TIMEOUT: Duration = Duration::from_millis(500);
+/// After a queued handshake has started, the next waits for this multiple of the time that the thread's other tasks
+/// then took. The rate therefore falls as the thread gets busier or the machine slower.
+const PAUSE_FACTOR: u32 = 3;
+const MAX_PAUSE: Duration = Duration::from_millis(200);
+/// Shorter pauses accumulate, because a timer cannot measure them.
+const MIN_PAUSE: Duration = Duration::from_millis(4);
 const MAX_HANDSHAKE_COUNT: usize = 2048;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_QUEUED_COUNT: usize = 2048;
@@ -34,7 +40,14 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
     let window = Arc::new(Semaphore::new(HANDSHAKE_WINDOW));
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     let mut queue = VecDeque::<(Instant, Handshake)>::new();
+    let mut resume_time = Instant::now();
     loop {
+        let wait_for_turn = async {
+            if resume_time > Instant::now() + MIN_PAUSE {
+                time::sleep_until(resume_time.into()).await;
+            }
+            window.clone().acquire_owned().await
+        };
         tokio::select! {
             biased;
             incoming = shared.endpoint.wait_for_handshake() => {
@@ -45,10 +58,13 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
                     queue.push_back((Instant::now(), incoming));
                 }
             }
-            Ok(window_permit) = window.clone().acquire_owned(), if !queue.is_empty() => {
+            Ok(window_permit) = wait_for_turn, if !queue.is_empty() => {
                 if let Some((_, incoming)) = queue.pop_back() {
                     start_handshake(&shared, incoming, &handshake_permits, Some(window_permit));
                 }
+                let start_time = Instant::now();
+                tokio::task::yield_now().await;
+                resume_time = resume_time.max(start_time) + (PAUSE_FACTOR * start_time.elapsed()).min(MAX_PAUSE);
             }
         }
         while queue.len() > MAX_QUEUED_COUNT || queue.front().is_some_and(|(time, _)| time.elapsed() > QUEUE_TIMEOUT) {

@@ -128,8 +128,10 @@ impl Applicant {
             Progress::Fetching { .. } => self.send_request(environment),
             _ => {
                 self.backoff.increase_delay();
-                // A voter that answers but cannot get the applicant into the ledger may be cut off from the others.
-                if !self.is_request_answered || matches!(self.progress, Progress::Queued { position: None }) {
+                // A voter that answers but cannot get the applicant into the ledger is busy, or cut off from the others.
+                let is_stuck =
+                    matches!(self.progress, Progress::Queued { position: None }) && self.backoff.is_at_maximum();
+                if !self.is_request_answered || is_stuck {
                     self.select_next_contact();
                 }
                 self.send_request(environment);

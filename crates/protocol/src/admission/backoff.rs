@@ -19,6 +19,10 @@ impl Backoff {
         self.delay.mul_f64(rng.random_range(1.0..1.5))
     }
 
+    pub fn is_at_maximum(&self) -> bool {
+        self.delay == self.max_delay
+    }
+
     pub fn increase_delay(&mut self) {
         self.delay = (2 * self.delay).min(self.max_delay);
     }
