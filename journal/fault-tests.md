@@ -47,7 +47,7 @@ but snapshots would need a chain of trust for a node whose known voters have all
 
 Two runs of more than 12,000 steps and 10,000 rotations, both on a machine with a load average of 60 to 275. Disk and
 descriptors were flat in both. The largest node's memory stayed between 143 and 155 MB in the first. In the second it
-went from 113 to 156 MB and ended at 142 MB; that rise is unexplained.
+went from 113 to 156 MB and ended at 142 MB; [headroom.md](headroom.md) traces such a rise to restarted nodes.
 
 The first run failed the script's own rule for restart time: 0.4, 0.1 and 0.3 s in the first third, and 2.2, 0.1 and
 0.7 s in the last. The slow samples fell in minutes when the load average reached 200, and the files to read had not

@@ -60,8 +60,7 @@ restart. The probe outputs were bit-identical to those of copies taken before th
 ## 2,048 nodes
 
 Started in the same second on 640 machines, they never formed a run in 125 s. Each of the three first voters held about
-2,700 connections and 700 MB, and none was elected. Applicants retry every second without backoff, which is the likely
-cause. This is not fixed.
+2,700 connections and 700 MB, and none was elected. [headroom.md](headroom.md) has the causes and the changes.
 
 With the voters first and 40 starts a second, on 160 machines with 13 nodes each, the run formed 11 s after the last
 start. A step took 11.4 s, more than half of it waiting for shared cores. A rotation was saved 0.62 s after its step,
