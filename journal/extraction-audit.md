@@ -96,7 +96,11 @@ embedding should be worth a smaller share.
 | 96 honest and 12 open, a fault every 3 s, five strategies, stages 27-30 unguarded | 30 to 35 s each; only those stages, no violation |
 | 640 honest on about 3 cores | Never formed. A voter got 4% of a core, and its receive buffer stayed full. |
 | 448 honest and 200 open on 12 cores, a fault every 5 s | Stopped after 2 minutes, unchecked. Stage 1 reached 174 replicas, and each fault came before the last was repaired. |
-| 576 honest and 50 open on 12 cores, a fault every 6 s | 75 to 215 s a strategy. `vacancy` was stopped early for lack of machine time, and checked with `check-history`. |
+| 576 honest and 50 open on 12 cores, a fault every 6 s | 75 to 275 s a strategy. A first `vacancy` run was stopped after 27 identities for lack of machine time, also without a violation. |
+| 448 honest and 200 open on 12 shared cores, a fault every 20 s | Stopped after 5 minutes, 2 of them after the last fault, with 21 of stage 1's 119 replicas available and no stable coordinator. No violation. Whether only the CPU was short is unknown. |
+
+A limit on a stage's size would prevent this. It was not built, because a surge of open joiners would then wait without
+bound.
 
 ## Design
 
