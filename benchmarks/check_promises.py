@@ -157,7 +157,8 @@ def record_run(
     options = [*training_options, "--replicas", 3 + seed % 3, "--scenario", scenario_path, "--keep-running"]
     with ExitStack() as stack:
         cluster, recorder = RunningCluster(output_directory, options, stack), Recorder(output_directory)
-        recorder.add_record("config", **tomllib.loads(config_path.read_text()))
+        model = tomllib.loads(config_path.read_text())["model"]
+        recorder.add_record("config", model=model, loss_tolerance=profile.inexact_loss_tolerance)
         cluster.wait_until(lambda: (cluster.directory / "nodes.json").exists() and cluster.read_steps())
         (output_directory / "exports").mkdir()
         for member in MEMBERS:
@@ -183,7 +184,7 @@ def record_run(
         record_usage(injector)
     step_count = cluster.read_steps()[-1]["step"]
     record_reference(recorder, [*training_options, "--data-dir", output_directory / "reference"], step_count)
-    if "codec" not in profile.overrides:
+    if profile.inexact_loss_tolerance is None:
         record_control(recorder, output_directory / "control", training_options, step_count)
     recorder.add_record("end")
 

@@ -19,6 +19,9 @@ class Profile:
 
     scenario: str
     overrides: dict[str, Record] = field(default_factory=dict)
+    # The limit on the difference from the loss of `reference`, if training is inexact by design. It is about three
+    # times the difference without faults. Such a run has no control cluster.
+    inexact_loss_tolerance: float | None = None
 
     def write_config(self, path: Path, eviction_timeout: str) -> None:
         tables = tomllib.loads(CONFIG_PATH.read_text()) | {"membership": {"eviction_timeout": eviction_timeout}}
@@ -66,5 +69,11 @@ PROFILES = {
             "optimizer": {"muon_momentum": 0.8, "adam_beta1": 0.9},
             "training": STRIPES | {"batch_tokens": 1024},
         },
+        inexact_loss_tolerance=0.004,
+    ),
+    "overlapped": Profile(
+        describe_links("30ms", ["100mbit"]),
+        {"training": STRIPES | {"overlap_steps": True, "max_unsaved_steps": 3}},
+        inexact_loss_tolerance=0.03,
     ),
 }

@@ -130,7 +130,8 @@ class Verdicts:
 
     def check_losses(self) -> None:
         """A tensor of another epoch, or a lost or repeated microbatch, takes the run off the reference's curve."""
-        for kind, tolerance in [("reference", LOSS_TOLERANCE), ("control", CONTROL_LOSS_TOLERANCE)]:
+        reference_tolerance = self.records["config"][0]["loss_tolerance"] or LOSS_TOLERANCE
+        for kind, tolerance in [("reference", reference_tolerance), ("control", CONTROL_LOSS_TOLERANCE)]:
             expected = {record["step"]: record["loss"] for record in self.records[kind]}
             for step in read_lines(self.directory / "cluster/steps.jsonl"):
                 if expected.get(step["step"]) is not None and step["loss"] is not None:
