@@ -87,7 +87,8 @@ pause of three times the thread's scheduling delay, and an applicant stays with 
 On one overloaded machine, with 288 nodes and each voter on about 2% of a core, three alternating runs of 50 s gave no
 election without this change. With it, the election took 5 to 7 s and 93 to 165 nodes registered. None of the six runs
 formed. **Whether 2,048 nodes form a run with slow voters is therefore still unproven**, and the start on 640 machines
-was not repeated. Founders should give the first voters a full core each.
+was not repeated. All of these runs predate the change from P-384 to X25519, which makes each handshake cheaper.
+Founders should give the first voters a full core each.
 
 ## The first step
 
