@@ -89,6 +89,9 @@ The combination that won 11 of 13 searches fits for 5% and then uses weight 3. I
 shallower or growing replacement, gradients, served logits, a second width, and longer runs, in which a trained
 embedding should be worth a smaller share.
 
+Repeated after the optimizer moved to rational orthogonalization, the default gave 87%, 89% and 87%, or 80%, 84% and
+82% of the untuned baseline. The large embedding then saves only 5% to 7% from scratch.
+
 ## Faults on large clusters
 
 | Run | Result |
