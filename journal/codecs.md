@@ -37,8 +37,8 @@ So the spread at 8/8/8 was measured too, on the `peer` shape with four replicas 
 
 Every pair is within 0.6%, and the guess that a lower rate narrows the spread was not confirmed, so 0.06 stays. Two real
 `peer` clusters with seed 1 ended 1.4% and 1.7% above their one reference, which is more than any emulated pair. Their
-curve follows the reference's to 0.1% for four steps and then separates at a loss spike in step 6. Whether that is
-chance or a cost that the emulation lacks is open.
+curve follows the reference's to 0.1% for four steps and then separates at a loss spike in step 6. `optimizer.md`
+follows that up.
 
 ## Mean removal and entropy coding
 
@@ -52,7 +52,12 @@ Measured on the tensors of steps 25, 50, 75 and 100 of the small model, with tem
 
 I expected one constant direction to dominate the residual stream. Removing the mean would save only 0.2 bits an
 activation. An ideal entropy coder would save 6% to 9% at 8 bits, and would give up fixed-size blocks, on which sharding
-and length checks rely. Neither was built.
+and length checks rely. Mean removal was not built.
+
+Entropy coding was built for striped reductions alone, where bytes bind. It compresses each message, so shards keep
+their fixed-size blocks. Reduced gradients at width 2,048 have 7.3 bits a code and 10 bits a scale. Zstandard at level 1
+removes 9.1% of them, at 350 MB/s to compress and 1,100 MB/s to decompress on a loaded core. That is 0.7 s of uplink a
+step for 0.25 s of CPU time. In `wide`, all uplink bytes fell from 108,200 to 98,800 a saved token.
 
 ## Narrow boundary
 

@@ -1,4 +1,4 @@
-# Optimizer defaults and the cost of Newton-Schulz
+# Optimizer defaults and the cost of orthogonalization
 
 ## Problem
 
@@ -62,10 +62,57 @@ A joiner downloads weights and momentum, and a rotation writes both. bf16 moment
 instead of 8. It costs exactness of the commutation with folds: on the test model, loss curves with and without rotation
 differ by up to 1e-3 over 30 steps, against 1e-5 with f32 momentum.
 
-With a narrow boundary those figures are 2e-2 and 4e-4. The likely cause is that its block inputs have low rank, and
-Newton-Schulz amplifies rounding noise in the null space up to 484 times. The whole-curve test began to fail for that
-shape when the defaults changed. A test that restarts both runs from one state every three steps now covers it, with a
-fifth of the tolerance; it fails if the momentum is not folded.
+With a narrow boundary, the curves differed by up to 8%. That is amplified rounding, not a defect. Its block inputs have
+low rank, the momentum's rounding fills the null space, and orthogonalization amplifies that about 500 times. The largest
+difference over 30 steps, on four seeds of the test model:
+
+| Narrow boundary | Newton-Schulz | Rational |
+| --- | --- | --- |
+| bf16 passes and momentum | -8.0%, -0.9%, +0.4%, +0.5% | -1.1%, -1.1%, -1.6%, -0.7% |
+| f32 passes | -3.6%, +0.2%, -0.2%, +0.2% | +0.3%, -0.2%, +0.7%, +2.1% |
+| f32 passes, and a momentum factor of 0 | At most 0.03% | At most 0.05% |
+| The same without rotation, but with a rate higher by 1e-5 | At most 0.08% | At most 0.03% |
+
+The rational column used the first coefficients below. A test bounds the third row at 0.1%.
+
+## A rational function instead of Newton-Schulz
+
+Five iterations apply a polynomial to the Gram matrix `R` in 17 symmetric products. A symmetric inverse costs as much as
+one such product, and `x / (x² + s)` is a bump over three nats of the singular value `x`. So two inverses cover the
+iterations' range: `P = c I + a (R + 1.4e-5 I)⁻¹ + b (R + 0.006 I)⁻¹`. One `wide` stage then takes 0.48 TFLOP instead
+of 1.39. Its update took 3.5 s on two threads of a loaded Zen 5, half of it in the microkernel; Newton-Schulz had taken
+6.3 to 10 s. At width 128 both take 3 to 4 ms. The inverse is a blocked Gauss-Jordan elimination on the deterministic
+products, so its bits are the same everywhere.
+
+Validation loss of the `peer` shape, with the data order of `reference` and each matrix clipped by itself:
+
+| Orthogonalization | A dominant singular value becomes | Seed 1: reference, emulated cluster | Seed 2 |
+| --- | --- | --- | --- |
+| Newton-Schulz | 0.70 | 1.194, 1.198 | 1.200 |
+| Rational, `c = 1`: near a least-squares fit to Newton-Schulz | 1.14 | 1.265, 1.263 | |
+| `c = 0.55` | 0.70 | 1.204 | |
+| **`c = 0.3`** | 0.45 | **1.168, 1.172** | **1.181, 1.176** |
+
+I expected the flattest function to be best, and it cost 6%. The loss differed from step 3 on (3.22 against 3.07), when
+gradients have nearly rank one. Muon's usual coefficients happen to damp that direction, which may also be why the
+minimax coefficients below lost. On the medium model, the rational function gave 1.923 against 1.904, one run each.
+No full run at width 2,048 compares them. Newton-Schulz stays behind `newton_schulz_iteration_count`.
+
+## The early loss spike
+
+Two real `peer` clusters ended 1.4% and 1.7% above their reference of 1.185. Every `peer` run has a spike between steps 4
+and 10, and runs that agree to 0.2% before it differ by several percent just after it. Clipping each matrix instead of
+each stage moved the reference itself to 1.194, and the emulated cluster on the same data ended at 1.198, near the real
+ones. That points to a favorable draw of the reference; I found no defect. The spike remains:
+
+| Change, one run each | Loss | Against |
+| --- | --- | --- |
+| Warm-up of 10%, `c = 1`; the spike moves to step 10 | 1.233 | 1.265 |
+| `max_gradient_norm = 0.01`, `c = 1` | 1.212 | 1.265 |
+| Both, `c = 1` | 1.241 | 1.265 |
+| `max_gradient_norm = 0.01`, `c = 0.3` | 1.153 | 1.168 |
+
+Tight clipping is worth more seeds; one run within the spread did not justify a new default.
 
 ## Newton-Schulz
 
@@ -88,7 +135,4 @@ ones (1.309): five iterations gave 1.323, four 1.333 and three 1.360. They were 
 Grouping stays as a switch. The reference would use the same optimizer, so it would pass the 2% check, but only by
 weakening the reference.
 
-**Dividing Newton-Schulz among replicas was not built.** Every replica needs the gradient to keep its momentum, so the
-owners would have to send the orthogonalized update as well. In `wide` that is a further 46 MB a node at 8 bits, or 3.7 s
-of uplink, to save three quarters of 3.4 to 7 s. It could pay with slow cores or fast links, and with 20 replicas a stage
-has too few matrices to divide.
+Dividing the orthogonalization among replicas is in `pipelined-update.md`.
