@@ -27,8 +27,8 @@ def export_stages(binary: Path, cluster_directory: Path) -> dict[int, dict[str, 
     with tempfile.TemporaryDirectory() as temporary_directory:
         path = Path(temporary_directory) / "stage.safetensors"
         for node in json.loads((cluster_directory / "nodes.json").read_text()):
-            command = [binary, "export-stage", "--data-dir", node["data_dir"], "--output", path]
-            result = subprocess.run(command, capture_output=True, text=True)
+            command = [str(binary), "export-stage", "--data-dir", node["data_dir"], "--output", str(path)]
+            result = subprocess.run(command, check=False, capture_output=True, text=True)
             if result.returncode == 0 and (step := int(result.stdout.split()[2])) > steps.get(node["stage_index"], -1):
                 steps[node["stage_index"]], stages[node["stage_index"]] = step, load_file(path)
             path.unlink(missing_ok=True)
