@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{NodeDirectory, NodeStatus, StoppedNode};
+use shapeshift_protocol::status::Status;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -53,8 +54,13 @@ pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBu
     if !replies.iter().any(|(_, reply)| is_confirmed(reply)) {
         replies.extend(query_nodes(others).await);
     }
-    let best = replies.into_iter().max_by_key(|(_, reply)| (rank_role(reply), reply.status.ledger_index));
+    let best = replies.into_iter().max_by_key(|(_, reply)| rank_ledger(&reply.status));
     Ok(best.map(|(directory, _)| directory))
+}
+
+/// The ledger index counts before the coordinator's role, which a deposed coordinator may still claim.
+fn rank_ledger(status: &Status) -> impl Ord + use<> {
+    (status.stage_index == Some(0), status.is_registered, status.ledger_index, status.is_coordinator)
 }
 
 /// Returns the stopped node in `directory` whose stored ledger is the newest.
@@ -106,4 +112,17 @@ async fn query_nodes(directories: &[PathBuf]) -> Vec<(PathBuf, NodeStatus)> {
         replies.extend(reply.ok().flatten());
     }
     replies
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn newer_ledger_outranks_a_deposed_coordinator() {
+        let voter = Status { stage_index: Some(0), is_registered: true, ledger_index: 9, ..Status::default() };
+        let deposed = Status { is_coordinator: true, ledger_index: 8, ..voter.clone() };
+        let coordinator = Status { is_coordinator: true, ..voter.clone() };
+        assert!(rank_ledger(&deposed) < rank_ledger(&voter) && rank_ledger(&voter) < rank_ledger(&coordinator));
+    }
 }
