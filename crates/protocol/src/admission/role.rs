@@ -60,6 +60,8 @@ pub(crate) enum AdmissionOutcome {
 pub(crate) struct AdmissionRole {
     redemption: Option<Redemption>,
     certificate: Option<Certificate>,
+    /// A stored certificate whose voter set is newer than the ledger. A power loss can cost the ledger its last entries.
+    unverified_certificate: Option<Certificate>,
     /// Peers that asked for the certificate before this node had it.
     certificate_requesters: BTreeSet<MemberId>,
     attestation_deadline: Option<Instant>,
@@ -98,10 +100,10 @@ impl AdmissionRole {
             signer: Signer::new(context, contents),
             signed_change: None,
         });
-        Self {
+        let mut role = Self {
             redemption: stored.as_ref().map(|certificate| certificate.redemption.clone()).or(redemption),
-            certificate: stored
-                .filter(|certificate| context.accept_certificate(context.member_id, certificate).is_ok()),
+            certificate: None,
+            unverified_certificate: stored,
             certificate_requesters: BTreeSet::new(),
             attestation_deadline: None,
             attestation_backoff: Backoff::new(MIN_ATTESTATION_TIMEOUT, MAX_ATTESTATION_TIMEOUT),
@@ -111,7 +113,9 @@ impl AdmissionRole {
             witness_records: voter.is_none().then(|| PledgeRecords::new(contents)),
             voter,
             survey: None,
-        }
+        };
+        role.verify_stored_certificate(context);
+        role
     }
 
     /// Answers any message from a removed identity with the proof of its removal. Returns whether `peer` is one.
@@ -218,6 +222,20 @@ impl AdmissionRole {
         report_certificate_error(context, sender, result);
     }
 
+    fn verify_stored_certificate(&mut self, context: &mut Context) {
+        let Some(certificate) = self.unverified_certificate.take().filter(|_| self.certificate.is_none()) else {
+            return;
+        };
+        match context.accept_certificate(context.member_id, &certificate) {
+            Ok(()) => {
+                self.certificate = Some(certificate);
+                self.send_certificates(context);
+            }
+            Err(CertificateError::UnknownVoterSet(_)) => self.unverified_certificate = Some(certificate),
+            Err(_) => {}
+        }
+    }
+
     fn send_certificates(&mut self, context: &mut Context) {
         let Some(certificate) = &self.certificate else { return };
         for requester in std::mem::take(&mut self.certificate_requesters) {
@@ -235,6 +253,7 @@ impl AdmissionRole {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, is_leaving: bool) -> Option<AdmissionOutcome> {
+        self.verify_stored_certificate(context);
         let (ledger, now) = (context.ledger, context.now);
         context.advance_gate();
         self.intake.handle_tick(context);
