@@ -7,17 +7,17 @@ none of the product listed the promises of the README and of `docs/`, recorded w
 checked that record with separate code.
 
 ```sh
-python benchmarks/check_promises.py --output-directory out --seed 4 --seconds 240 --eviction-timeout 60s
+python benchmarks/check_promises.py --output-directory out --profile uniform --seed 4 --seconds 240 --eviction-timeout 60s
 ```
 
-The cluster has 4 stages of 3 to 5 replicas, width 32, links of 100 Mbit/s and 30 ms, and a rotation every second. Ten
+In the first two rounds the cluster had 4 stages of 3 to 5 replicas, width 32, links of 100 Mbit/s and 30 ms, and a rotation every second. Ten
 clients stream completions from all gateways, and nine more run `status`, `probe` and `export-stage`. The ten faults are:
 the largest minority of every stage killed, paused, partitioned, or restarted with empty, old or corrupt disks; the
 coordinator, one whole stage, or everything killed; a clone; a joiner; and overlapping faults on three quarters of the
 nodes. A third happen while training is paused, so that one step passes through many epochs and restarts. Answers are
 recomputed in NumPy from the exported stages. All runs shared an overloaded 32-core machine.
 
-## Results
+## Rounds one and two
 
 Round one is commit fb299c3 with seeds 4, 6, 8, 9, 11 and 12, for 240 or 400 s each. Round two is commit 8d68c7a, after
 the fixes below, with seeds 21 to 24 for 300 s each. Eviction timeouts were 4 s, 60 s and 1 h.
@@ -82,13 +82,97 @@ after a restart, which they did not reproduce. A node now redials each link that
 - The run with seed 13 ended because paused nodes had died. The shell that started the harness in the background had
   exited, and stopped processes then get SIGHUP; `sleep` reproduces it. Run the harness in the foreground.
 
+## Rounds three and four
+
+A second model, which also wrote none of the product, repeated the check after the transport, the passes, the reduction,
+the planner and the ledger feed had been rewritten.
+
+### What is promised
+
+| Source | Promise | Compared with |
+| --- | --- | --- |
+| P1 | A saved step survives crashes, and probes do not change | Earlier statuses, probes and exports |
+| P2 | Nothing crosses epochs; `guarantees.md` adds that a crashed replica's microbatches are redone | The losses of a control cluster and of `reference` |
+| P3, `security.md` | One stage for life; stages of two epochs do not fit; a majority of every stage can admit a joiner | Statuses and exports; joins with minorities down |
+| P4, `serving.md` | One version an answer, and the same bits on every route | Other answers, and NumPy on the exports |
+| P5 | A majority of every stage finishes a rotation | Two commits within 90 s |
+| `guarantees.md` | Bad disks are repaired, and a clone fences its original | Recovery within 90 s |
+| `api.md` | An answer is whole or ends in an error; a refusal has a documented code | Every response |
+| `serving.md` | A retry is charged once, a failure not at all, and a quota holds | The clients' own totals |
+
+### Changes to the tool
+
+| Weakness | Change |
+| --- | --- |
+| The loss tolerance of 0.002 could not show one wrong microbatch | Momentum is off, so bf16 rounding no longer depends on the epoch. Losses are compared within 1e-5 with a control cluster without faults or rotation. Replacing 64 bytes of the corpus, one sequence of the 32 in step 190, moved later losses by up to 2e-5 or 3e-5 in every window of 40 steps, against 3e-6 before. That calibration changed all stages; an error in one stage, or in the first steps of the warm-up, can still be too small. |
+| A run that a socket timeout ended early, or that had no evidence, passed | Both are violations now, and so is a panic. |
+| Joiners were open identities, so no joiner ever voted | Half are vetted. In round three, 12 drew stage 0, and 10 of those became coordinator. An eleventh fault admits a joiner while the largest minority of every stage is dead. |
+| One cluster shape | The seven profiles below |
+
+Ten kinds of error planted in a record were all reported. The limits were set before the rounds. Without faults,
+`compressed` is 0.0013 from `reference` and `overlapped` 0.011, so neither has a control.
+
+| `--profile` | What it exercises | Round three: seed, eviction timeout | Round four |
+| --- | --- | --- | --- |
+| `uniform` | The cluster of the first rounds | 31, 4s; 44, 1h | 61, 60s |
+| `loopback` | Plain QUIC, 32 KiB tensors, stripes; no partitions | 32, 60s; 45, 4s | 63, 1h |
+| `uneven` | Two regions, uplinks of 5 to 100 Mbit/s, slow processors, 1% loss, stripes | 33, 4s; 46, 60s | 66, 4s |
+| `saturated` | 128 microbatches on 10 Mbit/s, for held gradients | 36, 60s; 49, 4s | 36, 60s |
+| `compressed` | 8 stages, fused bf16 passes, 8-bit codecs, entropy-coded stripes, 0.5% loss | 39, 4s; 48, 1h | 69, 60s |
+| `overlapped` | `overlap_steps`, stripes | 34, 60s; 51, 4s | 64, 60s |
+| `deep` | 32 stages, 0.2% loss | 42, 60s | 72, 4s |
+
+In 122 of the 290 step positions of `saturated` in round three, the first gradient arrived over 100 ms after it was
+computed, on a round trip of 20 ms. Parity, large datagrams and fused passes follow from the settings; no counter
+confirmed them.
+
+### Results
+
+Round three is commit 77188f9, with 330 s of faults a run. Round four is commit cf0fac2, after the fix below, with 300 s
+(`deep`: 240 s). Six or seven clusters shared 32 cores. The clients made 65,637 completion attempts.
+
+| Violations of comparisons | Round three: 381 faults | Round four: 194 faults |
+| --- | --- | --- |
+| P1: a probe is at least as new as every earlier report | 0 of 15,612 | 0 of 8,153 |
+| P1: probes of one version are bit-identical | 0 of 10,702 | 0 of 5,684 |
+| P1: probes of one step agree across epochs | 0 of 5,620; within 9e-6 | 0 of 3,233; within 5e-6 |
+| P1: replicas export the same bytes | 0 of 46,305 | 0 of 28,445 |
+| The cluster's `status` never goes back | **1** of 20,482 | 0 of 10,689 |
+| P2: a step's loss equals the control's (limit 1e-5) | 0 of 3,872; within 2.4e-6 | 0 of 2,169; within 1.2e-6 |
+| P2: `compressed` follows `reference` (limit 0.004) | 0 of 783; within 0.0019 | 0 of 479; within 0.0013 |
+| P2: `overlapped` follows `reference` (limit 0.03) | 0 of 1,638; within 0.012 | 0 of 774; within 0.011 |
+| P3: an identity has one stage | 0 of 1,061,370 | 0 of 593,686 |
+| Exported stages of two epochs do not fit | 0 of 4,164 | 0 of 2,463 |
+| P4: an answer names one version | 0 of 16,500 | 0 of 9,117 |
+| P4: one request and version give the same bits | 0 of 8,854 | 0 of 4,937 |
+| P4: an answer equals NumPy, if its step was exported | 0 of 13,296; within 7.2e-6 | 0 of 7,409; within 3.1e-6 |
+| A finished answer is whole | 0 of 15,868 | 0 of 8,809 |
+| An unfinished stream ends in an error | 0 of 632 | 0 of 308 |
+| A refusal is a documented one | 0 of 19,242 | 0 of 9,540 |
+| P5: two rotations commit with minorities down | 0 of 97; within 6.2 s | 0 of 52; within 5.1 s |
+| A joiner gets a stage, in half of the cases with minorities down | 0 of 67; within 14 s | 0 of 35; within 6.7 s |
+| The newer process of an identity fences the older | 0 of 74; within 10 s | 0 of 32; within 9.9 s |
+| An account's usage equals its clients' record | 0 of 28 | 0 of 15 |
+| The same within bounds, where connections broke without a retry | 0 of 50 | 0 of 27 |
+| A quota is never exceeded | 0 of 13 | 0 of 7 |
+
+| Finding | Cause | Action |
+| --- | --- | --- |
+| A cluster's `status` went back one epoch for one poll (`saturated`, seed 36) | The command ranked the coordinator's role above the ledger index. A deposed coordinator had just got SIGCONT, and its successor was a joiner, which the cluster's manifest does not list. The earlier fix relied on reaching the successor. No node's state was wrong. | Fixed in cf0fac2, with a unit test. The race is rare, so round four alone would not prove the fix. |
+| After the last fault, two runs of round three needed 23 and 28 s until every replica was available | Not traced. It fits the 30 s quarantine, which the events still show a few times in most runs. | None. It costs time only. |
+| `check-history` on a cluster's directory alone reported a holder that had not written its version | The clone had written it, and its history is outside that directory. | None. Give the command every history. |
+
+Reading the TLS verifier, the signed ledger feed, parity, framing, timers, turnaround, accumulation and reduction found no
+defect. `Reassembler` allocates up to 32 MiB a stream for one byte at a distant offset, if QUIC's window admits it; that
+was not tested.
+
 ## Not checked
 
-Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, packet loss, NAT, separate machines, more
-than 4 stages, lying members, the default 8-bit codecs and bf16 passes, chat and non-streaming requests, volunteers'
-credit, and the founders' recovery. P2 is checked only through losses and outputs, and P3 only through `status` and
-exports, not on the wire. Probes are compared with each other, not with NumPy. The number of durable copies at a save is
-checked only by surviving the loss of a minority's disks.
+Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, NAT and relays, separate machines, lying
+members, chat and non-streaming requests, volunteers' credit, and the founders' recovery. P2 is checked only through
+losses and outputs, and with 8-bit codecs or overlapped steps too coarsely to show one wrong microbatch. P3 is checked
+only through `status` and exports, not on the wire. Probes are compared with each other, not with NumPy. The number of
+durable copies at a save is checked only by surviving the loss of a minority's disks.
 
 ## Review of changed tests
 
@@ -104,3 +188,20 @@ checked only by surviving the loss of a minority's disks.
 `fences_the_older_process_of_a_cloned_identity` failed once, with its output lost, on a tree from before commit 2a17516.
 That commit added the detector for an older process that never receives the entry that fences it, which is the likely
 cause. Since then the test has passed 36 of 36 runs on two cores, and reading it showed no other race.
+
+### From aeca0a8 to cf0fac2
+
+This review read the differences and ran no test. No fault test has a looser limit, timing, workload or seed.
+
+| Change | As strict? |
+| --- | --- |
+| The orthogonalization test moved and covers two methods | Newton-Schulz keeps its band of 0.6 to 1.25. The new default has a band of 0.4 to 1.05, which is lower, and must also be within 0.02 of its formula. |
+| The grouped orthogonalization test uses f32 passes | The bound is 0.003 instead of 0.01, but bf16 passes are no longer covered there. |
+| The planner's tests use the new cost model | The thresholds and seeds are the same. They compare the planner's own predictions, and both the predictor and the tensor sizes changed, so they are not comparable. Two new tests check the predictor against closed forms. |
+| The equivocation test moved to `equivocation.rs` | The same attack and restart. It asserts the signed stages instead of the signed roots, and four attacks were added. |
+| The simulator ticks at each node's real interval, and half of its scenarios use stripes | Yes. Seeds and limits are the same, and it has three more checks. Each seed now gives another schedule. |
+| The simulator's altered entries and snapshots carry a voter's signature | Yes; otherwise they would not reach the code that applies them. It alters a batch of one entry only. |
+| An oversized frame is reported as 2,147,483,647 bytes | Yes. The input is the same, and its top bit is now a flag. |
+| `unguarded_stages` replaced `guarded_stage_count` in the placement, coalition and audit tests | Yes. They keep their sets of stages, and the coalition test adds the default. The default's test follows the new default. |
+| `run_shipped_scenario` was split | Yes. Its tests still compare with `reference`; only the new test of overlapped steps does not. |
+| New signatures in the ledger, sampler, disk and stored-value tests, and new fields in test harnesses | Yes. No assertion changed. |
