@@ -12,6 +12,12 @@ fi
 run_directory=$1 node_number=$2 data_directory=$3 address=$4
 shift 4
 
+invitation=$(sed -n "$((node_number + 1))p" "$run_directory/invitations")
+if ((node_number >= 3)) && [[ -z $invitation ]]; then
+  echo "$run_directory/invitations has no invitation for NODE_NUMBER $node_number" >&2
+  exit 2
+fi
+
 if [[ ! -d $data_directory ]]; then
   mkdir -m 700 "$data_directory"
   supervision="{\"seed\": ${INITIAL_SEED:-null}, \"link\": ${EMULATED_LINK:-null}}"
@@ -20,6 +26,8 @@ if [[ ! -d $data_directory ]]; then
     mkdir -p "$HISTORY_DIRECTORY/$node_number"
     ln -s "$(realpath "$HISTORY_DIRECTORY")/$node_number/events.jsonl" "$data_directory/"
   fi
+  # An unsynced node.json is empty after a power loss, and the node then refuses to start.
+  sync "$data_directory/node.json" "$data_directory"
 fi
 
 options=(--data-dir "$data_directory" --listen "$address" --dataset "$run_directory/dataset")
@@ -32,6 +40,6 @@ fi
 if ((node_number < 3)); then
   options+=(--genesis "$run_directory/genesis.json")
 else
-  options+=(--invite "$(sed -n "$((node_number + 1))p" "$run_directory/invitations")")
+  options+=(--invite "$invitation")
 fi
 exec "${SHAPESHIFT_BINARY:-shapeshift}" node "${options[@]}" "$@"
