@@ -184,6 +184,7 @@ impl World {
             _ => machine.disk = MemoryFileSystem::new(),
         }
         machine.has_damaged_disk = true;
+        machine.confirmed_versions.clear();
         self.consensus.amnesiac_voters.insert(index);
     }
 

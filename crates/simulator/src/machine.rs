@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shapeshift_protocol::admission::InvitationToken;
 use shapeshift_protocol::io::{Job, JobLane, StorageRequest};
+use shapeshift_protocol::version::Version;
 use shapeshift_protocol::{Input, Node, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
@@ -37,6 +38,8 @@ pub(crate) struct Machine {
     pub tape_byte_limit: usize,
     /// A fault has destroyed data on the disk, and the node has not yet held a saved version again.
     pub has_damaged_disk: bool,
+    /// The saved versions that the node has held in memory since that fault, oldest first.
+    pub confirmed_versions: Vec<Version>,
 }
 
 impl Machine {

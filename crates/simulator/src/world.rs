@@ -164,6 +164,7 @@ impl World {
             write_duration: draw_milliseconds(&mut self.rng, 1..30) * slowdown,
             tape_byte_limit: if self.rng.random_bool(0.2) { 0 } else { usize::MAX },
             has_damaged_disk: false,
+            confirmed_versions: Vec::new(),
         });
         self.start_process(index);
     }

@@ -12,6 +12,9 @@ use super::Promise;
 use crate::machine::MachineIndex;
 use crate::world::World;
 
+/// How many of the newest saved versions are looked for on a recovering disk.
+const MAX_DISK_LAG: usize = 8;
+
 impl World {
     /// Reads `version` from what the machine's disk would hold after a power loss.
     fn restore_after_power_loss(&mut self, index: MachineIndex, version: Version) -> Option<StageState> {
@@ -68,7 +71,8 @@ impl World {
         machine.backup.get_or_insert_with(|| machine.disk.duplicate_disk());
     }
 
-    /// A damaged disk has recovered once a version that the ledger confirmed to its new process is on it.
+    /// A damaged disk has recovered once a version that the ledger confirmed to its new process is on it. A slow disk
+    /// may never hold the newest one.
     pub(super) fn record_recovered_disks(&mut self) {
         for index in 0..self.machines.len() {
             let machine = &self.machines[index];
@@ -77,8 +81,11 @@ impl World {
             let has_state = self.consensus.ledger.saved.is_none() || process.node.get_saved_state().is_some();
             if !is_amnesiac && has_state && process.node.get_status().is_registered {
                 let saved = process.node.get_saved_state().map(|(version, _)| version);
-                self.machines[index].has_damaged_disk =
-                    saved.is_some_and(|saved| self.restore_after_power_loss(index, saved).is_none());
+                let versions = &mut self.machines[index].confirmed_versions;
+                versions.extend(saved.filter(|saved| versions.last() != Some(saved)));
+                let mut recent_versions = versions.clone().into_iter().rev().take(MAX_DISK_LAG);
+                self.machines[index].has_damaged_disk = saved.is_some()
+                    && recent_versions.all(|version| self.restore_after_power_loss(index, version).is_none());
             }
         }
     }
