@@ -173,6 +173,7 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
 }
 
 async fn run_node(options: StartOptions) -> anyhow::Result<()> {
+    tokio::spawn(crate::process_tuning::purge_large_heap());
     let mut signals = StopSignals::register()?;
     let has_status_line = !crate::cluster::is_supervised_child();
     print_line(&format!("Identity {}", options.secret_key.get_public_key()));
