@@ -166,6 +166,39 @@ Reading the TLS verifier, the signed ledger feed, parity, framing, timers, turna
 defect. `Reassembler` allocates up to 32 MiB a stream for one byte at a distant offset, if QUIC's window admits it; that
 was not tested.
 
+## Round five
+
+The final build ran each profile once, with seeds 101 to 107 in the order of the table above, 300 s of faults and an
+eviction timeout of 60 s. The seven clusters shared 32 cores with other work, at a load average of about 120, so `deep`
+completed only 8 faults and 48 steps. The clients made 18,810 completion attempts.
+
+| Violations of comparisons | Round five: 169 faults |
+| --- | --- |
+| P1: a probe is at least as new as every earlier report | 0 of 7,193 |
+| P1: probes of one version are bit-identical | 0 of 5,151 |
+| P1: probes of one step agree across epochs | 0 of 3,030; within 1.5e-6 |
+| P1: replicas export the same bytes | 0 of 27,630 |
+| The cluster's `status` never goes back | 0 of 9,527 |
+| P2: a step's loss equals the control's (limit 1e-5) | 0 of 1,329; within 7e-7 |
+| P2: `compressed` follows `reference` (limit 0.004) | 0 of 234; within 0.00071 |
+| P2: `overlapped` follows `reference` (limit 0.03) | 0 of 624; within 0.011 |
+| P3: an identity has one stage | 0 of 701,525 |
+| Exported stages of two epochs do not fit | 0 of 3,923 |
+| P4: an answer names one version | 0 of 5,932 |
+| P4: one request and version give the same bits | 0 of 2,963 |
+| P4: an answer equals NumPy, if its step was exported | 0 of 5,017; within 1.6e-6 |
+| A finished answer is whole | 0 of 5,620 |
+| An unfinished stream ends in an error | 0 of 312 |
+| A refusal is a documented one | 0 of 9,459 |
+| P5: two rotations commit with minorities down | 0 of 43; within 6.5 s |
+| A joiner gets a stage, in 15 cases with minorities down | 0 of 33; within 6.9 s |
+| The newer process of an identity fences the older | 0 of 32; within 11 s |
+| An account's usage equals its clients' record | 0 of 17 |
+| The same within bounds, where connections broke without a retry | 0 of 25 |
+| A quota is never exceeded | 0 of 7 |
+
+The models are small, so this round does not cover the purge of freed memory in a node above 1 GiB.
+
 ## Not checked
 
 Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, NAT and relays, separate machines, lying
@@ -205,3 +238,17 @@ This review read the differences and ran no test. No fault test has a looser lim
 | `unguarded_stages` replaced `guarded_stage_count` in the placement, coalition and audit tests | Yes. They keep their sets of stages, and the coalition test adds the default. The default's test follows the new default. |
 | `run_shipped_scenario` was split | Yes. Its tests still compare with `reference`; only the new test of overlapped steps does not. |
 | New signatures in the ledger, sampler, disk and stored-value tests, and new fields in test harnesses | Yes. No assertion changed. |
+
+### Recovery of a slow disk in the simulator
+
+This review read the change and the trace of seed 3634, and ran no test. The seed reported a progress violation at step
+163, against a goal of 17.
+
+The test was wrong. It kills the minorities only after every damaged disk has recovered, and it required the newest saved
+version on that disk. One replica kept writing saved versions, but each was 1 to 5 saves old when it became durable. The
+product promises copies on a majority, not on every replica.
+
+The replacement accepts any of the last 8 saved versions that the node has held since the fault. It still restores that
+version after a simulated power loss, and its timeout and goals are unchanged. It no longer requires that a repaired
+disk ever holds the newest version. Otherwise it is stricter: a damaged disk counts as a copy in the durability check and
+blocks further disk faults in its stage, and both exemptions now end sooner.
