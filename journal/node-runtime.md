@@ -86,5 +86,7 @@ Three further runs stalled for unrelated reasons (consensus lost its quorum at t
 the first and last rows rest on one run each. Fewer page faults were expected to be cheaper. They were not: a huge page
 is zeroed whole, and a small node touches little of it. `local` therefore turns huge pages off for stages of up to a million
 parameters. Every node has the purge delay of 10 s: on separate machines it shortened a large step from 3.0 s to 2.6 s.
+It also raised the peak of `wide` to 3.4 GB, so a process above 1 GiB now purges twice a second. That gave 2.8 GB at the
+same rate (1,016 and 1,012 tokens/s, in runs of 20 and 8 steps).
  The system allocator was not
 measured.

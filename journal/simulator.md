@@ -36,3 +36,14 @@ old to name the newer voters, dropped their consensus messages and never elected
 ([separate-machines.md](separate-machines.md)).
 
 No seed has shown a lost save, a mixed epoch or a wrong answer.
+
+## Two failures after the control plane changed
+
+Signed ledger entries, pledge quorums and slower ticks changed every seed's history, and two of the first 7,000 failed.
+
+- **Seed 702 was a real stall.** A power loss cost a replica the ledger entries that introduce the voter set of its
+  certificate. It dropped the certificate at the restart and asked for another. Three of five voters were left, who need
+  a majority of the other stages as witnesses, and that majority included the uncertified replica. A node now keeps such
+  a certificate until its ledger has caught up.
+- **Seed 3634 was a fault of the checker.** The run reached step 163, with a goal of 17. One slow disk was always three
+  steps behind, so it never held the newest saved version, never counted as repaired, and the last phase never began.
