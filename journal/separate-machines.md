@@ -18,7 +18,7 @@ Each row is one run. The first five ran in this order on the same 128 machines, 
 | PyTorch, 4 timed steps | 3,396 | | | |
 | `peer`, 20 steps | 9,971 | | 3.25 s, 3.42 s | |
 | `dorado`, 100 steps, 10 nodes replaced | 39,098 | 42,000 | 3.32 s, 3.98 s | 1.0612, 1.0597 |
-| 1,048,576-token batch, 30 steps | 210,094 (after step 1: 212,172) | 250,000 | 4.93 s, 5.33 s | 1.8831, not compared |
+| 1,048,576-token batch, 30 steps | 210,094 (after step 1: 212,172) | 250,000 | 4.93 s, 5.33 s | 1.8831, 1.8870 |
 
 All three goals are missed. `peer` reaches 2.7 to 3.1 times PyTorch, and the means differ by a factor of 2.9. PyTorch used
 one compute thread, 16 microbatches and no slow start after idle. Its third run was cut off by the test's timeout before

@@ -24,6 +24,7 @@ pub fn retain_freed_memory() {
 }
 
 /// Runs forever. A large stage frees whole copies of its weights, and retaining those would raise its peak memory.
+/// It overrides any purge delay, and also applies where the peak is unknown.
 pub async fn purge_large_heap() {
     while get_peak_memory_bytes().is_some_and(|byte_count| byte_count <= MAX_RETAINING_BYTES) {
         tokio::time::sleep(10 * PURGE_INTERVAL).await;
