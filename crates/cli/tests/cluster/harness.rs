@@ -125,9 +125,10 @@ impl Workspace {
         serde_json::from_slice(&std::fs::read(self.get_path(name)).unwrap()).unwrap()
     }
 
-    /// `arguments` are separated by spaces.
+    /// `arguments` are separated by spaces. `SHAPESHIFT_BINARY` selects another build, such as a release.
     fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_shapeshift"));
+        let binary_path = std::env::var_os("SHAPESHIFT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_shapeshift").into());
+        let mut command = Command::new(binary_path);
         command.args(arguments.split_whitespace()).current_dir(self.0.path()).stdin(Stdio::null());
         command
     }
