@@ -1,25 +1,65 @@
 //! Renders a conversation as a prompt.
 
 use minijinja::{Environment, Error, ErrorKind, context};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::error::DataError;
 use crate::tokenizer::TokenizerConfig;
 
 /// Ends the assistant's reply under [`PLAIN_TEMPLATE`].
 pub(crate) const PLAIN_STOP_STRING: &str = "\nUser:";
-const PLAIN_TEMPLATE: &str =
-    "{% for message in messages %}{{ message.role | capitalize }}: {{ message.content }}\n{% endfor %}Assistant:";
+const PLAIN_TEMPLATE: &str = "{% for message in messages %}{{ message.role | capitalize }}\
+    {% if message.name %} ({{ message.name }}){% endif %}: {{ message.content or '' }}\
+    {% for call in message.tool_calls %}{{ call.function.name }}({{ call.function.arguments }}){% endfor %}\
+    {{ '\\n' }}{% endfor %}Assistant:";
 /// Bounds the work of a template, which comes with a downloaded model.
 const MAX_INSTRUCTION_COUNT: u64 = 5_000_000;
 
 /// One turn of a conversation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ChatMessage {
-    /// `system`, `user` or `assistant`.
+    /// `system`, `user`, `assistant` or `tool`.
     pub role: String,
-    /// The text of the turn.
-    pub content: String,
+    /// The text of the turn. The template receives `None` as `none`, and the absent fields below as undefined.
+    pub content: Option<String>,
+    /// The name of the participant or the tool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The calls that an `assistant` message makes.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tool_calls: Vec<ToolCall>,
+    /// The call that a `tool` message answers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tool_call_id: Option<String>,
+}
+
+/// A tool call in the OpenAI format. The fields are declared in the order in which `tojson` prints them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ToolCall {
+    /// The value of `tool_call_id` in the message that answers the call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// `function`.
+    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    pub call_type: Option<String>,
+    /// The function and its arguments.
+    pub function: FunctionCall,
+}
+
+/// The function of a [`ToolCall`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionCall {
+    /// The name of the function.
+    pub name: String,
+    /// An object or its JSON text. The template receives it unchanged.
+    pub arguments: serde_json::Value,
+}
+
+impl ChatMessage {
+    /// Creates a message that has only text.
+    pub fn from_text(role: impl Into<String>, content: impl Into<String>) -> Self {
+        Self { role: role.into(), content: Some(content.into()), ..Self::default() }
+    }
 }
 
 /// Renders `messages` with the same Jinja settings as `transformers`.

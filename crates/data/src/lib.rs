@@ -16,7 +16,7 @@ mod source;
 mod stream_decoder;
 mod tokenizer;
 
-pub use chat::ChatMessage;
+pub use chat::{ChatMessage, FunctionCall, ToolCall};
 pub use dataset::{Dataset, Sequences};
 pub use error::DataError;
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};

@@ -53,10 +53,6 @@ fn decode_stream(tokenizer: &Arc<Tokenizer>, prompt: &[u32], tokens: &[u32]) -> 
     text + &decoder.flush_text().unwrap()
 }
 
-fn create_message(role: &str, content: &str) -> ChatMessage {
-    ChatMessage { role: role.into(), content: content.into() }
-}
-
 #[test]
 fn documents_are_delimited_by_special_tokens_and_never_truncated() {
     let fixture = Fixture::new();
@@ -91,10 +87,10 @@ fn dataset_carries_the_chat_template_and_stop_tokens() {
     let options = PrepareOptions { corpus, tokenizer: Some(write_tokenizer(&fixture)), ..Default::default() };
     let tokenizer = fixture.open_prepared(&options).unwrap().get_tokenizer();
     assert_eq!((tokenizer.get_vocabulary_size(), tokenizer.get_stop_tokens()), (261, vec![10, EOS_TOKEN]));
-    let tokens = tokenizer.encode_chat(&[create_message("user", " hi ")]).unwrap();
+    let tokens = tokenizer.encode_chat(&[ChatMessage::from_text("user", " hi ")]).unwrap();
     let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.get_token_bytes(token)).collect();
     assert_eq!(String::from_utf8(bytes).unwrap(), "<s>USER:hi</s>ASSISTANT:");
-    let error = tokenizer.encode_chat(&[create_message("system", "x")]).unwrap_err();
+    let error = tokenizer.encode_chat(&[ChatMessage::from_text("system", "x")]).unwrap_err();
     assert!(error.to_string().contains("no system role"), "{error}");
 }
 

@@ -160,7 +160,7 @@ fn convert_message((index, message): (usize, Message)) -> Result<ChatMessage, Ap
             parts.into_iter().map(|ContentPart::Text { text }| text).collect::<Vec<_>>().join("\n")
         }
     };
-    Ok(ChatMessage { role, content })
+    Ok(ChatMessage::from_text(role, content))
 }
 
 fn take_stop_strings(parameters: &mut Parameters) -> Result<Vec<String>, ApiError> {

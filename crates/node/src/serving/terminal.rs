@@ -83,7 +83,7 @@ impl Inference {
         let prompt = match request.prompt {
             Prompt::Text(text) => tokenizer.encode(&text)?,
             Prompt::Tokens(tokens) => tokens,
-            Prompt::Chat(content) => tokenizer.encode_chat(&[ChatMessage { role: "user".to_owned(), content }])?,
+            Prompt::Chat(content) => tokenizer.encode_chat(&[ChatMessage::from_text("user", content)])?,
         };
         let free_token_count = run.config.model.sequence_length.saturating_sub(prompt.len()).max(1);
         let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, &prompt));
