@@ -15,12 +15,13 @@ const PLAIN_TEMPLATE: &str = "{% for message in messages %}{{ message.role | cap
 /// Bounds the work of a template, which comes with a downloaded model.
 const MAX_INSTRUCTION_COUNT: u64 = 5_000_000;
 
-/// One turn of a conversation.
+/// One turn of a conversation. As in `transformers`, a null field is undefined in the template.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ChatMessage {
     /// `system`, `user`, `assistant` or `tool`.
     pub role: String,
-    /// The text of the turn. The template receives `None` as `none`, and the absent fields below as undefined.
+    /// The text of the turn.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub content: Option<String>,
     /// The name of the participant or the tool.
     #[serde(skip_serializing_if = "Option::is_none")]
