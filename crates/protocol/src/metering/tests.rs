@@ -1,5 +1,6 @@
 use proptest::prelude::*;
 
+use super::charge::MAX_RECEIPT_COUNT;
 use super::*;
 use crate::identity::PublicKey;
 
