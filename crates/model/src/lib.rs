@@ -1,6 +1,7 @@
 //! One pipeline stage: forward and backward passes, optimizer, transforms and codecs.
 
 mod codec;
+pub mod compute;
 mod config;
 mod digest;
 mod error;
@@ -11,6 +12,7 @@ mod numeric;
 mod optimizer;
 mod passes;
 mod reference;
+pub mod sampler;
 mod seed;
 mod snapshot;
 mod state;

@@ -1,13 +1,14 @@
-//! Compute threads: one priority queue and one worker for each job lane.
+//! Compute threads: one priority queue and one worker for each job lane, and a thread that frees memory.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use shapeshift_protocol::io::{Input, Job, JobLane, JobPriority};
+use shapeshift_model::compute::{Backend, Garbage};
+use shapeshift_protocol::io::{Input, JobLane, JobPriority, ScheduledJob};
 
 use crate::handle::NodeHandle;
 
@@ -17,7 +18,10 @@ const COMPUTE_NICE_INCREMENT: i32 = 5;
 
 /// Runs jobs off the event loop and feeds their results back to it. The protocol bounds the queued jobs.
 pub(crate) struct ComputePool {
-    lanes: BTreeMap<JobLane, Arc<JobQueue<Job>>>,
+    lanes: BTreeMap<JobLane, Arc<JobQueue<ScheduledJob>>>,
+    pub backend: Arc<dyn Backend>,
+    garbage: Garbage,
+    garbage_sender: mpsc::Sender<Garbage>,
     thread_count: NonZeroUsize,
     slowdown: f64,
     handle: NodeHandle,
@@ -25,12 +29,39 @@ pub(crate) struct ComputePool {
 
 impl ComputePool {
     /// Each job may use `thread_count` threads, and is stretched to `slowdown` times its CPU time.
-    pub fn new(thread_count: NonZeroUsize, slowdown: f64, handle: NodeHandle) -> Self {
-        Self { lanes: BTreeMap::new(), thread_count, slowdown, handle }
+    pub fn start(
+        backend: Arc<dyn Backend>,
+        thread_count: NonZeroUsize,
+        slowdown: f64,
+        handle: NodeHandle,
+    ) -> io::Result<Self> {
+        let ((garbage_sender, receiver), thread_backend) = (mpsc::channel(), backend.clone());
+        std::thread::Builder::new().name("free".into()).spawn(move || {
+            for garbage in receiver {
+                drop(garbage);
+                // `garbage` may have held the last handle of a resource.
+                drop(thread_backend.take_garbage());
+            }
+        })?;
+        let (lanes, garbage) = Default::default();
+        Ok(Self { lanes, backend, garbage, garbage_sender, thread_count, slowdown, handle })
+    }
+
+    /// Keeps `buffers` for the next [`Self::free_garbage`].
+    pub fn add_garbage(&mut self, buffers: Box<dyn Send>) {
+        self.garbage.push(buffers);
+    }
+
+    /// Passes the added buffers and the backend's released resources to the thread that drops them.
+    pub fn free_garbage(&mut self) {
+        self.garbage.append(&mut self.backend.take_garbage());
+        if !self.garbage.is_empty() {
+            let _ = self.garbage_sender.send(std::mem::take(&mut self.garbage));
+        }
     }
 
     /// Queues `job`. A lane's threads start with its first job.
-    pub fn submit_job(&mut self, job: Job) -> io::Result<()> {
+    pub fn submit_job(&mut self, job: ScheduledJob) -> io::Result<()> {
         if !self.lanes.contains_key(&job.lane) {
             self.lanes.insert(job.lane, self.start_lane(job.lane)?);
         }
@@ -38,9 +69,9 @@ impl ComputePool {
         Ok(())
     }
 
-    fn start_lane(&self, lane: JobLane) -> io::Result<Arc<JobQueue<Job>>> {
-        let queue = Arc::new(JobQueue::<Job>::default());
-        let (worker_queue, handle) = (queue.clone(), self.handle.clone());
+    fn start_lane(&self, lane: JobLane) -> io::Result<Arc<JobQueue<ScheduledJob>>> {
+        let queue = Arc::new(JobQueue::<ScheduledJob>::default());
+        let (worker_queue, handle, backend) = (queue.clone(), self.handle.clone(), self.backend.clone());
         let (thread_count, slowdown) = (self.thread_count.get(), self.slowdown);
         std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
             lower_thread_priority();
@@ -53,7 +84,7 @@ impl ComputePool {
             while let Some(job) = worker_queue.wait_for_job() {
                 let start_time = Instant::now();
                 let start_cpu_time = (slowdown > 1.0).then(get_thread_cpu_time);
-                let mut result = job.run();
+                let mut result = job.run(&*backend);
                 // Stretching the wall time would also multiply the time that the thread waited for a core.
                 if let Some(start_cpu_time) = start_cpu_time {
                     let duration = get_thread_cpu_time().saturating_sub(start_cpu_time).mul_f64(slowdown);

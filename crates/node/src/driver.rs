@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_model::Seed;
+use shapeshift_model::{Seed, StageState};
 use shapeshift_network::{Incoming, Priority};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::event::Event;
@@ -11,6 +11,7 @@ use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL};
 use shapeshift_protocol::message::Message;
+use shapeshift_protocol::version::Version;
 use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
 
@@ -86,6 +87,7 @@ impl Driver {
             while let Some(output) = self.node.poll_output() {
                 self.execute_output(output).await?;
             }
+            self.compute.free_garbage();
             if let Some(error) = self.state.failure.take() {
                 return Err(error);
             }
@@ -112,10 +114,18 @@ impl Driver {
             recorder.record_message(message, false);
         }
         self.node.handle(Instant::now(), input);
-        self.recorder.iter_mut().for_each(|recorder| recorder.record_saved_version(&self.node));
+        if let Some((version, state)) = self.recorder.as_ref().and_then(|_| self.get_saved_state()) {
+            self.recorder.iter_mut().for_each(|recorder| recorder.record_saved_version(version, &state));
+        }
         if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {
             *self.inference.keys.lock() = ledger.metering.get_keys();
         }
+    }
+
+    /// Returns this node's copy of the saved version, in host memory.
+    pub fn get_saved_state(&self) -> Option<(Version, Arc<StageState>)> {
+        let (version, state) = self.node.get_saved_state()?;
+        Some((version, self.compute.backend.get_host_state(&state).ok()?))
     }
 
     fn handle_message(&mut self, incoming: Incoming) {
@@ -159,6 +169,7 @@ impl Driver {
             Output::SetAddresses { peer, addresses } => self.transport.network.set_peer_addresses(peer.0, addresses),
             Output::Connect(peer) => self.transport.network.connect(peer.0),
             Output::RunJob(job) => self.compute.submit_job(job).map_err(NodeError::Thread)?,
+            Output::Free(buffers) => self.compute.add_garbage(buffers),
             Output::Store { request_id, request } => self.storage.submit_request(request_id, request),
             Output::Consensus(request) => {
                 if let Some(stage_zero) = &self.state.stage_zero {

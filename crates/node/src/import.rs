@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use shapeshift_model::{Layout, StageState};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{InitialWeights, Input};
@@ -54,7 +55,7 @@ pub(crate) fn start_import(driver: &Driver, genesis: Arc<Genesis>, stage_index: 
             biased;
             () = wait_for_initial_save(&handle) => {}
             result = exchange.obtain_stage(stage_index) => match result {
-                Ok(state) => handle.send_input(Input::InitialWeights(InitialWeights::Imported(state))),
+                Ok(bytes) => handle.send_input(Input::InitialWeights(InitialWeights::Imported(bytes))),
                 Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
             },
         }
@@ -70,8 +71,8 @@ async fn wait_for_initial_save(handle: &NodeHandle) {
 }
 
 /// Parses a stage's file and checks it against the genesis.
-fn decode_stage(config: &RunConfig, stage_index: usize, bytes: &[u8]) -> Result<Arc<StageState>, String> {
-    let state = StageState::from_safetensors(&config.model, stage_index, bytes).map_err(|error| error.to_string())?;
+fn verify_stage(config: &RunConfig, stage_index: usize, bytes: Vec<u8>) -> Result<Bytes, String> {
+    let state = StageState::from_safetensors(&config.model, stage_index, &bytes).map_err(|error| error.to_string())?;
     let (digest, expected_digest) = (state.get_digest(), config.imported_digests[stage_index].0);
     if digest != expected_digest {
         return Err(format!(
@@ -80,17 +81,17 @@ fn decode_stage(config: &RunConfig, stage_index: usize, bytes: &[u8]) -> Result<
             hex::encode(expected_digest)
         ));
     }
-    Ok(Arc::new(state))
+    Ok(bytes.into())
 }
 
-fn read_stage(directory: &Path, config: &RunConfig, stage_index: usize) -> Result<Arc<StageState>, NodeError> {
+fn read_stage(directory: &Path, config: &RunConfig, stage_index: usize) -> Result<Bytes, NodeError> {
     let path = directory.join(get_stage_file_name(stage_index));
     let bytes = std::fs::read(&path).map_err(NodeError::describe_io("read", &path))?;
-    decode_stage(config, stage_index, &bytes).map_err(|reason| NodeError::InvalidFile { path, reason })
+    verify_stage(config, stage_index, bytes).map_err(|reason| NodeError::InvalidFile { path, reason })
 }
 
 impl ImportExchange {
-    async fn obtain_stage(&mut self, stage_index: usize) -> Result<Arc<StageState>, NodeError> {
+    async fn obtain_stage(&mut self, stage_index: usize) -> Result<Bytes, NodeError> {
         if let Some((directory, genesis)) = self.directory.clone().zip(Some(self.genesis.clone())) {
             return run_blocking(move || read_stage(&directory, &genesis.config, stage_index)).await;
         }
@@ -99,8 +100,8 @@ impl ImportExchange {
         loop {
             let bytes = self.channel.fetch_file(&get_stage_file_name(stage_index), max_bytes, |_| {}).await;
             let genesis = self.genesis.clone();
-            match run_blocking(move || decode_stage(&genesis.config, stage_index, &bytes)).await {
-                Ok(state) => return Ok(state),
+            match run_blocking(move || verify_stage(&genesis.config, stage_index, bytes)).await {
+                Ok(bytes) => return Ok(bytes),
                 Err(reason) => tracing::warn!(reason, "the downloaded stage is invalid"),
             }
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use shapeshift_model::StageState;
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
 use shapeshift_protocol::serving::ServingMessage;
 use shapeshift_protocol::version::{Position, Version, VersionRecord};
-use shapeshift_protocol::{Event, Message, Node, Output};
+use shapeshift_protocol::{Event, Message, Output};
 
 use crate::directory::{NodeDirectory, create_private_directory};
 use crate::error::NodeError;
@@ -44,10 +45,8 @@ impl Recorder {
     }
 
     /// Records the saved version if it has changed since the last call.
-    pub fn record_saved_version(&mut self, node: &Node) {
-        if let Some((version, state)) = node.get_saved_state()
-            && self.saved_version.replace(version) != Some(version)
-        {
+    pub fn record_saved_version(&mut self, version: Version, state: &StageState) {
+        if self.saved_version.replace(version) != Some(version) {
             let values = state.get_weights().as_slice().to_vec();
             self.write_record(&Record::Weights { position: version.position, values });
         }

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_network::{Network, NetworkConfig, is_emulated_address};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::admission::InvitationToken;
@@ -97,11 +98,13 @@ impl StartedNode {
             node,
             identity,
             inference,
-            compute: ComputePool::new(
+            compute: ComputePool::start(
+                Arc::new(CpuBackend::default()),
                 thread_count.unwrap_or(NonZeroUsize::MIN),
                 supervision.compute_slowdown,
                 handle.clone(),
-            ),
+            )
+            .map_err(NodeError::Thread)?,
             storage: storage.map_err(NodeError::Thread)?,
             breakpoints: supervision.breakpoints,
             recorder: supervision.recording_byte_limit.map(|limit| Recorder::open(&directory, limit)).transpose()?,

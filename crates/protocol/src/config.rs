@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shapeshift_model::compute::StageConfig;
 use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig};
 
 use crate::admission::{ContainmentConfig, PlacementConfig, PlacementConfigError};
@@ -128,6 +129,12 @@ fn require(is_met: bool, name: &'static str, value: impl ToString, requirement: 
 }
 
 impl RunConfig {
+    /// Returns the settings under which the jobs of stage `stage_index` run.
+    pub fn get_stage_config(&self, stage_index: usize) -> StageConfig<'_> {
+        let Self { model, optimizer, codec, containment, training, .. } = self;
+        StageConfig { model, optimizer, codec, containment, batch_tokens: training.batch_tokens, stage_index }
+    }
+
     /// Checks every section and the constraints between sections.
     pub fn validate(&self) -> Result<(), ConfigError> {
         self.model.validate()?;

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use shapeshift_model::compute::{Job, JobError};
 
 use crate::admission::Gate;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::{PublicKey, SecretKey};
-use crate::io::{Job, JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, StorageRequest};
+use crate::io::{JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, StorageRequest, Task};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::Message;
 
@@ -150,16 +151,40 @@ impl Context<'_> {
         self.environment.proposals.push(command);
     }
 
-    pub fn submit_job(
+    /// Passes `job` to the backend. `build_output` addresses the result, on the compute thread.
+    pub fn submit_job<J: Job>(
+        &mut self,
+        lane: JobLane,
+        priority: JobPriority,
+        job: J,
+        build_output: impl FnOnce(Result<J::Output, JobError>) -> JobOutput + Send + 'static,
+    ) {
+        let (genesis, stage_index) = (self.ledger.genesis.clone(), self.stage_index);
+        let task: Task =
+            Box::new(move |backend| build_output(job.run(backend, genesis.config.get_stage_config(stage_index))));
+        self.schedule_task(lane, priority, task);
+    }
+
+    /// Runs a function of encoded bytes, such as hashing or compression, on a compute thread.
+    pub fn submit_task(
         &mut self,
         lane: JobLane,
         priority: JobPriority,
         task: impl FnOnce() -> JobOutput + Send + 'static,
     ) {
+        self.schedule_task(lane, priority, Box::new(|_| task()));
+    }
+
+    /// Drops `buffers` outside the event loop.
+    pub fn free_buffers(&mut self, buffers: impl Send + 'static) {
+        self.environment.outputs.push_back(Output::Free(Box::new(buffers)));
+    }
+
+    fn schedule_task(&mut self, lane: JobLane, priority: JobPriority, task: Task) {
         let environment = &mut *self.environment;
         let id = environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1);
         environment.job_submission_times.insert(id, self.now);
-        environment.outputs.push_back(Output::RunJob(Job { lane, priority, id, task: Box::new(task) }));
+        environment.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, id, task }));
     }
 
     pub fn emit_event(&mut self, event: Event) {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shapeshift_data::Dataset;
-use shapeshift_model::{Seed, StageState};
+use shapeshift_model::Seed;
+use shapeshift_model::compute::Backend;
 use shapeshift_storage::Contents;
 pub use shapeshift_storage::StorageRequest;
 
@@ -45,7 +46,8 @@ pub struct NodeOptions {
 #[derive(Clone)]
 pub enum InitialWeights {
     Seed(Seed),
-    Imported(Arc<StageState>),
+    /// A verified `safetensors` file.
+    Imported(Bytes),
 }
 
 /// The files and logs of the node's directory at the start.
@@ -153,7 +155,9 @@ pub enum Output {
     },
     /// Opens a connection that will be needed soon.
     Connect(PublicKey),
-    RunJob(Job),
+    RunJob(ScheduledJob),
+    /// Buffers whose total size grows with the stage. The driver drops them on another thread.
+    Free(Box<dyn Send>),
     /// Storage requests run in order.
     Store {
         request_id: u64,
@@ -215,18 +219,22 @@ pub enum JobPriority {
     Deferred,
 }
 
-/// A computation without I/O.
-pub struct Job {
+pub(crate) type Task = Box<dyn FnOnce(&dyn Backend) -> JobOutput + Send>;
+
+/// A backend's job, or a function of encoded bytes, with the address of its result. It does no I/O but corpus reads.
+pub struct ScheduledJob {
     pub lane: JobLane,
     pub priority: JobPriority,
     pub(crate) id: u64,
-    pub(crate) task: Box<dyn FnOnce() -> JobOutput + Send>,
+    pub(crate) task: Task,
 }
 
-impl Job {
-    /// Runs the job. The driver then sets `JobResult::duration`.
-    pub fn run(self) -> JobResult {
-        JobResult { id: self.id, output: (self.task)(), duration: Duration::ZERO }
+impl ScheduledJob {
+    /// Runs the job. All jobs of a node need the same `backend`. The driver then sets `JobResult::duration`.
+    pub fn run(self, backend: &dyn Backend) -> JobResult {
+        // Memory that was released before the job is available to it.
+        drop(backend.take_garbage());
+        JobResult { id: self.id, output: (self.task)(backend), duration: Duration::ZERO }
     }
 }
 

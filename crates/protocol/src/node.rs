@@ -1,9 +1,8 @@
 //! The top of the state machine: one node, from its start to its exit.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_model::StageState;
+use shapeshift_model::compute::StateId;
 
 use crate::admission::{Applicant, InvitationError, InvitationToken, read_stored_invitation, store_invitation};
 use crate::context::Environment;
@@ -130,7 +129,7 @@ impl Node {
     }
 
     /// This node's copy of the version that the ledger names as saved.
-    pub fn get_saved_state(&self) -> Option<(Version, Arc<StageState>)> {
+    pub fn get_saved_state(&self) -> Option<(Version, StateId)> {
         self.participant.as_ref()?.get_saved_state()
     }
 

@@ -2,11 +2,10 @@
 //! changes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use shapeshift_model::StageState;
+use shapeshift_model::compute::StateId;
 
 use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
@@ -121,7 +120,7 @@ impl Participant {
             && self.group.has_coordinator_contact(now)
     }
 
-    pub fn get_saved_state(&self) -> Option<(Version, Arc<StageState>)> {
+    pub fn get_saved_state(&self) -> Option<(Version, StateId)> {
         let version = self.get_ledger().get_saved_version(self.process.stage_index)?;
         Some((version, self.replica.find_state(version)?))
     }

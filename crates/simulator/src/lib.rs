@@ -11,6 +11,7 @@ mod checkers;
 mod consensus;
 mod decoders;
 mod faults;
+mod faulty_device;
 mod invalid_input;
 mod lying_member;
 mod machine;

@@ -3,21 +3,25 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use shapeshift_model::compute::Executor;
 use shapeshift_protocol::admission::InvitationToken;
-use shapeshift_protocol::io::{Job, JobLane, StorageRequest};
+use shapeshift_protocol::io::{JobLane, ScheduledJob, StorageRequest};
 use shapeshift_protocol::version::Version;
 use shapeshift_protocol::{Input, Node, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
+
+use crate::faulty_device::FaultyDevice;
 
 pub(crate) type MachineIndex = usize;
 
 pub(crate) struct Process {
     pub node: Node,
+    pub backend: Executor<FaultyDevice>,
     pub store: Store<MemoryFileSystem>,
     /// While the process is paused, its inputs wait here.
     pub paused_inputs: Option<Vec<Input>>,
     /// The waiting jobs of each busy lane.
-    pub job_queues: BTreeMap<JobLane, Vec<Job>>,
+    pub job_queues: BTreeMap<JobLane, Vec<ScheduledJob>>,
     /// The first request is in progress.
     pub storage_queue: VecDeque<(u64, StorageRequest)>,
 }

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use shapeshift_model::compute::JobError;
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::io::{ExitReason, Job, JobLane, JobResult, StorageRequest};
+use shapeshift_protocol::io::{ExitReason, JobLane, JobResult, ScheduledJob, StorageRequest};
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
@@ -25,6 +26,8 @@ use crate::{Options, Statistics};
 
 /// The period of consensus, fault injection and the liveness check.
 const WORLD_TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The share of jobs during which the device fails or is lost.
+const DEVICE_ERROR_PROBABILITY: f64 = 0.001;
 
 /// Something that happens to one process.
 pub(crate) enum ProcessTimer {
@@ -194,9 +197,9 @@ impl World {
                 return self.report_violation(Promise::Durability, format!("machine {index} cannot start: {error}"));
             }
         };
-        let (job_queues, storage_queue) = Default::default();
+        let (backend, job_queues, storage_queue) = Default::default();
         let machine = &mut self.machines[index];
-        machine.process = Some(Process { node, store, paused_inputs: None, job_queues, storage_queue });
+        machine.process = Some(Process { node, backend, store, paused_inputs: None, job_queues, storage_queue });
         machine.generation += 1;
         self.trace(index, format_args!("started"));
         let delay = draw_milliseconds(&mut self.rng, 0..50);
@@ -263,8 +266,13 @@ impl World {
         }
     }
 
-    fn start_job(&mut self, index: MachineIndex, job: Job) {
-        let (lane, mut result) = (job.lane, job.run());
+    fn start_job(&mut self, index: MachineIndex, job: ScheduledJob) {
+        let Some(process) = &self.machines[index].process else { return };
+        if self.rng.random_bool(DEVICE_ERROR_PROBABILITY) {
+            let create_error = if self.rng.random() { JobError::DeviceLost } else { JobError::DeviceFailed };
+            process.backend.get_device().inject_error(create_error("injected by the simulator".into()));
+        }
+        let (lane, mut result) = (job.lane, job.run(&process.backend));
         result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
         self.schedule_process(index, result.duration, ProcessTimer::JobFinished(lane, result));
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use shapeshift_model::compute::Backend;
 use shapeshift_protocol::replica::{CompressedChunk, StepBody, StepMessage, TensorKind, TransferMessage};
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Event, Message, Node, PublicKey};
@@ -111,8 +112,15 @@ impl Forger {
 }
 
 impl Interceptor for Forger {
-    fn alter_message(&mut self, node: &Node, recipient: PublicKey, mut message: Message) -> Message {
+    fn alter_message(
+        &mut self,
+        node: &Node,
+        backend: &dyn Backend,
+        recipient: PublicKey,
+        mut message: Message,
+    ) -> Message {
         if let Some((version, state)) = node.get_saved_state().filter(|_| self.old_snapshot.is_none()) {
+            let state = backend.get_host_state(&state).unwrap();
             self.old_snapshot = Some(state.to_safetensors(version.position.step, version.position.epoch));
         }
         match &mut message {

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use shapeshift_backend_cpu::CpuBackend;
+use shapeshift_model::compute::Backend;
 use shapeshift_network::{LinkConditions, Network, NetworkConfig, Priority};
 use shapeshift_node::{NodeDirectory, NodeSettings, get_unix_seconds};
 use shapeshift_protocol::admission::InvitationToken;
@@ -14,7 +16,7 @@ use tokio::task::JoinHandle;
 /// Decides what a [`TestPeer`] sends.
 pub trait Interceptor: Send + 'static {
     /// Returns the message that is sent in place of `message`.
-    fn alter_message(&mut self, node: &Node, recipient: PublicKey, message: Message) -> Message;
+    fn alter_message(&mut self, node: &Node, backend: &dyn Backend, recipient: PublicKey, message: Message) -> Message;
 }
 
 /// The production state machine on an emulated link, without a disk. Dropping it stops it.
@@ -59,15 +61,20 @@ async fn run_peer(secret_key: SecretKey, invitation: InvitationToken, mut interc
         tape_byte_limit: usize::MAX,
     };
     let mut node = Node::new(options, StoredContents::default(), Instant::now()).unwrap();
+    let backend = CpuBackend::default();
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     loop {
         while let Some(output) = node.poll_output() {
             match output {
                 Output::Send { peer, message } => {
-                    network.send(peer.0, Priority::Control, interceptor.alter_message(&node, peer, message).encode());
+                    network.send(
+                        peer.0,
+                        Priority::Control,
+                        interceptor.alter_message(&node, &backend, peer, message).encode(),
+                    );
                 }
                 Output::SetAddresses { peer, addresses } => network.set_peer_addresses(peer.0, addresses),
-                Output::RunJob(job) => node.handle(Instant::now(), Input::JobFinished(job.run())),
+                Output::RunJob(job) => node.handle(Instant::now(), Input::JobFinished(job.run(&backend))),
                 Output::Store { request_id, .. } => {
                     node.handle(Instant::now(), Input::StorageFinished { request_id, result: Ok(()) });
                 }

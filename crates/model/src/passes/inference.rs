@@ -72,8 +72,8 @@ impl KeyValueCache {
 }
 
 /// One request's new rows in a batch.
-pub struct InferenceRequest<'a> {
-    pub cache: &'a mut KeyValueCache,
+pub struct InferenceRequest<'a, Cache = KeyValueCache> {
+    pub cache: &'a mut Cache,
     pub input: StageInput<'a>,
     /// Each new row's parent: an earlier new row, or `None` to follow the cached positions. Absent for a chain.
     pub parents: Option<&'a [Option<u32>]>,

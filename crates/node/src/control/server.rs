@@ -72,7 +72,7 @@ async fn send_ledger(connection: &mut Connection, handle: &NodeHandle) -> io::Re
 }
 
 async fn export_stage(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
-    let saved = handle.call_driver(|driver| driver.node.get_saved_state()).await;
+    let saved = handle.call_driver(|driver| driver.get_saved_state()).await;
     let missing = || NodeError::Refused("the node does not hold the saved version of its stage yet".into());
     match saved.and_then(|saved| saved.ok_or_else(missing)) {
         Ok((version, state)) => {

@@ -1,14 +1,12 @@
 //! The deferred jobs that add weight gradients to a replica's sum, after the input gradients have left.
 
-use std::sync::{Arc, Mutex, PoisonError};
-
-use shapeshift_model::{GradientAccumulator, StageState, WeightTape};
+use shapeshift_model::Layout;
+use shapeshift_model::compute::{AccumulateJob, GradientSumId, StateId, SumTarget, WeightTapeId};
 
 use super::pipeline::PipelineJobOutput;
 use super::reduction::list_stripes;
 use super::step::{StepJobOutput, StepScope};
 use crate::context::Context;
-use crate::genesis::Genesis;
 use crate::io::{JobLane, JobPriority};
 
 /// Bounds the operands of the weight gradients that wait for a striped reduction.
@@ -19,29 +17,35 @@ const MAX_BATCH_LENGTH: usize = 4;
 /// The weight tapes that may exist at once whatever the memory limit, so that the compute thread has work.
 const MIN_WEIGHT_TAPE_LIMIT: usize = 2;
 
-/// The sum of this replica's weight gradients. The first job that needs it allocates it.
-pub(super) type SharedSum = Arc<Mutex<Option<GradientAccumulator>>>;
-
 /// Microbatches that share one job, and thereby one wake-up of the event loop.
 pub(super) struct AccumulationBatch {
-    pub state: Arc<StageState>,
-    pub sum: SharedSum,
-    pub sum_generation: u32,
+    pub target: SumTarget,
     /// Each microbatch's index and tape.
-    pub tapes: Vec<(u32, WeightTape)>,
+    pub tapes: Vec<(u32, WeightTapeId)>,
 }
 
-/// Calls `operation` on `sum`, which starts as a zero gradient for `state`.
-pub(super) fn update_sum(
-    sum: &SharedSum,
-    genesis: &Genesis,
-    state: Arc<StageState>,
-    operation: impl FnOnce(&mut GradientAccumulator),
-) {
-    operation(sum.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert_with(|| {
-        let is_striped = list_stripes(&genesis.config, state.get_weights().get_stage_index()).len() > 1;
-        GradientAccumulator::new(state, if is_striped { MAX_DEFERRED_BYTE_COUNT } else { 0 })
-    }));
+/// What the size of a stage implies for its accumulation jobs.
+#[derive(Default)]
+pub(super) struct AccumulationLimits {
+    max_deferred_byte_count: usize,
+    pub max_batch_length: usize,
+}
+
+impl AccumulationLimits {
+    pub fn new(context: &Context) -> Self {
+        let config = context.ledger.get_config();
+        let is_striped = list_stripes(config, context.stage_index).len() > 1;
+        let value_count = Layout::new(&config.model, context.stage_index).get_trainable_value_count();
+        let work = value_count * count_microbatch_rows(context);
+        Self {
+            max_deferred_byte_count: if is_striped { MAX_DEFERRED_BYTE_COUNT } else { 0 },
+            max_batch_length: MAX_BATCH_LENGTH.min(MAX_BATCH_WORK / work.max(1)),
+        }
+    }
+
+    pub fn create_target(&self, state: &StateId, sum: &GradientSumId) -> SumTarget {
+        SumTarget { state: state.clone(), sum: sum.clone(), max_deferred_byte_count: self.max_deferred_byte_count }
+    }
 }
 
 fn count_microbatch_rows(context: &Context) -> usize {
@@ -60,19 +64,12 @@ pub(super) fn get_weight_tape_limit(context: &Context) -> usize {
 }
 
 impl AccumulationBatch {
-    /// Returns whether one more microbatch would exceed the limits of a job.
-    pub fn is_full(&self, context: &Context) -> bool {
-        let work = self.state.get_weights().get_layout().get_trainable_value_count() * count_microbatch_rows(context);
-        self.tapes.len() >= MAX_BATCH_LENGTH.min(MAX_BATCH_WORK / work.max(1))
-    }
-
     pub fn submit_job(self, context: &mut Context, scope: &StepScope) {
-        let Self { state, sum, sum_generation, tapes } = self;
-        let genesis = context.ledger.genesis.clone();
-        scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, move || {
-            let (indices, tapes): (Vec<u32>, Vec<WeightTape>) = tapes.into_iter().unzip();
-            update_sum(&sum, &genesis, state, |sum| tapes.into_iter().for_each(|tape| sum.add_microbatch(tape)));
-            StepJobOutput::Pipeline(PipelineJobOutput::Accumulated { indices, sum_generation })
+        let (indices, tapes) = self.tapes.into_iter().unzip();
+        let sum = self.target.sum.clone();
+        let job = AccumulateJob { target: self.target, tapes };
+        scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, job, |result| {
+            StepJobOutput::Pipeline(PipelineJobOutput::Accumulated { indices, sum, result })
         });
     }
 }

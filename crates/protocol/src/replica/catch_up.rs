@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use shapeshift_model::Seed;
+use shapeshift_model::compute::{DeriveJob, StoredState, UpdateId, UpdateInputs};
 
-use super::blob::{Blob, compute_blob_id};
-use super::chain::{Chain, Derivation, Operation};
+use super::blob::compute_blob_id;
+use super::chain::{Chain, Derivation};
 use super::chunk_compression::CompressedChunk;
-use super::disk_format::decode_snapshot;
 use super::download::Download;
 use super::transfer::{OperationOffer, TransferMessage};
 use crate::context::Context;
@@ -53,7 +54,7 @@ enum Target {
 
 enum FetchedOperation {
     Update { learning_rate_scale: f32, chunks: Vec<Bytes> },
-    Fold(Operation),
+    Fold { seeds: Vec<Seed>, is_frozen: bool },
 }
 
 /// One round of requests that name `version`.
@@ -272,7 +273,7 @@ impl CatchUp {
             }
             OperationOffer::Fold { seeds, is_frozen } => {
                 if seeds.len() == context.ledger.get_seed_boundaries(context.stage_index).len() {
-                    let operation = FetchedOperation::Fold(Operation::Fold { seeds, is_frozen });
+                    let operation = FetchedOperation::Fold { seeds, is_frozen };
                     self.operations.push_back((record, Some(operation)));
                 }
             }
@@ -358,12 +359,9 @@ impl CatchUp {
             }
             Target::Snapshot(version) => {
                 (self.round, self.loading_version) = (None, Some(version));
-                let (genesis, stage_index) = (context.ledger.genesis.clone(), context.stage_index);
-                chain.load_base(context, version, move || {
-                    let bytes = chunks.concat();
-                    drop(chunks);
-                    decode_snapshot(&genesis.config, stage_index, version, &bytes).map_err(|error| error.to_string())
-                });
+                let stored =
+                    StoredState { snapshot_parts: chunks, snapshot_digest: version.digest.0, updates: Vec::new() };
+                chain.load_base(context, version, stored);
             }
         }
     }
@@ -377,16 +375,17 @@ impl CatchUp {
         {
         }
         let Some((record, slot)) = self.operations.front_mut() else { return };
-        let Some(operation) = slot.take() else { return };
+        let Some((operation, parent)) = slot.take().zip(chain.get_tip_state()) else { return };
         let VersionRecord { version, attempt, seed_commitments, training_loss, .. } = record.clone();
         let (position, expected_digest) = (version.position, Some(version.digest));
         let derivation = Derivation { position, attempt, seed_commitments, training_loss, expected_digest };
-        chain.apply_operation(context, derivation, move || match operation {
+        match operation {
             FetchedOperation::Update { learning_rate_scale, chunks } => {
-                Operation::Update { learning_rate_scale, gradient: Blob::new(chunks.concat().into()) }
+                let inputs = UpdateInputs { parent, learning_rate_scale, shards: chunks };
+                chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress: UpdateId::default() });
             }
-            FetchedOperation::Fold(operation) => operation,
-        });
+            FetchedOperation::Fold { seeds, is_frozen } => chain.apply_fold(context, derivation, &seeds, is_frozen),
+        }
     }
 }
 

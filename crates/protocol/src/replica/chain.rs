@@ -1,13 +1,12 @@
 //! The versions that a replica holds in memory, and the operations that lead from one to the next.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use shapeshift_model::{ModelError, Seed, StageState};
+use shapeshift_model::Seed;
+use shapeshift_model::compute::{DeriveJob, DerivedState, SnapshotJob, StateId, StoredState};
 
 use super::ReplicaJobResult;
 use super::blob::Blob;
-use crate::config::RunConfig;
 use crate::context::Context;
 use crate::event::Event;
 use crate::io::{JobLane, JobOutput, JobPriority};
@@ -28,26 +27,22 @@ pub(crate) enum Operation {
     },
 }
 
-impl Operation {
-    pub fn apply(&self, config: &RunConfig, parent: &StageState) -> Result<StageState, ModelError> {
-        match self {
-            Self::Update { learning_rate_scale, gradient } => {
-                parent.apply_update(&config.optimizer, &config.codec, *learning_rate_scale, &gradient.bytes)
-            }
-            Self::Fold { seeds, is_frozen } => Ok(parent.fold(&seeds[0], seeds.get(1), *is_frozen)),
-        }
-    }
-}
-
 pub(super) struct HeldVersion {
     pub version: Version,
-    pub state: Arc<StageState>,
+    pub state: StateId,
     /// `None` for a version that was restored or downloaded whole.
     pub record: Option<VersionRecord>,
     /// Moves to the transfer history when the version is saved.
     pub operation: Option<Operation>,
     /// Present while the version is durable and not yet saved.
     pub acknowledgement: Option<Acknowledgement>,
+}
+
+impl HeldVersion {
+    pub fn create_snapshot_job(&self) -> SnapshotJob {
+        let Position { step, epoch } = self.version.position;
+        SnapshotJob { state: self.state.clone(), step, epoch }
+    }
 }
 
 /// A `VersionRecord` before its digest is known.
@@ -144,33 +139,35 @@ impl Chain {
         confirmed
     }
 
-    /// Starts to apply an operation to the tip. `build_operation` runs in the job, because it may copy a lot.
-    pub fn apply_operation(
-        &mut self,
-        context: &mut Context,
-        derivation: Derivation,
-        build_operation: impl FnOnce() -> Operation + Send + 'static,
-    ) {
-        let Some(parent_state) = self.versions.back().map(|held| held.state.clone()) else { return };
-        let genesis = context.ledger.genesis.clone();
-        self.derive_version(context, derivation, move || {
-            let operation = build_operation();
-            Ok((Arc::new(operation.apply(&genesis.config, &parent_state)?), Some(operation)))
-        });
+    pub fn get_tip_state(&self) -> Option<StateId> {
+        self.versions.back().map(|held| held.state.clone())
+    }
+
+    /// Starts to fold `seeds`, which must not be empty, into the tip.
+    pub fn apply_fold(&mut self, context: &mut Context, derivation: Derivation, seeds: &[Seed], is_frozen: bool) {
+        let Some(parent) = self.get_tip_state() else { return };
+        let (incoming, outgoing) = (seeds[0].clone(), seeds.get(1).cloned());
+        let job = DeriveJob::Fold { parent, incoming, outgoing, keep_master_copy: is_frozen };
+        self.derive_version(context, derivation, job);
     }
 
     /// Starts to compute the successor of the tip, or the initial weights if the chain is empty.
-    pub fn derive_version(
-        &mut self,
-        context: &mut Context,
-        derivation: Derivation,
-        compute: impl FnOnce() -> Result<(Arc<StageState>, Option<Operation>), ModelError> + Send + 'static,
-    ) {
+    pub fn derive_version(&mut self, context: &mut Context, derivation: Derivation, job: DeriveJob) {
         let parent = self.get_tip_version();
-        self.start_job(context, move || {
+        let (learning_rate_scale, fold) = match &job {
+            DeriveJob::Update { inputs, .. } => (Some(inputs.learning_rate_scale), None),
+            DeriveJob::Fold { incoming, outgoing, keep_master_copy, .. } => {
+                let seeds = std::iter::once(incoming).chain(outgoing).cloned().collect();
+                (None, Some(Operation::Fold { seeds, is_frozen: *keep_master_copy }))
+            }
+            _ => (None, None),
+        };
+        self.start_job(context, derivation.position, job, move |DerivedState { state, digest, gradient }| {
             let Derivation { position, attempt, seed_commitments, training_loss, expected_digest } = derivation;
-            let (state, operation) = compute().map_err(|error| error.to_string())?;
-            let version = Version { position, digest: Digest(state.get_digest()) };
+            let create_update =
+                |learning_rate_scale| Operation::Update { learning_rate_scale, gradient: Blob::new(gradient) };
+            let operation = learning_rate_scale.map(create_update).or(fold);
+            let version = Version { position, digest: Digest(digest) };
             if let Some(expected) = expected_digest.filter(|expected| *expected != version.digest) {
                 return Err(format!("a fetched operation gives {version:?}, not the digest {expected:?}"));
             }
@@ -179,24 +176,27 @@ impl Chain {
         });
     }
 
-    /// Starts to load the base of an empty chain. `load` checks the digest.
-    pub fn load_base(
-        &mut self,
-        context: &mut Context,
-        version: Version,
-        load: impl FnOnce() -> Result<StageState, String> + Send + 'static,
-    ) {
-        self.start_job(context, move || {
-            Ok(HeldVersion { version, state: Arc::new(load()?), record: None, operation: None, acknowledgement: None })
+    /// Starts to load the base of an empty chain. The last digest in `stored` must be that of `version`.
+    pub fn load_base(&mut self, context: &mut Context, version: Version, stored: StoredState) {
+        self.start_job(context, version.position, DeriveJob::Restore(stored), move |DerivedState { state, .. }| {
+            Ok(HeldVersion { version, state, record: None, operation: None, acknowledgement: None })
         });
     }
 
-    fn start_job(&mut self, context: &mut Context, run: impl FnOnce() -> Result<HeldVersion, String> + Send + 'static) {
+    fn start_job(
+        &mut self,
+        context: &mut Context,
+        Position { step, epoch }: Position,
+        job: DeriveJob,
+        build_version: impl FnOnce(DerivedState) -> Result<HeldVersion, String> + Send + 'static,
+    ) {
         debug_assert!(!self.is_deriving);
         self.is_deriving = true;
         let parent = self.get_tip_version();
-        context.submit_job(JobLane::State, JobPriority::CriticalPath, move || {
-            JobOutput::Replica(ReplicaJobResult::Derived(Box::new(Derived { parent, result: run() })))
+        context.submit_job(JobLane::State, JobPriority::CriticalPath, job, move |result| {
+            let result =
+                result.map_err(|error| format!("step {step} of epoch {epoch}: {error}")).and_then(build_version);
+            JobOutput::Replica(ReplicaJobResult::Derived(Box::new(Derived { parent, result })))
         });
     }
 

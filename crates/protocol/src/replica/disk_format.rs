@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shapeshift_model::compute::{LoggedUpdate, StoredState};
 use shapeshift_model::{ModelError, StageState};
 
 use crate::config::RunConfig;
@@ -29,8 +30,6 @@ pub(super) struct StoredUpdate<'a> {
 pub enum RestoreError {
     #[error("the directory does not hold step {} of epoch {}", .0.position.step, .0.position.epoch)]
     Missing(Version),
-    #[error("the data of step {} of epoch {} does not match its digest", .0.position.step, .0.position.epoch)]
-    Corrupt(Version),
     #[error(transparent)]
     Model(#[from] ModelError),
 }
@@ -54,20 +53,6 @@ pub(super) fn parse_segment_name(name: &str) -> Option<Version> {
     Some(Version { position, digest: Digest(hex::FromHex::from_hex(parts.next()?).ok()?) })
 }
 
-/// Decodes a snapshot and checks that it is `version`.
-pub(super) fn decode_snapshot(
-    config: &RunConfig,
-    stage_index: usize,
-    version: Version,
-    bytes: &[u8],
-) -> Result<StageState, RestoreError> {
-    check_digest(StageState::from_safetensors(&config.model, stage_index, bytes)?, version)
-}
-
-fn check_digest(state: StageState, version: Version) -> Result<StageState, RestoreError> {
-    if state.get_digest() == version.digest.0 { Ok(state) } else { Err(RestoreError::Corrupt(version)) }
-}
-
 /// A segment as it was found at the start.
 pub(super) struct StoredSegment {
     pub base: Version,
@@ -85,13 +70,14 @@ pub(super) fn read_segments(contents: &StoredContents) -> Vec<StoredSegment> {
 }
 
 impl StoredSegment {
-    /// The updates that descend from the base, by the version that each produces.
-    fn get_updates(&self) -> BTreeMap<Version, StoredUpdate<'_>> {
+    /// The updates that descend from the base and their records, by the version that each produces.
+    fn get_updates(&self) -> BTreeMap<Version, (StoredUpdate<'_>, &Bytes)> {
         let mut updates = BTreeMap::new();
-        for update in self.records.iter().filter_map(|record| decode_versioned::<StoredUpdate>(record).ok()) {
+        for record in &self.records {
+            let Ok(update) = decode_versioned::<StoredUpdate>(record) else { continue };
             let has_parent = update.parent == self.base || updates.contains_key(&update.parent);
             if has_parent && update.parent.position < update.version.position {
-                updates.insert(update.version, update);
+                updates.insert(update.version, (update, record));
             }
         }
         updates
@@ -101,22 +87,18 @@ impl StoredSegment {
         [self.base].into_iter().chain(self.get_updates().into_keys()).collect()
     }
 
-    /// Replays the log up to `version`, and checks the digest after every update.
-    pub fn restore(
-        &self,
-        config: &RunConfig,
-        stage_index: usize,
-        version: Version,
-    ) -> Result<StageState, RestoreError> {
+    /// Returns the snapshot and the updates that lead to `version`, which must be one of [`Self::get_versions`].
+    pub fn select_state(&self, version: Version) -> StoredState {
         let updates = self.get_updates();
-        let path: Vec<_> = std::iter::successors(updates.get(&version), |update| updates.get(&update.parent)).collect();
-        let mut state = decode_snapshot(config, stage_index, self.base, &self.snapshot)?;
-        for update in path.into_iter().rev() {
-            state =
-                state.apply_update(&config.optimizer, &config.codec, update.learning_rate_scale, update.gradient)?;
-            state = check_digest(state, update.version)?;
-        }
-        check_digest(state, version)
+        let path: Vec<_> =
+            std::iter::successors(updates.get(&version), |(update, _)| updates.get(&update.parent)).collect();
+        let updates = path.into_iter().rev().map(|(update, record)| LoggedUpdate {
+            learning_rate_scale: update.learning_rate_scale,
+            gradient: record.slice_ref(update.gradient),
+            digest: update.version.digest.0,
+        });
+        let (snapshot_parts, snapshot_digest) = (vec![self.snapshot.clone()], self.base.digest.0);
+        StoredState { snapshot_parts, snapshot_digest, updates: updates.collect() }
     }
 }
 
@@ -128,5 +110,6 @@ pub fn restore_stored_version(
     version: Version,
 ) -> Result<StageState, RestoreError> {
     let segment = read_segments(contents).into_iter().find(|segment| segment.get_versions().contains(&version));
-    segment.ok_or(RestoreError::Missing(version))?.restore(config, stage_index, version)
+    let stored = segment.ok_or(RestoreError::Missing(version))?.select_state(version);
+    Ok(stored.restore(config.get_stage_config(stage_index))?)
 }

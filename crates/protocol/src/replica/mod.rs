@@ -9,10 +9,10 @@ mod catch_up;
 mod chain;
 mod checked_message;
 mod chunk_compression;
+mod corpus;
 mod disk_format;
 mod download;
 mod partners;
-mod pass;
 mod persistence;
 mod pipeline;
 mod reduction;
@@ -23,14 +23,13 @@ mod step_message;
 mod trainer;
 mod transfer;
 mod turnaround;
-mod update;
 mod warm_up;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_data::Dataset;
-use shapeshift_model::{ModelError, StageState};
+use shapeshift_model::compute::{JobError, StateId};
 
 use self::catch_up::CatchUp;
 use self::chain::{Chain, Derived};
@@ -58,7 +57,7 @@ pub(crate) enum ReplicaJobResult {
     Derived(Box<Derived>),
     Encoded(EncodedVersion),
     Pinned(PinnedSnapshot),
-    WarmedUp(Result<(), ModelError>),
+    WarmedUp(Result<(), JobError>),
 }
 
 pub(crate) struct Replica {
@@ -102,7 +101,7 @@ impl Replica {
         self.seeds.initial_weights = Some(weights);
     }
 
-    pub fn find_state(&self, version: Version) -> Option<Arc<StageState>> {
+    pub fn find_state(&self, version: Version) -> Option<StateId> {
         self.chain.find(version).map(|held| held.state.clone())
     }
 
@@ -170,7 +169,9 @@ impl Replica {
 
     pub fn handle_job_result(&mut self, context: &mut Context, result: ReplicaJobResult, duration: Duration) {
         match result {
-            ReplicaJobResult::Step(result) => return self.trainer.handle_job_result(context, result, duration),
+            ReplicaJobResult::Step(result) => {
+                return self.trainer.handle_job_result(context, &mut self.chain, result, duration);
+            }
             ReplicaJobResult::Derived(derived) => {
                 let is_valid = self.chain.finish_derivation(context, *derived);
                 if self.persistence.is_restoring() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use shapeshift_model::compute::JobError;
 
 use super::ReplicaJobResult;
 use super::chain::{Chain, Operation};
@@ -24,7 +25,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct EncodedVersion {
     version: Version,
     segment: Version,
-    bytes: Bytes,
+    bytes: Result<Bytes, JobError>,
 }
 
 enum Activity {
@@ -98,10 +99,7 @@ impl Persistence {
         };
         let segment = candidates.swap_remove(index);
         *running = Some((version, segment.base));
-        let (genesis, stage_index) = (context.ledger.genesis.clone(), context.stage_index);
-        chain.load_base(context, version, move || {
-            segment.restore(&genesis.config, stage_index, version).map_err(|error| error.to_string())
-        });
+        chain.load_base(context, version, segment.select_state(version));
     }
 
     /// After a corrupt segment, the next candidate is tried; without any, the stage is fetched from peers.
@@ -134,25 +132,34 @@ impl Persistence {
             self.failure = None;
             return;
         };
-        let (version, state) = (held.version, held.state.clone());
+        let version = held.version;
         let parent = held.record.as_ref().and_then(|record| record.parent);
         let segment = parent.and_then(|parent| self.durable_versions.get(&parent).copied());
         let segment = segment.filter(|segment| self.segments[segment] < MAX_SEGMENT_UPDATE_COUNT);
         let appendable = parent.zip(segment).zip(held.operation.clone());
         self.activity = Activity::Encoding;
-        context.submit_job(JobLane::State, JobPriority::Deferred, move || {
-            let (segment, bytes) = match appendable {
-                Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) => {
-                    let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &gradient.bytes };
-                    (segment, encode_versioned(&update))
-                }
-                _ => (version, state.to_safetensors(version.position.step, version.position.epoch)),
-            };
-            JobOutput::Replica(ReplicaJobResult::Encoded(EncodedVersion { version, segment, bytes: bytes.into() }))
-        });
+        let build_output = move |segment, bytes| {
+            JobOutput::Replica(ReplicaJobResult::Encoded(EncodedVersion { version, segment, bytes }))
+        };
+        let (lane, priority) = (JobLane::State, JobPriority::Deferred);
+        if let Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) = appendable {
+            context.submit_task(lane, priority, move || {
+                let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &gradient.bytes };
+                build_output(segment, Ok(encode_versioned(&update).into()))
+            });
+        } else {
+            context.submit_job(lane, priority, held.create_snapshot_job(), move |bytes| build_output(version, bytes));
+        }
     }
 
     pub fn write_version(&mut self, context: &mut Context, EncodedVersion { version, segment, bytes }: EncodedVersion) {
+        let bytes = match bytes {
+            Ok(bytes) => bytes,
+            Err(error) => {
+                (self.activity, self.failure) = (Activity::Idle, Some((context.now, error.to_string())));
+                return;
+            }
+        };
         let record_count = self.segments.entry(segment).or_default();
         let request = if segment == version {
             StorageRequest::WriteFile { name: get_snapshot_name(segment), contents: bytes }

@@ -7,10 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shapeshift_model::Tape;
+use shapeshift_model::compute::{
+    BackwardJob, BackwardOutput, ForwardJob, ForwardOutput, GradientSumId, JobError, LossJob, PassInput, PrepareJob,
+    TapeId,
+};
 
-use super::accumulation::{AccumulationBatch, SharedSum, get_weight_tape_limit, update_sum};
-use super::pass::{BackwardResult, ForwardResult, Pass, PassError, PassInput};
+use super::accumulation::{AccumulationBatch, AccumulationLimits, get_weight_tape_limit};
+use super::corpus::TrainingCorpus;
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{StepBody, TensorKind};
 use super::turnaround::{Turnaround, TurnaroundLink};
@@ -27,11 +30,11 @@ enum Progress {
     #[default]
     Waiting,
     Running,
-    /// The forward pass is done. The tape is dropped if memory is short.
-    Taped(Option<Box<Tape>>),
+    /// The forward pass is done. The tape and its byte count are dropped if memory is short.
+    Taped(Option<(TapeId, usize)>),
     Accumulating,
     Summed,
-    /// A local error, such as an unreadable corpus. The next retry tries again.
+    /// A local error, such as an unreadable corpus or a lost device. The next retry tries again.
     Failed,
 }
 
@@ -54,6 +57,10 @@ impl Microbatch {
         self.received[kind as usize].as_ref().map(|(_, bytes)| bytes.clone())
     }
 
+    fn is_in_sum(&self) -> bool {
+        matches!(self.progress, Progress::Accumulating | Progress::Summed)
+    }
+
     fn has_output(&self) -> bool {
         self.produced[TensorKind::Activation as usize].is_some()
     }
@@ -68,11 +75,12 @@ impl Microbatch {
 
 pub(crate) enum PipelineJobOutput {
     /// A pass's result follows its microbatch's index.
-    Forward(u32, Box<Result<ForwardResult, PassError>>),
-    Backward(u32, Box<Result<BackwardResult, PassError>>),
+    Forward(u32, Box<Result<ForwardOutput, JobError>>),
+    Backward(u32, Box<Result<BackwardOutput, JobError>>),
     Accumulated {
         indices: Vec<u32>,
-        sum_generation: u32,
+        sum: GradientSumId,
+        result: Result<(), JobError>,
     },
 }
 
@@ -80,8 +88,8 @@ pub(crate) enum PipelineJobOutput {
 pub(super) struct Pipeline {
     microbatches: BTreeMap<u32, Microbatch>,
     /// `None` once the update is known, so that repairs for the neighbors add nothing.
-    sum: Option<SharedSum>,
-    sum_generation: u32,
+    sum: Option<GradientSumId>,
+    limits: AccumulationLimits,
     tape_byte_count: usize,
     running_pass_count: usize,
     /// The backward passes that have started and whose weight tapes are not yet released.
@@ -95,25 +103,17 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new() -> Self {
-        Self { sum: Some(SharedSum::default()), ..Self::default() }
+    pub fn new(context: &Context) -> Self {
+        Self { sum: Some(GradientSumId::default()), limits: AccumulationLimits::new(context), ..Self::default() }
     }
 
     /// Packs the weights, and zeroes a small stage's sum, while the first input is still on the way.
     pub fn prepare_weights(&self, context: &mut Context, scope: &StepScope) {
-        if let Some(state) = scope.get_pass_state().cloned()
-            && let Some(sum) = self.sum.clone()
+        if let Some((state, sum)) = scope.get_pass_state().zip(self.sum.as_ref())
             && !scope.routes.owned_indices.is_empty()
         {
-            let genesis = context.ledger.genesis.clone();
-            scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, move || {
-                state.get_weights().pack_training_matrices();
-                // A large sum would add to the peak memory while the previous step's is alive.
-                if state.get_weights().retains_step_memory() {
-                    update_sum(&sum, &genesis, state, |_| ());
-                }
-                StepJobOutput::Prepared
-            });
+            let job = PrepareJob(self.limits.create_target(state, sum));
+            scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, job, |_| StepJobOutput::Prepared);
         }
     }
 
@@ -126,7 +126,7 @@ impl Pipeline {
     }
 
     /// The sum and its loss, once it contains exactly the microbatches that this node owns.
-    pub fn get_finished_sum(&self, scope: &StepScope) -> Option<(SharedSum, f64)> {
+    pub fn get_finished_sum(&self, scope: &StepScope) -> Option<(GradientSumId, f64)> {
         let mut loss = 0.0;
         for index in scope.routes.owned_indices.iter().rev() {
             loss += self.microbatches.get(index).filter(|batch| matches!(batch.progress, Progress::Summed))?.loss;
@@ -134,18 +134,27 @@ impl Pipeline {
         Some((self.sum.clone()?, loss))
     }
 
+    fn reset_sum(&mut self, create_progress: fn() -> Progress) {
+        self.sum = Some(GradientSumId::default());
+        let batches = self.microbatches.values_mut().filter(|batch| batch.is_in_sum());
+        batches.for_each(|batch| batch.progress = create_progress());
+    }
+
+    /// After a job on `sum` has failed, the next retry rebuilds the sum from the retained tensors.
+    pub fn discard_lost_sum(&mut self, context: &mut Context, sum: &GradientSumId, error: &JobError) {
+        if self.sum.as_ref() == Some(sum) {
+            context.reject_message(context.member_id, error);
+            self.reset_sum(|| Progress::Failed);
+        }
+    }
+
     /// Follows a change of the routes or of the parent version.
     pub fn advance_all(&mut self, context: &mut Context, scope: &StepScope) {
-        let is_in_sum = |batch: &Microbatch| matches!(batch.progress, Progress::Accumulating | Progress::Summed);
         let has_foreign_part =
-            self.microbatches.iter().any(|(index, batch)| is_in_sum(batch) && !scope.routes.is_owned(*index));
+            self.microbatches.iter().any(|(index, batch)| batch.is_in_sum() && !scope.routes.is_owned(*index));
         // A sum cannot be split, so it is rebuilt from the retained tensors when it loses a microbatch.
         if has_foreign_part && self.sum.is_some() {
-            (self.sum, self.sum_generation) = (Some(SharedSum::default()), self.sum_generation + 1);
-            self.microbatches
-                .values_mut()
-                .filter(|batch| is_in_sum(batch))
-                .for_each(|batch| batch.progress = Progress::Waiting);
+            self.reset_sum(|| Progress::Waiting);
         }
         for index in &scope.routes.owned_indices {
             self.advance_microbatch(context, scope, *index);
@@ -244,14 +253,14 @@ impl Pipeline {
             return;
         }
         let activation = batch.get_received(TensorKind::Activation);
-        let corpus = scope.dataset.clone().filter(|_| context.stage_index == 0).map(PassInput::Corpus);
+        let corpus = scope.dataset.clone().filter(|_| context.stage_index == 0);
+        let corpus = corpus.map(|dataset| PassInput::Corpus(Box::new(TrainingCorpus(dataset))));
         let Some((input, state)) =
             corpus.or(activation.clone().map(PassInput::Activation)).zip(scope.get_pass_state().cloned())
         else {
             return;
         };
         let sequences = context.ledger.get_config().get_microbatch_sequences(scope.tag.position.step, index);
-        let pass = Pass { genesis: context.ledger.genesis.clone(), state, sequences, input };
         let is_backward = is_last_stage || gradient.is_some();
         // A tape's memory passes to its weight tape. Any other backward pass needs more.
         let needs_memory = is_backward && !matches!(batch.progress, Progress::Taped(Some(_)));
@@ -259,23 +268,27 @@ impl Pipeline {
             self.postponed_indices.insert(index);
             return;
         }
-        let run: Box<dyn FnOnce() -> PipelineJobOutput + Send> = if is_last_stage {
+        let (lane, priority) = (JobLane::Pipeline, JobPriority::CriticalPath);
+        let build_output = move |result| StepJobOutput::Pipeline(PipelineJobOutput::Backward(index, Box::new(result)));
+        if is_last_stage {
             let Some((activation, targets)) = activation.zip(batch.get_received(TensorKind::Targets)) else { return };
-            Box::new(move || PipelineJobOutput::Backward(index, Box::new(pass.run_loss(&activation, &targets))))
-        } else if let Some(gradient) = gradient {
-            let tape = match &mut batch.progress {
-                Progress::Taped(tape) => tape.take().map(|tape| *tape),
-                _ => None,
+            scope.submit_job(context, lane, priority, LossJob { state, sequences, activation, targets }, build_output);
+        } else if let Some(output_gradient) = gradient {
+            let (tape, byte_count) = match &mut batch.progress {
+                Progress::Taped(tape) => tape.take().unzip(),
+                _ => (None, None),
             };
-            self.tape_byte_count -= tape.as_ref().map_or(0, Tape::get_byte_count);
-            Box::new(move || PipelineJobOutput::Backward(index, Box::new(pass.run_backward(tape, &gradient))))
+            self.tape_byte_count -= byte_count.unwrap_or(0);
+            let job = BackwardJob { forward: ForwardJob { state, sequences, input }, tape, output_gradient };
+            scope.submit_job(context, lane, priority, job, build_output);
         } else {
-            Box::new(move || PipelineJobOutput::Forward(index, Box::new(pass.run_forward())))
-        };
+            scope.submit_job(context, lane, priority, ForwardJob { state, sequences, input }, move |result| {
+                StepJobOutput::Pipeline(PipelineJobOutput::Forward(index, Box::new(result)))
+            });
+        }
         batch.progress = Progress::Running;
         self.running_pass_count += 1;
         self.weight_tape_count += usize::from(is_backward);
-        scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || StepJobOutput::Pipeline(run()));
     }
 
     pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: PipelineJobOutput) {
@@ -289,9 +302,10 @@ impl Pipeline {
                 let result = result.map(|result| self.finish_backward(context, scope, index, result));
                 self.finish_pass(context, scope, index, result);
             }
-            PipelineJobOutput::Accumulated { indices, sum_generation } => {
+            PipelineJobOutput::Accumulated { indices, sum, result } => {
+                result.unwrap_or_else(|error| self.discard_lost_sum(context, &sum, &error));
                 self.weight_tape_count -= indices.len();
-                for index in indices.into_iter().filter(|_| sum_generation == self.sum_generation) {
+                for index in indices.into_iter().filter(|_| self.sum.as_ref() == Some(&sum)) {
                     self.microbatches.entry(index).or_default().progress = Progress::Summed;
                 }
             }
@@ -302,12 +316,13 @@ impl Pipeline {
             self.advance_microbatch(context, scope, index);
         }
         // A deferred job could not start before the running passes end anyway.
-        if let Some(batch) = self.next_batch.take_if(|batch| self.running_pass_count == 0 || batch.is_full(context)) {
+        let min_length = if self.running_pass_count == 0 { 0 } else { self.limits.max_batch_length };
+        if let Some(batch) = self.next_batch.take_if(|batch| batch.tapes.len() >= min_length) {
             batch.submit_job(context, scope);
         }
     }
 
-    fn finish_pass(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: Result<(), PassError>) {
+    fn finish_pass(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: Result<(), JobError>) {
         self.running_pass_count -= 1;
         if let Err(error) = result {
             self.handle_pass_error(context, index, &error);
@@ -315,32 +330,31 @@ impl Pipeline {
         self.advance_microbatch(context, scope, index);
     }
 
-    fn finish_forward(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: ForwardResult) {
+    fn finish_forward(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: ForwardOutput) {
         let batch = self.microbatches.entry(index).or_default();
         batch.set_produced(TensorKind::Activation, Some(result.activation));
         batch.set_produced(TensorKind::Targets, result.targets);
-        let byte_count = self.tape_byte_count + result.tape.get_byte_count();
+        let byte_count = self.tape_byte_count + result.tape_byte_count;
         let has_memory = byte_count <= context.environment.tape_byte_limit;
-        batch.progress = Progress::Taped(has_memory.then(|| Box::new(result.tape)));
+        batch.progress = Progress::Taped(has_memory.then_some((result.tape, result.tape_byte_count)));
         if has_memory {
             self.tape_byte_count = byte_count;
         }
         self.record_phase(context, scope, StepPhase::FirstForwardDone, StepPhase::LastForwardDone);
     }
 
-    fn finish_backward(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: BackwardResult) {
+    fn finish_backward(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: BackwardOutput) {
         let batch = self.microbatches.entry(index).or_default();
         batch.set_produced(TensorKind::Gradient, result.gradient);
         batch.loss = result.loss;
         batch.progress = match (&self.sum, scope.get_pass_state()) {
             (None, _) => Progress::Summed,
             (Some(sum), Some(state)) if scope.routes.is_owned(index) => {
-                let sum_generation = self.sum_generation;
-                if let Some(batch) = self.next_batch.take_if(|batch| batch.sum_generation != sum_generation) {
+                if let Some(batch) = self.next_batch.take_if(|batch| batch.target.sum != *sum) {
                     self.weight_tape_count -= batch.tapes.len();
                 }
                 let create_batch =
-                    || AccumulationBatch { state: state.clone(), sum: sum.clone(), sum_generation, tapes: Vec::new() };
+                    || AccumulationBatch { target: self.limits.create_target(state, sum), tapes: Vec::new() };
                 self.next_batch.get_or_insert_with(create_batch).tapes.push((index, result.weight_tape));
                 self.weight_tape_count += 1;
                 Progress::Accumulating
@@ -351,10 +365,10 @@ impl Pipeline {
     }
 
     /// Drops an invalid tensor, so that it is requested again.
-    fn handle_pass_error(&mut self, context: &mut Context, index: u32, error: &PassError) {
+    fn handle_pass_error(&mut self, context: &mut Context, index: u32, error: &JobError) {
         let batch = self.microbatches.entry(index).or_default();
         let invalid_tensor = match error {
-            PassError::InvalidTensor(kind, _) => batch.received[*kind as usize].take(),
+            JobError::InvalidTensor(kind, _) => batch.received[*kind as usize].take(),
             _ => None,
         };
         batch.progress = if invalid_tensor.is_some() { Progress::Waiting } else { Progress::Failed };

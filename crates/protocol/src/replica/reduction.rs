@@ -8,34 +8,39 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::{Arc, PoisonError};
 use std::time::Instant;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use shapeshift_model::{GradientCodec, Layout, StageState};
+use shapeshift_model::compute::{
+    EncodeJob, GradientSumId, JobError, PartialUpdateJob, ReduceJob, ShardFormat, StateId, UpdateId, UpdateInputs,
+    verify_shard,
+};
+use shapeshift_model::{GradientCodec, Layout};
 
-use super::accumulation::SharedSum;
-use super::chunk_compression::{compress_part, decompress_part};
 use super::step::{StepJobOutput, StepScope};
 use super::step_message::{GradientPart, StepBody};
-use super::update::StreamedUpdate;
-use crate::admission::ContainmentConfig;
 use crate::config::RunConfig;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::{MemberId, StagePlan};
-use crate::version::Digest;
+use crate::version::{Digest, Version};
 
 /// Larger shards are split, so that the two rounds overlap and no message is large.
 const MAX_SHARD_BYTES: usize = 512 << 10;
 
 pub(crate) enum ReductionJobOutput {
     /// This node's contributions to one stripe.
-    Encoded { first_shard_index: usize, parts: Vec<Bytes>, loss: f64 },
-    /// An error names the contributor of an invalid part, if there is one.
-    Reduced { shard_index: usize, loss: f64, result: Result<Bytes, (Option<MemberId>, String)> },
+    Encoded { stripe_index: usize, sum: GradientSumId, loss: f64, result: Result<Vec<Bytes>, JobError> },
+    /// The sum of a shard that this node owns.
+    Reduced { shard_index: usize, loss: f64, result: Result<Bytes, JobError> },
+}
+
+/// A shard's sum from its owner. `result` has the decompressed bytes, or the reason why they are invalid.
+pub(crate) struct VerifiedShard {
+    part: GradientPart,
+    result: Result<Bytes, String>,
 }
 
 /// Divides a stage's gradient blocks evenly into one or more stripes.
@@ -48,23 +53,14 @@ pub(super) fn list_stripes(config: &RunConfig, stage_index: usize) -> Vec<Range<
     (0..stripe_count).map(|index| get_start(index)..get_start(index + 1)).collect()
 }
 
-/// Checks that `bytes` encodes finite values for `blocks`, within the run's norm limit.
-fn check_norm(
-    codec: &GradientCodec,
-    limits: &ContainmentConfig,
-    bytes: &[u8],
-    blocks: Range<usize>,
-) -> Result<(), String> {
-    let norm = codec.compute_norm(bytes, blocks).map_err(|error| error.to_string())?;
-    limits.check_weight_gradient(norm).map_err(|error| error.to_string())
-}
-
 struct Shard {
     owner: MemberId,
     blocks: Range<usize>,
     /// At the owner: the parts received so far.
     contributions: BTreeMap<MemberId, GradientPart>,
     is_reducing: bool,
+    /// A job is checking the sum that has arrived.
+    is_verifying: bool,
     /// What this node sent to the owner, and when.
     own_contribution: Option<(GradientPart, Instant)>,
     /// The owner's result, and when it arrived.
@@ -86,12 +82,13 @@ pub(super) struct Reduction {
     stripes: Vec<Range<usize>>,
     /// The end block of each matrix for whose update no job has been submitted. Empty with a single stripe.
     matrix_ends: Vec<usize>,
-    update: Option<Arc<StreamedUpdate>>,
-    /// Turns encoded blocks into the bytes that are sent.
-    compress: fn(Vec<u8>) -> Bytes,
+    /// The speculative update, with the parent's digest and the learning-rate scale for which it is valid.
+    update: Option<(UpdateId, (Digest, f32))>,
+    is_compressed: bool,
     /// Whether this node has sent or received a part, so that the missing ones are due.
     has_started: bool,
-    has_contributed: bool,
+    /// The stripes that this node has neither encoded nor started to encode.
+    pending_stripes: BTreeSet<usize>,
 }
 
 impl Reduction {
@@ -123,13 +120,15 @@ impl Reduction {
             blocks,
             contributions: BTreeMap::new(),
             is_reducing: false,
+            is_verifying: false,
             own_contribution: None,
             sum: None,
         });
-        // Entropy coding saves 9% at 8 bits, which is worth its CPU time only where bytes bind (`journal/codecs.md`).
+        // Entropy coding saves 9% at 8 bits, which is worth its CPU time only for large gradients (`journal/codecs.md`).
         let is_compressed = stripes.len() > 1 && config.codec.reduction_bits <= 8;
         Self {
-            compress: if is_compressed { compress_part } else { Bytes::from },
+            is_compressed,
+            pending_stripes: (0..stripes.len()).collect(),
             revision: plan.revision,
             codec,
             contributors: scope.routes.get_owners(context.stage_index).iter().copied().collect(),
@@ -138,7 +137,6 @@ impl Reduction {
             matrix_ends,
             update: None,
             has_started: false,
-            has_contributed: false,
         }
     }
 
@@ -148,25 +146,19 @@ impl Reduction {
     }
 
     pub fn awaits_contribution(&self, context: &Context) -> bool {
-        !self.has_contributed && self.contributors.contains(&context.member_id)
+        !self.pending_stripes.is_empty() && self.contributors.contains(&context.member_id)
     }
 
-    pub fn contribute(&mut self, context: &mut Context, scope: &StepScope, sum: SharedSum, loss: f64) {
-        self.has_contributed = true;
-        for stripe in &self.stripes {
-            let (codec, revision, sum, first_shard_index) =
-                (self.codec.clone(), self.revision, sum.clone(), stripe.start);
-            let select_compression = |owner| if owner == context.member_id { Bytes::from } else { self.compress };
-            let shards = self.shards[stripe.clone()].iter();
-            let shards: Vec<_> = shards.map(|shard| (shard.blocks.clone(), select_compression(shard.owner))).collect();
-            scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, move || {
-                let mut sum = sum.lock().unwrap_or_else(PoisonError::into_inner);
-                let sum = sum.as_mut().expect("a contributor has summed at least one microbatch");
-                let parts = shards.into_iter().map(|(blocks, compress)| {
-                    compress(codec.encode(sum.complete_values(codec.get_value_indices(blocks.clone())), blocks))
-                });
-                let parts = parts.collect();
-                StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { first_shard_index, parts, loss })
+    pub fn contribute(&mut self, context: &mut Context, scope: &StepScope, sum: GradientSumId, loss: f64) {
+        for stripe_index in std::mem::take(&mut self.pending_stripes) {
+            let shards = self.shards[self.stripes[stripe_index].clone()].iter().map(|shard| ShardFormat {
+                blocks: shard.blocks.clone(),
+                is_compressed: self.is_compressed && shard.owner != context.member_id,
+            });
+            let (job, revision, sum) =
+                (EncodeJob { sum: sum.clone(), shards: shards.collect() }, self.revision, sum.clone());
+            scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, job, move |result| {
+                StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { stripe_index, sum, loss, result })
             });
         }
     }
@@ -176,7 +168,11 @@ impl Reduction {
         let revision = self.revision;
         let build_part = |shard_index, loss, bytes| GradientPart { revision, parent_digest, shard_index, loss, bytes };
         match output {
-            ReductionJobOutput::Encoded { first_shard_index, parts, loss } => {
+            ReductionJobOutput::Encoded { stripe_index, result: Err(_), .. } => {
+                self.pending_stripes.insert(stripe_index);
+            }
+            ReductionJobOutput::Encoded { stripe_index, loss, result: Ok(parts), .. } => {
+                let first_shard_index = self.stripes[stripe_index].start;
                 self.has_started = true;
                 if first_shard_index == 0 {
                     context
@@ -199,27 +195,35 @@ impl Reduction {
                     scope.send(context, recipient, StepBody::Shard(part.clone()));
                 }
             }
-            ReductionJobOutput::Reduced { shard_index, result: Err((culprit, error)), .. } => {
+            ReductionJobOutput::Reduced { shard_index, result: Err(error), .. } => {
                 let shard = &mut self.shards[shard_index];
                 shard.is_reducing = false;
-                shard.contributions.retain(|contributor, _| culprit.is_some_and(|culprit| culprit != *contributor));
-                context.report_invalid_tensor(culprit.unwrap_or(context.member_id), error);
+                // The contributions that are dropped here are requested again.
+                if let JobError::InvalidContribution { index, .. } = error
+                    && let Some(&sender) = shard.contributions.keys().nth(index)
+                {
+                    shard.contributions.remove(&sender);
+                    context.report_invalid_tensor(sender, error);
+                } else {
+                    shard.contributions.clear();
+                    context.reject_message(context.member_id, error);
+                }
             }
         }
     }
 
-    /// Returns `part`, decompressed, if it fits a shard of this reduction. One of another revision is merely obsolete.
+    /// Returns `part` if it names a shard of this reduction. One of another revision is merely obsolete.
     fn check_part(&self, context: &mut Context, sender: MemberId, part: GradientPart) -> Option<GradientPart> {
         let shard = self.shards.get(part.shard_index).filter(|_| part.revision == self.revision)?;
         let (expected, received, loss) = (self.codec.get_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss);
-        let Some(bytes) = decompress_part(part.bytes, expected).filter(|_| loss.is_finite()) else {
+        if received > expected || !loss.is_finite() {
             context.report_invalid_tensor(
                 sender,
                 format_args!("a gradient part has loss {loss} and {received} of {expected} bytes"),
             );
             return None;
-        };
-        Some(GradientPart { bytes, ..part })
+        }
+        Some(part)
     }
 
     pub fn receive_contribution(
@@ -253,46 +257,69 @@ impl Reduction {
             return;
         }
         shard.is_reducing = true;
-        let (codec, revision, compress) = (self.codec.clone(), self.revision, self.compress);
-        let (blocks, parts) = (shard.blocks.clone(), shard.contributions.clone());
-        let limits = context.ledger.get_config().containment.clone();
-        scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, move || {
-            let contributions: Vec<_> = parts.values().map(|part| &part.bytes[..]).collect();
-            let result = codec.reduce(&contributions, blocks.clone()).map_err(|error| error.to_string());
-            let result =
-                result.and_then(|sum| check_norm(&codec, &limits, &sum, blocks.clone()).map(|()| compress(sum)));
-            let result = result.map_err(|error| {
-                let get_norm =
-                    |part: &GradientPart| codec.compute_norm(&part.bytes, blocks.clone()).unwrap_or(f64::INFINITY);
-                let norms = parts.iter().map(|(contributor, part)| (*contributor, get_norm(part)));
-                (norms.max_by(|left, right| left.1.total_cmp(&right.1)).map(|(contributor, _)| contributor), error)
-            });
-            let loss = parts.values().map(|part| part.loss).sum();
+        let job = ReduceJob {
+            contributions: shard.contributions.values().map(|part| part.bytes.clone()).collect(),
+            shard: ShardFormat { blocks: shard.blocks.clone(), is_compressed: self.is_compressed },
+        };
+        let (revision, loss) = (self.revision, shard.contributions.values().map(|part| part.loss).sum());
+        scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, job, move |result| {
             StepJobOutput::Reduction(revision, ReductionJobOutput::Reduced { shard_index, loss, result })
         });
     }
 
-    pub fn receive_sum(&mut self, context: &mut Context, sender: MemberId, part: GradientPart) {
-        let is_from_owner = |part: &GradientPart| self.shards[part.shard_index].owner == sender;
-        let Some(part) = self.check_part(context, sender, part).filter(is_from_owner) else { return };
+    /// Starts to verify a sum. A gradient of one stripe is too small to be worth a job, so the result is returned.
+    pub fn receive_sum(
+        &mut self,
+        context: &mut Context,
+        scope: &StepScope,
+        sender: MemberId,
+        part: GradientPart,
+    ) -> Option<VerifiedShard> {
+        let mut part = self.check_part(context, sender, part)?;
         let shard = &mut self.shards[part.shard_index];
-        match check_norm(&self.codec, &context.ledger.get_config().containment, &part.bytes, shard.blocks.clone()) {
-            Ok(()) => (shard.sum, self.has_started) = (Some((part, context.now)), true),
-            Err(error) => context.report_invalid_tensor(sender, error),
+        if shard.owner != sender || std::mem::replace(&mut shard.is_verifying, true) {
+            return None;
+        }
+        let (codec, blocks, work_id) = (self.codec.clone(), shard.blocks.clone(), scope.work_id);
+        let limits = context.ledger.get_config().containment.clone();
+        let verify_part = move || {
+            let result = verify_shard(&codec, &limits, std::mem::take(&mut part.bytes), blocks);
+            VerifiedShard { part, result }
+        };
+        if self.stripes.len() == 1 {
+            return Some(verify_part());
+        }
+        let task = move || StepJobOutput::Verified(verify_part()).address_to(work_id);
+        context.submit_task(JobLane::State, JobPriority::CriticalPath, task);
+        None
+    }
+
+    pub fn accept_sum(&mut self, context: &mut Context, VerifiedShard { part, result }: VerifiedShard) {
+        let Some(shard) = self.shards.get_mut(part.shard_index).filter(|_| part.revision == self.revision) else {
+            return;
+        };
+        shard.is_verifying = false;
+        match result {
+            Ok(bytes) => (shard.sum, self.has_started) = (Some((GradientPart { bytes, ..part }, context.now)), true),
+            Err(error) => context.report_invalid_tensor(shard.owner, error),
         }
     }
 
-    /// Returns the update of `parent`, with the work that has been done on it.
+    /// Returns the update of `parent` by `shards`, and the handle of the work that has been done on it.
     pub fn resume_update(
         &mut self,
         context: &Context,
         scope: &StepScope,
-        parent: &Arc<StageState>,
-    ) -> Arc<StreamedUpdate> {
+        (parent, state): (Version, &StateId),
+        shards: Vec<Bytes>,
+    ) -> (UpdateInputs, UpdateId) {
         let optimizer = &context.ledger.get_config().optimizer;
-        let scale = optimizer.get_learning_rate_scale(scope.tag.position.step, context.ledger.total_steps);
-        self.update.take_if(|update| !update.has_inputs(parent, scale));
-        self.update.get_or_insert_with(|| Arc::new(StreamedUpdate::new(parent.clone(), scale))).clone()
+        let learning_rate_scale =
+            optimizer.get_learning_rate_scale(scope.tag.position.step, context.ledger.total_steps);
+        let key = (parent.digest, learning_rate_scale);
+        self.update.take_if(|(_, previous_key)| *previous_key != key);
+        let (progress, _) = self.update.get_or_insert_with(|| (UpdateId::default(), key));
+        (UpdateInputs { parent: state.clone(), learning_rate_scale, shards }, progress.clone())
     }
 
     /// Starts to update the matrices that have just become complete, unless the whole gradient is.
@@ -304,12 +331,9 @@ impl Reduction {
         let shards: Vec<_> = parts.iter().map(|part| part.bytes.clone()).collect();
         self.matrix_ends.retain(|matrix_end| *matrix_end > end);
         // The job does nothing if this reduction is replaced meanwhile. Sums for the peers go first.
-        let update = Arc::downgrade(&self.resume_update(context, scope, state));
-        let genesis = context.ledger.genesis.clone();
-        scope.submit_job(context, JobLane::State, JobPriority::Deferred, move || {
-            update.upgrade().inspect(|update| update.apply_shards(&genesis.config, &shards));
-            StepJobOutput::Prepared
-        });
+        let (inputs, progress) = self.resume_update(context, scope, (*parent, state), shards);
+        let job = PartialUpdateJob { inputs, progress: progress.downgrade() };
+        scope.submit_job(context, JobLane::State, JobPriority::Deferred, job, |_| StepJobOutput::Prepared);
     }
 
     /// The shards of the update and the step's summed loss, once all were computed at `parent_digest`.
@@ -329,7 +353,7 @@ impl Reduction {
         }
         for (shard_index, shard) in self.shards.iter().enumerate() {
             if shard.owner != context.member_id {
-                if self.has_started && shard.get_sum(scope.get_parent_digest()).is_none() {
+                if self.has_started && !shard.is_verifying && shard.get_sum(scope.get_parent_digest()).is_none() {
                     requests.entry(shard.owner).or_default().1.push(shard_index);
                 }
             } else if (self.has_started || !is_contributor) && !shard.is_reducing {

@@ -4,16 +4,16 @@
 //! commitment that a quorum on both sides holds, and only that seed is folded.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
-use shapeshift_model::{Seed, StageState};
+use shapeshift_model::Seed;
+use shapeshift_model::compute::DeriveJob;
 
-use super::chain::{Chain, Derivation, Operation};
+use super::chain::{Chain, Derivation};
 use crate::context::Context;
 use crate::control::SeedName;
 use crate::event::Event;
@@ -176,7 +176,7 @@ impl SeedExchange {
         let fold_epoch = self.fold.as_ref().map(|fold| fold.position.epoch);
         self.seeds.retain(|(epoch, ..), _| Some(*epoch) == fold_epoch || *epoch >= ledger.next_epoch);
         if ledger.saved.is_some() && self.fold.is_none() {
-            self.initial_weights = None;
+            self.initial_weights.take().into_iter().for_each(|weights| context.free_buffers(weights));
         }
 
         let Some(fold) = self.fold.as_ref().filter(|_| !chain.is_deriving()) else { return };
@@ -197,16 +197,14 @@ impl SeedExchange {
         }
         let derivation = Derivation { position, attempt, seed_commitments, training_loss: None, expected_digest: None };
         if !is_initial {
-            return chain.apply_operation(context, derivation, move || Operation::Fold { seeds, is_frozen });
+            return chain.apply_fold(context, derivation, &seeds, is_frozen);
         }
         let weights = self.initial_weights.clone().unwrap_or(InitialWeights::Seed(seeds.remove(0)));
-        let (genesis, stage_index) = (ledger.genesis.clone(), context.stage_index);
-        chain.derive_version(context, derivation, move || match weights {
-            InitialWeights::Seed(seed) => {
-                Ok((Arc::new(StageState::initialize(&genesis.config.model, stage_index, &seed)), None))
-            }
-            InitialWeights::Imported(state) => Ok((state, None)),
-        });
+        let job = match weights {
+            InitialWeights::Seed(seed) => DeriveJob::Initialize(seed),
+            InitialWeights::Imported(bytes) => DeriveJob::Import(bytes),
+        };
+        chain.derive_version(context, derivation, job);
     }
 
     pub fn get_seed_names(&self) -> Vec<SeedName> {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_data::Dataset;
-use shapeshift_model::StageState;
+use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
 use super::ReplicaJobResult;
 use super::chain::{Chain, Derivation};
 use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
-use super::reduction::{Reduction, ReductionJobOutput};
+use super::reduction::{Reduction, ReductionJobOutput, VerifiedShard};
 use super::routes::Routes;
 use super::step_message::{StepBody, StepMessage, StepTag};
 use crate::context::Context;
@@ -30,7 +30,8 @@ pub(crate) enum StepJobOutput {
     Pipeline(PipelineJobOutput),
     /// With the plan revision.
     Reduction(u64, ReductionJobOutput),
-    /// The job has done work in advance, whose result later jobs find in shared memory.
+    Verified(VerifiedShard),
+    /// The job has done work in advance. If it has failed, a later job repeats the work or reports the error.
     Prepared,
 }
 
@@ -45,16 +46,16 @@ pub(super) struct StepScope {
     pub work_id: u64,
     pub tag: StepTag,
     /// The version that the step updates. Tensors that arrive before it wait, unless `stale_state` is set.
-    pub parent: Option<(Version, Arc<StageState>)>,
+    pub parent: Option<(Version, StateId)>,
     /// With overlapped steps: the parent's parent, in the same epoch, if the passes start before the parent exists.
-    stale_state: Option<Arc<StageState>>,
+    stale_state: Option<StateId>,
     pub dataset: Option<Arc<Dataset>>,
     pub routes: Routes,
 }
 
 impl StepScope {
     /// The weights on which the passes run.
-    pub fn get_pass_state(&self) -> Option<&Arc<StageState>> {
+    pub fn get_pass_state(&self) -> Option<&StateId> {
         self.stale_state.as_ref().or(self.parent.as_ref().map(|(_, state)| state))
     }
 
@@ -66,17 +67,22 @@ impl StepScope {
         context.send(recipient, Message::Step(StepMessage { tag: self.tag, ledger_index: context.ledger.index, body }));
     }
 
-    pub fn submit_job(
+    pub fn submit_job<J: Job>(
         &self,
         context: &mut Context,
         lane: JobLane,
         priority: JobPriority,
-        run: impl FnOnce() -> StepJobOutput + Send + 'static,
+        job: J,
+        build_output: impl FnOnce(Result<J::Output, JobError>) -> StepJobOutput + Send + 'static,
     ) {
         let work_id = self.work_id;
-        context.submit_job(lane, priority, move || {
-            JobOutput::Replica(ReplicaJobResult::Step(StepJobResult { work_id, output: run() }))
-        });
+        context.submit_job(lane, priority, job, move |result| build_output(result).address_to(work_id));
+    }
+}
+
+impl StepJobOutput {
+    pub(super) fn address_to(self, work_id: u64) -> JobOutput {
+        JobOutput::Replica(ReplicaJobResult::Step(StepJobResult { work_id, output: self }))
     }
 }
 
@@ -95,7 +101,7 @@ pub(super) struct StepWork {
 }
 
 impl StepWork {
-    pub fn new(work_id: u64, tag: StepTag, now: Instant) -> Self {
+    pub fn new(work_id: u64, tag: StepTag, context: &Context) -> Self {
         Self {
             scope: StepScope {
                 work_id,
@@ -105,11 +111,11 @@ impl StepWork {
                 dataset: None,
                 routes: Routes::default(),
             },
-            pipeline: Pipeline::new(),
+            pipeline: Pipeline::new(context),
             reduction: None,
             is_update_known: false,
             successor_waiters: BTreeSet::new(),
-            progress_time: now,
+            progress_time: context.now,
             last_shard_time: None,
             start_time: None,
         }
@@ -119,8 +125,8 @@ impl StepWork {
     pub fn follow_ledger(
         &mut self,
         context: &mut Context,
-        parent: Option<(Version, Arc<StageState>)>,
-        stale_state: Option<Arc<StageState>>,
+        parent: Option<(Version, StateId)>,
+        stale_state: Option<StateId>,
         dataset: Option<&Arc<Dataset>>,
     ) {
         let StepTag { position, attempt } = self.scope.tag;
@@ -160,7 +166,7 @@ impl StepWork {
                     );
                 }
             }
-            self.reduction = Some(reduction);
+            self.reduction.replace(reduction).into_iter().for_each(|obsolete| context.free_buffers(obsolete));
         }
         self.reduction.iter_mut().for_each(|reduction| reduction.reduce_ready_shards(context, &self.scope));
         self.contribute_finished_sum(context);
@@ -174,9 +180,10 @@ impl StepWork {
 
     /// Called once the chain has the step's version, from which peers can fetch the whole update. The first call returns
     /// the step's start time.
-    pub fn release_reduction(&mut self) -> Option<Instant> {
+    pub fn release_reduction(&mut self, context: &mut Context) -> Option<Instant> {
         self.mark_update_known();
-        self.reduction.take().and(self.start_time)
+        context.free_buffers(self.reduction.take()?);
+        self.start_time
     }
 
     pub fn handle_message(&mut self, context: &mut Context, message: CheckedMessage) {
@@ -196,9 +203,8 @@ impl StepWork {
             }
             (StepBody::Shard(part), Some(reduction)) => {
                 (self.progress_time, self.last_shard_time) = (context.now, Some(context.now));
-                reduction.receive_sum(context, sender, part);
-                if !self.is_update_known {
-                    reduction.update_finished_matrices(context, scope);
+                if let Some(shard) = reduction.receive_sum(context, scope, sender, part) {
+                    self.accept_shard(context, shard);
                 }
             }
             (StepBody::ReductionRequest { revision, contribution_indices, shard_indices }, reduction) => {
@@ -211,6 +217,15 @@ impl StepWork {
         }
     }
 
+    fn accept_shard(&mut self, context: &mut Context, shard: VerifiedShard) {
+        let Some(reduction) = &mut self.reduction else { return };
+        self.last_shard_time = Some(context.now);
+        reduction.accept_sum(context, shard);
+        if !self.is_update_known {
+            reduction.update_finished_matrices(context, &self.scope);
+        }
+    }
+
     pub fn handle_job_output(&mut self, context: &mut Context, output: StepJobOutput) {
         self.progress_time = context.now;
         match output {
@@ -219,7 +234,11 @@ impl StepWork {
                 self.contribute_finished_sum(context);
             }
             StepJobOutput::Prepared => {}
+            StepJobOutput::Verified(shard) => self.accept_shard(context, shard),
             StepJobOutput::Reduction(revision, output) => {
+                if let ReductionJobOutput::Encoded { sum, result: Err(error), .. } = &output {
+                    self.pipeline.discard_lost_sum(context, sum, error);
+                }
                 if let Some(reduction) = self.reduction.as_mut().filter(|reduction| reduction.revision == revision) {
                     reduction.handle_job_output(context, &self.scope, output);
                 }
@@ -245,7 +264,7 @@ impl StepWork {
             return;
         }
         let Some((shards, loss)) = reduction.get_update(parent.version.digest) else { return };
-        let update = reduction.resume_update(context, &self.scope, &parent.state);
+        let (inputs, progress) = reduction.resume_update(context, &self.scope, (parent.version, &parent.state), shards);
         self.mark_update_known();
         context.emit_event(Event::StepPhase { position, phase: StepPhase::Gathered });
         let config = context.ledger.get_config();
@@ -253,8 +272,7 @@ impl StepWork {
         let training_loss = is_last_stage.then(|| (loss / config.training.batch_tokens as f64) as f32);
         let derivation =
             Derivation { position, attempt, seed_commitments: Vec::new(), training_loss, expected_digest: None };
-        let genesis = context.ledger.genesis.clone();
-        chain.derive_version(context, derivation, move || update.finish(&genesis.config, &shards));
+        chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress });
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
@@ -268,6 +286,7 @@ impl StepWork {
         }
         self.progress_time = context.now;
         self.pipeline.request_missing_tensors(context, &self.scope);
+        self.contribute_finished_sum(context);
         if let Some(reduction) = self.reduction.as_ref().filter(|_| !self.is_update_known) {
             reduction.request_missing_parts(context, &self.scope);
         }

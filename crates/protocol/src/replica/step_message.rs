@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+pub use shapeshift_model::compute::TensorKind;
 
 use crate::version::{Digest, Position};
 
@@ -19,14 +20,6 @@ pub struct StepMessage {
     /// The sender's ledger index. A receiver that is behind it defers a mismatch instead of rejecting it.
     pub ledger_index: u64,
     pub body: StepBody,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum TensorKind {
-    Activation,
-    Gradient,
-    /// Token IDs, from stage 0 straight to the last stage.
-    Targets,
 }
 
 /// A part of a stage's gradient.
@@ -65,29 +58,6 @@ pub enum StepBody {
         contribution_indices: Vec<usize>,
         shard_indices: Vec<usize>,
     },
-}
-
-impl TensorKind {
-    pub(super) const ALL: [Self; 3] = [Self::Activation, Self::Gradient, Self::Targets];
-
-    /// The stage from which `stage_index` receives this kind.
-    pub(super) fn get_source_stage(self, stage_index: usize, stage_count: usize) -> Option<usize> {
-        let is_last = stage_index + 1 == stage_count;
-        match self {
-            Self::Activation => stage_index.checked_sub(1),
-            Self::Gradient => (!is_last).then_some(stage_index + 1),
-            Self::Targets => is_last.then_some(0),
-        }
-    }
-
-    /// The stage to which `stage_index` sends this kind.
-    pub(super) fn get_destination_stage(self, stage_index: usize, stage_count: usize) -> Option<usize> {
-        match self {
-            Self::Activation => Self::Gradient.get_source_stage(stage_index, stage_count),
-            Self::Gradient => Self::Activation.get_source_stage(stage_index, stage_count),
-            Self::Targets => (stage_index == 0).then_some(stage_count - 1),
-        }
-    }
 }
 
 impl StepMessage {

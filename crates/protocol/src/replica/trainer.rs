@@ -51,7 +51,7 @@ impl Trainer {
         let ledger = context.ledger;
         let saved_step = ledger.get_saved_step();
         let max_step = saved_step + ledger.get_config().training.max_unsaved_steps;
-        self.steps.retain(|step, work| {
+        let is_open = |step: &u64, work: &StepWork| {
             let StepTag { position, attempt } = work.scope.tag;
             if *step <= saved_step {
                 // Only a replica that is just behind still completes the step from the broadcast.
@@ -59,7 +59,8 @@ impl Trainer {
             }
             let has_parent = work.scope.parent.as_ref().is_none_or(|(parent, _)| chain.find(*parent).is_some());
             has_parent && attempt == ledger.attempt && ledger.get_step_epoch(*step) == Some(position.epoch)
-        });
+        };
+        self.steps.extract_if(.., |step, work| !is_open(step, work)).for_each(|closed| context.free_buffers(closed));
         if chain.is_anchored(context) {
             for held in chain.iter() {
                 // A fold ends the sequence, so no step runs on the weights of another epoch.
@@ -69,7 +70,7 @@ impl Trainer {
                 };
                 let step_count = 1 + usize::from(ledger.get_config().training.overlap_steps);
                 for position in successors(Some(held.version.position), get_next).skip(1).take(step_count) {
-                    self.open_step(StepTag { position, attempt: ledger.attempt }, context.now);
+                    self.open_step(StepTag { position, attempt: ledger.attempt }, context);
                 }
             }
         }
@@ -78,10 +79,10 @@ impl Trainer {
         }
     }
 
-    fn open_step(&mut self, tag: StepTag, now: Instant) -> &mut StepWork {
+    fn open_step(&mut self, tag: StepTag, context: &Context) -> &mut StepWork {
         self.steps.entry(tag.position.step).or_insert_with(|| {
             self.next_work_id += 1;
-            StepWork::new(self.next_work_id, tag, now)
+            StepWork::new(self.next_work_id, tag, context)
         })
     }
 
@@ -103,7 +104,7 @@ impl Trainer {
         let parent = find_held(get_parent_position(position)).filter(|_| chain.is_anchored(context));
         let parent = parent.map(|held| (held.version, held.state.clone()));
         if let Some((version, _)) = parent.as_ref().filter(|_| find_held(position).is_some()) {
-            self.step_latency = work.release_reduction().map(|time| context.now - time).or(self.step_latency);
+            self.step_latency = work.release_reduction(context).map(|time| context.now - time).or(self.step_latency);
             let waiters = std::mem::take(&mut work.successor_waiters).into_iter();
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
@@ -140,7 +141,7 @@ impl Trainer {
         match check_message(context, sender, message, open_tag) {
             Verdict::Accept(message) => {
                 if open_tag.is_none() {
-                    self.open_step(message.get_tag(), context.now);
+                    self.open_step(message.get_tag(), context);
                     self.advance_step(context, chain, step);
                 }
                 if let Some(work) = self.steps.get_mut(&step).filter(|work| work.scope.tag == message.get_tag()) {
@@ -160,7 +161,13 @@ impl Trainer {
         }
     }
 
-    pub fn handle_job_result(&mut self, context: &mut Context, result: StepJobResult, duration: Duration) {
+    pub fn handle_job_result(
+        &mut self,
+        context: &mut Context,
+        chain: &mut Chain,
+        result: StepJobResult,
+        duration: Duration,
+    ) {
         if let StepJobOutput::Pipeline(output) = &result.output {
             let (kind, microbatch_count) = match output {
                 PipelineJobOutput::Forward(..) => (PassKind::Forward, 1),
@@ -172,7 +179,11 @@ impl Trainer {
             }
         }
         if let Some(work) = self.steps.values_mut().find(|work| work.scope.work_id == result.work_id) {
+            let has_new_shard = matches!(result.output, StepJobOutput::Verified(_));
             work.handle_job_output(context, result.output);
+            if has_new_shard {
+                work.apply_finished_update(context, chain);
+            }
         }
     }
 

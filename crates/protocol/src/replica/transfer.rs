@@ -73,7 +73,7 @@ pub enum OperationOffer {
 
 pub(crate) struct PinnedSnapshot {
     version: Version,
-    blob: Blob,
+    blob: Option<Blob>,
 }
 
 /// Keeps the history after `position` for one learner, and the snapshot that it is downloading.
@@ -161,17 +161,22 @@ impl TransferSource {
             (Some(Some(blob)), _) => offer_blob(context, recipient, version, blob),
             (None, Some(held)) => {
                 self.snapshots.insert(version, None);
-                let state = held.state.clone();
-                context.submit_job(JobLane::Transfer, JobPriority::Deferred, move || {
-                    let blob = Blob::new(state.to_safetensors(version.position.step, version.position.epoch).into());
-                    JobOutput::Replica(ReplicaJobResult::Pinned(PinnedSnapshot { version, blob }))
-                });
+                context.submit_job(
+                    JobLane::Transfer,
+                    JobPriority::Deferred,
+                    held.create_snapshot_job(),
+                    move |result| {
+                        let blob = result.ok().map(Blob::new);
+                        JobOutput::Replica(ReplicaJobResult::Pinned(PinnedSnapshot { version, blob }))
+                    },
+                );
             }
             _ => {}
         }
     }
 
     pub fn finish_pin(&mut self, context: &mut Context, PinnedSnapshot { version, blob }: PinnedSnapshot) {
+        let Some(blob) = blob else { return drop(self.snapshots.remove(&version)) };
         let Some(slot) = self.snapshots.get_mut(&version) else { return };
         for (learner, _) in self.pins.iter().filter(|(_, pin)| pin.snapshot == Some(version)) {
             offer_blob(context, *learner, version, &blob);

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+pub use shapeshift_model::compute::OutputKind;
 
-use super::{SampledToken, Sampling, Scores, ServingError};
+use super::{SampledToken, Scores, ServingError};
 use crate::ledger::MemberId;
 use crate::version::Position;
 
@@ -93,17 +94,6 @@ impl Chunk {
     pub(super) fn get_row_count(&self) -> usize {
         self.token_count as usize + self.draft_parents.len()
     }
-}
-
-/// What the last stage derives from a chunk's logits.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum OutputKind {
-    /// Nothing: the prompt continues in the next chunk.
-    Empty,
-    /// A sample after each node of the draft tree.
-    Samples(Sampling),
-    /// Each row's target with its log-probability.
-    Scores,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,18 +17,17 @@ mod pacing;
 mod probe;
 mod request;
 mod router;
-mod sampler;
 mod stream;
 mod task;
 #[cfg(test)]
 mod tests;
 mod worker;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shapeshift_model::StageState;
+use shapeshift_model::compute::StateId;
+use shapeshift_model::sampler;
 
 pub use self::api::{GenerationRequest, Payer, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 pub(crate) use self::compute::BatchOutput;
@@ -127,17 +126,13 @@ impl Serving {
     }
 
     /// Must run before the replica sees the change, while `find_state` still returns the previous saved version.
-    pub fn handle_ledger_change(
-        &mut self,
-        context: &mut Context,
-        find_state: impl Fn(Version) -> Option<Arc<StageState>>,
-    ) {
+    pub fn handle_ledger_change(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
         self.worker.update_states(context, find_state);
         self.gateway.handle_ledger_change(context);
         self.advance_gateway(context);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<Arc<StageState>>) {
+    pub fn handle_tick(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
         self.worker.update_states(context, find_state);
         self.worker.handle_tick(context);
         self.probes.send_requests(context);

@@ -1,20 +1,18 @@
 //! One stage's part of inference: admits chunks, keeps the key-value caches, and batches whatever is waiting.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_model::{KeyValueCache, StageState};
+use shapeshift_model::compute::{CacheId, InferenceOutput, StateId};
 
-use super::compute::{BatchItem, BatchOutput, ItemOutput, compute_batch};
+use super::compute::{BatchItem, BatchOutput, submit_batch};
 use super::config::{get_cache_bytes, get_message_row_count, get_row_bytes};
 use super::message::{Batch, Chunk, ChunkResult, Failure, OutputKind, ServingMessage, StreamId};
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
 use crate::context::Context;
-use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
-use crate::version::{Position, Version};
+use crate::version::{Digest, Position, Version};
 
 /// The bound on activations that wait for their turn, and separately on those that wait for the ledger.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -32,7 +30,7 @@ const STREAM_OVERHEAD_BYTES: usize = 1 << 10;
 pub(super) struct Worker {
     pub router: Router,
     /// The pinned versions that this node holds, and the saved one.
-    states: BTreeMap<Position, Arc<StageState>>,
+    states: BTreeMap<Position, (Digest, StateId)>,
     streams: BTreeMap<StreamId, StreamState>,
     cache_bytes: usize,
     queue: VecDeque<BatchItem>,
@@ -51,8 +49,7 @@ struct StreamState {
     ledger_index: u64,
     /// Where the most recent chunk came from.
     sender: MemberId,
-    /// Absent before the first chunk and while a job uses it.
-    cache: Option<KeyValueCache>,
+    cache: CacheId,
     cache_bytes: usize,
     capacity: u32,
     next_index: u32,
@@ -67,12 +64,12 @@ struct StreamState {
 
 impl Worker {
     /// Keeps exactly the pinned versions and the saved one. `find_state` returns what the replica holds.
-    pub fn update_states(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<Arc<StageState>>) {
+    pub fn update_states(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
         let pinned_versions = context.ledger.serving.get_pinned_versions(context.stage_index);
         let versions = pinned_versions.chain(context.ledger.get_saved_version(context.stage_index));
         let find_held = |version: Version| {
-            let held = self.states.get(&version.position).filter(|state| state.get_digest() == version.digest.0);
-            Some((version.position, held.cloned().or_else(|| find_state(version))?))
+            let held = self.states.get(&version.position).filter(|(digest, _)| *digest == version.digest);
+            Some((version.position, held.cloned().or_else(|| Some((version.digest, find_state(version)?)))?))
         };
         self.states = versions.filter_map(find_held).collect();
         self.router.open_connections(context);
@@ -236,7 +233,7 @@ impl Worker {
             start_index,
             retained_rows,
             arrival_time,
-            cache: None,
+            cache: stream.cache.clone(),
             targets: Vec::new(),
         });
         Ok(())
@@ -253,7 +250,7 @@ impl Worker {
             position,
             ledger_index: chunk.ledger_index,
             sender: context.member_id,
-            cache: None,
+            cache: CacheId::default(),
             cache_bytes,
             capacity: chunk.capacity,
             next_index: 0,
@@ -277,7 +274,7 @@ impl Worker {
         }
         let row_limit = get_message_row_count(&context.ledger.get_config().model);
         let (mut items, mut row_count, mut visited_streams) = (Vec::new(), 0, BTreeSet::new());
-        let mut version: Option<(Position, Arc<StageState>)> = None;
+        let mut version: Option<(Position, StateId)> = None;
         let mut index = 0;
         while let Some(queued) = self.queue.get(index) {
             if !items.is_empty() && row_count + queued.chunk.get_row_count() > row_limit {
@@ -285,7 +282,7 @@ impl Worker {
             }
             index += 1;
             let Some(stream) = self.streams.get_mut(&queued.chunk.stream) else { continue };
-            let Some(state) = self.states.get(&stream.position) else { continue };
+            let Some((_, state)) = self.states.get(&stream.position) else { continue };
             if !visited_streams.insert(queued.chunk.stream)
                 || (needs_targets(context, &queued.chunk) && stream.targets.is_none())
                 || version.get_or_insert_with(|| (stream.position, state.clone())).0 != stream.position
@@ -297,13 +294,12 @@ impl Worker {
             row_count += item.chunk.get_row_count();
             self.queued_bytes -= item.chunk.payload.len();
             let targets = stream.targets.iter().flatten().skip(item.start_index).take(item.chunk.get_row_count());
-            (item.targets, item.cache) = (targets.copied().collect(), stream.cache.take());
+            item.targets = targets.copied().collect();
             items.push(item);
         }
         if let Some((position, state)) = version {
             self.is_computing = true;
-            let task = move || JobOutput::Serving(compute_batch(state.get_weights(), position, items));
-            context.submit_job(JobLane::Pipeline, JobPriority::Interactive, task);
+            submit_batch(context, position, state, items);
         }
     }
 
@@ -313,20 +309,23 @@ impl Worker {
         let mut chunks = Vec::new();
         let mut results_by_gateway: BTreeMap<MemberId, Vec<ChunkResult>> = BTreeMap::new();
         for (BatchItem { chunk, cache, arrival_time, .. }, item_output) in output.items {
-            // A stream that was closed and reopened during the job has its first chunk queued again.
-            let is_reopened =
-                || self.queue.iter().any(|queued| queued.chunk.stream == chunk.stream && queued.chunk.index == 0);
-            let Some(stream) = self.streams.get_mut(&chunk.stream).filter(|_| !is_reopened()) else { continue };
-            stream.cache = cache;
+            // A stream that was closed and reopened during the job has another cache.
+            if self.streams.get(&chunk.stream).is_none_or(|stream| stream.cache != cache) {
+                continue;
+            }
             self.service_duration = (self.service_duration * 7 + (context.now - arrival_time)) / 8;
             match item_output {
-                ItemOutput::Activations(payload) => chunks.push(Chunk { payload, ..chunk }),
-                ItemOutput::Tokens(tokens) => {
+                InferenceOutput::Activations(payload) => chunks.push(Chunk { payload, ..chunk }),
+                InferenceOutput::Tokens(tokens) => {
                     let Chunk { stream, index, route, .. } = chunk;
                     let result = ChunkResult { stream_number: stream.number, index, route, tokens };
                     results_by_gateway.entry(stream.gateway).or_default().push(result);
                 }
-                ItemOutput::Invalid => {
+                InferenceOutput::MissingCache => {
+                    report_failure(context, chunk.stream, Failure::MissingCache { stage_index: context.stage_index });
+                    self.close_streams(context, &[chunk.stream]);
+                }
+                InferenceOutput::Invalid => {
                     report_failure(context, chunk.stream, Failure::InvalidData { stage_index: context.stage_index });
                     self.close_streams(context, &[chunk.stream]);
                 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::Rng;
+use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_data::Dataset;
 
 use super::run::{TestRun, VOCABULARY_SIZE};
@@ -29,6 +30,7 @@ pub struct TestNode {
     pub invitation: Option<InvitationToken>,
     pub disk: StoredContents,
     pub process: Option<Node>,
+    pub backend: CpuBackend,
     pub stage_index: Option<usize>,
     pub exit_reason: Option<ExitReason>,
     pub rejections: Vec<String>,
@@ -120,6 +122,7 @@ impl TestCluster {
             invitation,
             disk: StoredContents::default(),
             process: None,
+            backend: CpuBackend::default(),
             stage_index: None,
             exit_reason: None,
             rejections: Vec::new(),
@@ -174,7 +177,9 @@ impl TestCluster {
                     self.nodes[index].sent_byte_count += postcard::experimental::serialized_size(&message).unwrap();
                     self.in_flight.extend(self.indices.get(&peer).map(|recipient| (index, *recipient, message)));
                 }
-                Output::RunJob(job) => self.handle_input(index, Input::JobFinished(job.run())),
+                Output::RunJob(job) => {
+                    self.handle_input(index, Input::JobFinished(job.run(&self.nodes[index].backend)))
+                }
                 Output::Store { request_id, request } => {
                     self.execute_storage_request(index, request);
                     self.handle_input(index, Input::StorageFinished { request_id, result: Ok(()) });

@@ -9,6 +9,7 @@ mod joining;
 mod ledger_driver;
 mod lying;
 mod relaying;
+mod resources;
 mod run;
 mod striping;
 mod surge;

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use shapeshift_backend_cpu::CpuBackend;
+use shapeshift_model::compute::{Backend, DeriveJob, StateId};
 use shapeshift_model::{ModelConfig, Seed, StageInput, StageState};
 
 use crate::admission::AdmissionState;
@@ -35,6 +37,9 @@ pub struct Cluster {
     pub stopped_nodes: BTreeSet<usize>,
     pub is_consensus_down: bool,
     versions: BTreeMap<Position, Vec<Arc<StageState>>>,
+    backend: CpuBackend,
+    /// The digest and the handle of each stage of the saved version.
+    saved_states: Vec<(Digest, StateId)>,
     now: Instant,
     next_request_id: u64,
 }
@@ -100,6 +105,8 @@ impl Cluster {
             stopped_nodes: BTreeSet::new(),
             is_consensus_down: false,
             versions: BTreeMap::new(),
+            backend: CpuBackend::default(),
+            saved_states: Vec::new(),
             now,
             next_request_id: 0,
         };
@@ -109,9 +116,15 @@ impl Cluster {
 
     /// Saves a version whose weights are unrelated to those of every other version.
     pub fn save_version(&mut self) -> Position {
-        let (step, model) = (self.versions.len() as u64, &self.ledger.get_config().model);
-        let initialize = |index| Arc::new(StageState::initialize(model, index, &Seed::derive_stage_seed(step, index)));
-        let states: Vec<_> = (0..STAGE_COUNT).map(initialize).collect();
+        let (step, config) = (self.versions.len() as u64, self.ledger.get_config());
+        let initialize = |index| {
+            let job = DeriveJob::Initialize(Seed::derive_stage_seed(step, index));
+            let derived = self.backend.derive_state(config.get_stage_config(index), job).unwrap();
+            (Digest(derived.digest), derived.state)
+        };
+        self.saved_states = (0..STAGE_COUNT).map(initialize).collect();
+        let states: Vec<_> =
+            self.saved_states.iter().map(|(_, state)| self.backend.get_host_state(state).unwrap()).collect();
         let stages =
             states.iter().map(|state| SavedStage { digest: Digest(state.get_digest()), holders: BTreeSet::new() });
         let position = Position { step, epoch: step };
@@ -205,9 +218,9 @@ impl Cluster {
     }
 
     /// Like a replica, returns only the saved version.
-    fn create_state_finder(&self, node_index: usize) -> impl Fn(Version) -> Option<Arc<StageState>> + use<> {
-        let state = self.versions.last_key_value().unwrap().1[node_index / REPLICA_COUNT].clone();
-        move |version| (version.digest.0 == state.get_digest()).then(|| state.clone())
+    fn create_state_finder(&self, node_index: usize) -> impl Fn(Version) -> Option<StateId> + use<> {
+        let (digest, state) = self.saved_states[node_index / REPLICA_COUNT].clone();
+        move |version| (version.digest == digest).then(|| state.clone())
     }
 
     fn list_running_nodes(&self) -> Vec<usize> {
@@ -255,7 +268,7 @@ impl Cluster {
                     self.nodes[recipient.0 as usize].inbox.push_back((MemberId(node_index as u32), message));
                 }
                 Output::RunJob(job) => {
-                    let JobOutput::Serving(output) = job.run().output else {
+                    let JobOutput::Serving(output) = job.run(&self.backend).output else {
                         unreachable!("only serving submits jobs")
                     };
                     self.call_node(node_index, |serving, context| serving.handle_job_result(context, output));

@@ -43,7 +43,7 @@ impl Sampling {
     }
 
     /// Returns the amount that sampling adds to the logit of `token` at `position`.
-    pub(super) fn get_logit_noise(&self, position: usize, token: u32) -> f32 {
+    pub fn get_logit_noise(&self, position: usize, token: u32) -> f32 {
         if self.temperature == 0.0 {
             return 0.0;
         }
@@ -94,7 +94,7 @@ pub fn compute_log_probability(logits: &[f32], index: usize) -> f32 {
 }
 
 /// The SplitMix64 step: a bijection in which every output bit depends on every input bit.
-pub(crate) fn mix_bits(value: u64) -> u64 {
+pub fn mix_bits(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -1,0 +1,57 @@
+//! Entropy coding of bytes on the wire.
+
+use bytes::Bytes;
+use zstd::zstd_safe::CParameter;
+
+/// Shorter matches in noise cost more than the literals that they replace.
+const MIN_MATCH_LENGTH: u32 = 7;
+
+/// Returns `bytes` as one Zstandard frame.
+pub fn compress_frame(bytes: &[u8]) -> Bytes {
+    let frame = zstd::bulk::Compressor::new(1).and_then(|mut compressor| {
+        compressor.set_parameter(CParameter::MinMatch(MIN_MATCH_LENGTH))?;
+        compressor.compress(bytes)
+    });
+    frame.expect("the parameters are valid").into()
+}
+
+/// Returns a Zstandard frame if that is shorter than the quantized gradient `bytes`, and otherwise `bytes`.
+pub(super) fn compress_part(bytes: Vec<u8>) -> Bytes {
+    Some(compress_frame(&bytes)).filter(|frame| frame.len() < bytes.len()).unwrap_or_else(|| bytes.into())
+}
+
+/// Inverts [`compress_part`], and also accepts an uncompressed part. The result must have `byte_count` bytes.
+pub(super) fn decompress_part(bytes: Bytes, byte_count: usize) -> Result<Bytes, String> {
+    let received_count = bytes.len();
+    let is_compressed = received_count < byte_count;
+    let part =
+        if is_compressed { zstd::bulk::decompress(&bytes, byte_count).ok().map(Bytes::from) } else { Some(bytes) };
+    part.filter(|part| part.len() == byte_count)
+        .ok_or_else(|| format!("a gradient part of {received_count} bytes does not decode to {byte_count} bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn restore_any_part(codes: Vec<u8>, zero_count in 0..200usize) {
+            let part = [codes, vec![0; zero_count]].concat();
+            let compressed = compress_part(part.clone());
+            prop_assert!(compressed.len() <= part.len());
+            prop_assert_eq!(decompress_part(compressed, part.len()), Ok(part.into()));
+        }
+    }
+
+    #[test]
+    fn refuse_a_part_of_another_length() {
+        let frame = compress_part(vec![0; 1000]);
+        for byte_count in [1, 999, 1001] {
+            assert_eq!(decompress_part(frame.clone(), byte_count).ok(), None);
+        }
+        assert_eq!(decompress_part(frame.slice(1..), 1000).ok(), None);
+    }
+}

@@ -1,0 +1,104 @@
+//! The arithmetic that a CPU or a GPU supplies to an [`super::Executor`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{JobError, StageConfig, WarmUpJob};
+use crate::{Buffer, GradientCodec, InferenceRequest, Seed, StageInput, StageState};
+
+/// The associated types may live in device memory. Only boundary tensors, logits and encoded gradients are returned.
+///
+/// Any method may return [`JobError::DeviceFailed`] or [`JobError::DeviceLost`], after which its mutable arguments are
+/// discarded. The executor then computes an update or a fold on the host, so a device that cannot reproduce the host's
+/// bits fails those calls.
+pub trait Device: Send + Sync {
+    /// A [`StageState`] in host memory, with any copies on the device. It must restore them after a device loss.
+    type State: Clone + Send + Sync + 'static;
+    type Update: Send + 'static;
+    type Tape: Send + 'static;
+    type WeightTape: Send + 'static;
+    type GradientSum: Send + 'static;
+    type Cache: Send + 'static;
+
+    /// Wraps `state`. Copies to the device wait until a method that can fail needs them.
+    fn create_state(&self, state: StageState) -> Self::State;
+
+    fn get_host_state(state: &Self::State) -> &Arc<StageState>;
+
+    /// See [`StageState::fold`].
+    fn fold_state(
+        &self,
+        parent: &Self::State,
+        incoming: &Seed,
+        outgoing: Option<&Seed>,
+        keep_master_copy: bool,
+    ) -> Result<Self::State, JobError>;
+
+    /// See [`crate::PartialUpdate::new`].
+    fn start_update(
+        &self,
+        config: StageConfig,
+        parent: &Self::State,
+        learning_rate_scale: f32,
+    ) -> Result<Self::Update, JobError>;
+
+    /// See [`crate::PartialUpdate::apply_prefix`].
+    fn apply_prefix(&self, update: &mut Self::Update, encoded_prefix: &[u8]) -> Result<(), JobError>;
+
+    /// See [`crate::PartialUpdate::finish`].
+    fn finish_update(&self, update: Self::Update, encoded_gradient: &[u8]) -> Result<Self::State, JobError>;
+
+    /// Pays the one-time costs of the passes.
+    fn warm_up_passes(&self, state: &Self::State, job: &WarmUpJob) -> Result<(), JobError>;
+
+    /// Converts the weights to the form that the passes read.
+    fn prepare_weights(&self, state: &Self::State) -> Result<(), JobError>;
+
+    /// See [`crate::StageWeights::forward`].
+    fn run_forward(&self, state: &Self::State, input: StageInput) -> Result<(Buffer, Self::Tape), JobError>;
+
+    fn get_tape_byte_count(tape: &Self::Tape) -> usize;
+
+    /// See [`crate::StageWeights::backward`].
+    fn run_backward(
+        &self,
+        state: &Self::State,
+        tape: Self::Tape,
+        output_gradient: &[f32],
+    ) -> Result<(Buffer, Self::WeightTape), JobError>;
+
+    /// See [`crate::StageWeights::compute_loss`].
+    fn compute_loss(
+        &self,
+        state: &Self::State,
+        input: StageInput,
+        targets: &[u32],
+        token_weight: f32,
+    ) -> Result<(f64, Buffer, Self::WeightTape), JobError>;
+
+    /// See [`crate::GradientAccumulator::new`].
+    fn create_sum(&self, state: &Self::State, max_deferred_byte_count: usize) -> Result<Self::GradientSum, JobError>;
+
+    fn add_microbatch(&self, sum: &mut Self::GradientSum, tape: Self::WeightTape) -> Result<(), JobError>;
+
+    /// Completes `blocks` of `sum`, and encodes them as [`GradientCodec::encode`] does.
+    fn encode_blocks(
+        &self,
+        sum: &mut Self::GradientSum,
+        codec: &GradientCodec,
+        blocks: Range<usize>,
+    ) -> Result<Vec<u8>, JobError>;
+
+    /// Returns a cache without positions.
+    fn create_cache(&self, state: &Self::State) -> Self::Cache;
+
+    /// See [`crate::KeyValueCache::retain_path`]. Returns the number of positions that remain.
+    fn retain_path(&self, cache: &mut Self::Cache, rows: &[u32]) -> Result<usize, JobError>;
+
+    /// See [`crate::StageWeights::infer`].
+    fn run_inference(
+        &self,
+        state: &Self::State,
+        requests: &mut [InferenceRequest<Self::Cache>],
+    ) -> Result<Vec<Vec<f32>>, JobError>;
+}

@@ -1,0 +1,112 @@
+//! Runs a batch of inference items through one stage.
+
+use super::Executor;
+use crate::compute::{Device, InferenceItem, InferenceJob, InferenceOutput, JobError, OutputKind, StageConfig};
+use crate::sampler::{SampledToken, compute_log_probability};
+use crate::{InferenceRequest, ModelError, StageInput, decode_rows, encode_rows};
+
+/// Activations cross links unquantized, so that an answer does not depend on the route or the epoch's basis.
+const ACTIVATION_BITS: u8 = 32;
+
+/// An item in the form that the device takes.
+struct DecodedItem<Cache> {
+    cache: Cache,
+    tokens: Vec<u32>,
+    activations: Vec<f32>,
+    parents: Vec<Option<u32>>,
+}
+
+impl<Cache> DecodedItem<Cache> {
+    fn create_request(&mut self, item: &InferenceItem) -> InferenceRequest<'_, Cache> {
+        let Self { cache, tokens, activations, parents } = self;
+        InferenceRequest {
+            cache,
+            input: if tokens.is_empty() { StageInput::Activations(activations) } else { StageInput::Tokens(tokens) },
+            parents: (!item.draft_parents.is_empty()).then_some(parents),
+            first_output_row: match item.output {
+                OutputKind::Empty => parents.len(),
+                OutputKind::Samples(_) => item.token_count as usize - 1,
+                OutputKind::Scores => 0,
+            },
+        }
+    }
+}
+
+impl<D: Device> Executor<D> {
+    pub(super) fn execute_inference(
+        &self,
+        config: StageConfig,
+        job: &InferenceJob,
+    ) -> Result<Vec<InferenceOutput>, JobError> {
+        let state = self.get_state(&job.state)?;
+        let mut items: Vec<_> = job.items.iter().map(|item| (item, self.decode_item(config, &state, item))).collect();
+        let requests = items.iter_mut().filter_map(|(item, decoded)| Some(decoded.as_mut().ok()?.create_request(item)));
+        let mut requests: Vec<_> = requests.collect();
+        let results =
+            if requests.is_empty() { Ok(Vec::new()) } else { self.device.run_inference(&state, &mut requests) };
+        let mut results = match results {
+            Err(JobError::Model(_)) => Vec::new().into_iter(),
+            results => results?.into_iter(),
+        };
+        let outputs = items.into_iter().map(|(item, decoded)| match decoded {
+            Ok(decoded) => {
+                self.resources.put_transient(&item.cache, decoded.cache);
+                let output = results.next().and_then(|values| convert_output(config, item, &values));
+                output.unwrap_or(InferenceOutput::Invalid)
+            }
+            Err(JobError::Model(_)) => InferenceOutput::Invalid,
+            Err(_) => InferenceOutput::MissingCache,
+        });
+        Ok(outputs.collect())
+    }
+
+    /// Drops the rejected drafts from the cache and decodes the payload.
+    fn decode_item(
+        &self,
+        config: StageConfig,
+        state: &D::State,
+        item: &InferenceItem,
+    ) -> Result<DecodedItem<D::Cache>, JobError> {
+        let mut cache = self.resources.take_optional(&item.cache)?.unwrap_or_else(|| self.device.create_cache(state));
+        let position_count = self.device.retain_path(&mut cache, &item.retained_rows)?;
+        ModelError::check_length("key-value cache", position_count, item.start_index)?;
+        let draft_parents = item.draft_parents.iter().map(|parent| Some(item.token_count - 1 + u32::from(*parent)));
+        let parents: Vec<_> = (0..item.token_count).map(|row| row.checked_sub(1)).chain(draft_parents).collect();
+        let (mut tokens, mut activations) = (Vec::new(), Vec::new());
+        if config.stage_index == 0 {
+            tokens.extend(item.payload.as_chunks().0.iter().copied().map(u32::from_le_bytes));
+        } else {
+            activations =
+                decode_rows(&item.payload, parents.len(), config.model.get_boundary_width(), ACTIVATION_BITS)?;
+        }
+        Ok(DecodedItem { cache, tokens, activations, parents })
+    }
+}
+
+/// Encodes activations for the next stage, or reduces the last stage's logits to one token a row.
+fn convert_output(config: StageConfig, item: &InferenceItem, values: &[f32]) -> Option<InferenceOutput> {
+    let model = config.model;
+    if !values.iter().fold(true, |is_finite, value| is_finite & value.is_finite()) {
+        return None;
+    }
+    if config.stage_index + 1 < model.stage_count {
+        let activations = encode_rows(values, model.get_boundary_width(), ACTIVATION_BITS);
+        return Some(InferenceOutput::Activations(activations.into()));
+    }
+    let rows = values.chunks_exact(model.vocabulary_size);
+    Some(InferenceOutput::Tokens(match item.output {
+        OutputKind::Empty => Vec::new(),
+        OutputKind::Samples(sampling) => {
+            let mut next_indices = vec![item.start_index + item.token_count as usize];
+            item.draft_parents.iter().for_each(|parent| next_indices.push(next_indices[usize::from(*parent)] + 1));
+            rows.zip(next_indices).map(|(logits, next_index)| sampling.sample_token(logits, next_index)).collect()
+        }
+        OutputKind::Scores => {
+            let score_target = |(row_index, logits): (usize, &[f32])| {
+                let token = *item.targets.get(row_index).filter(|token| (**token as usize) < logits.len())?;
+                Some(SampledToken { token, log_probability: compute_log_probability(logits, token as usize) })
+            };
+            rows.enumerate().map(score_target).collect::<Option<_>>()?
+        }
+    }))
+}

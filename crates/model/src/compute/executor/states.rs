@@ -1,0 +1,87 @@
+//! Creates states. An update is applied while its shards arrive (`journal/pipelined-update.md`).
+
+use bytes::Bytes;
+
+use super::Executor;
+use crate::compute::{DeriveJob, DerivedState, Device, JobError, PartialUpdateJob, StageConfig, UpdateInputs};
+use crate::{ModelError, StageState};
+
+struct UpdateProgress<Update> {
+    update: Option<Update>,
+    gradient: Vec<u8>,
+    shard_count: usize,
+}
+
+/// Returns `progress` with those of the leading `shards` that it lacks.
+fn append_shards<Update>(progress: Option<UpdateProgress<Update>>, shards: &[Bytes]) -> UpdateProgress<Update> {
+    let mut progress = progress.unwrap_or(UpdateProgress { update: None, gradient: Vec::new(), shard_count: 0 });
+    let new_shards = shards.get(progress.shard_count..).unwrap_or_default();
+    progress.gradient.reserve_exact(new_shards.iter().map(Bytes::len).sum());
+    new_shards.iter().for_each(|shard| progress.gradient.extend_from_slice(shard));
+    progress.shard_count += new_shards.len();
+    progress
+}
+
+impl<D: Device> Executor<D> {
+    pub(super) fn execute_derivation(&self, config: StageConfig, job: DeriveJob) -> Result<DerivedState, JobError> {
+        let (device, StageConfig { model, stage_index, .. }) = (&self.device, config);
+        let mut gradient = Bytes::new();
+        let state = match job {
+            DeriveJob::Initialize(seed) => device.create_state(StageState::initialize(model, stage_index, &seed)),
+            DeriveJob::Import(bytes) => device.create_state(StageState::from_safetensors(model, stage_index, &bytes)?),
+            DeriveJob::Restore(stored) => device.create_state(stored.restore(config)?),
+            DeriveJob::Update { inputs, progress } => {
+                let progress = append_shards(self.resources.take_transient(&progress).ok(), &inputs.shards);
+                gradient = progress.gradient.into();
+                let update = self.resume_update(config, &inputs, progress.update);
+                let result = update.and_then(|update| device.finish_update(update, &gradient));
+                self.retry_on_host(result, &self.get_state(&inputs.parent)?, |parent| {
+                    parent.apply_update(config.optimizer, config.codec, inputs.learning_rate_scale, &gradient)
+                })?
+            }
+            DeriveJob::Fold { parent, incoming, outgoing, keep_master_copy } => {
+                let (parent, outgoing) = (self.get_state(&parent)?, outgoing.as_ref());
+                let result = device.fold_state(&parent, &incoming, outgoing, keep_master_copy);
+                self.retry_on_host(result, &parent, |parent| Ok(parent.fold(&incoming, outgoing, keep_master_copy)))?
+            }
+        };
+        let digest = D::get_host_state(&state).get_digest();
+        Ok(DerivedState { state: self.resources.insert_state(state), digest, gradient })
+    }
+
+    /// Returns `result`, or the same state from `derive_on_host` if the device has failed.
+    fn retry_on_host(
+        &self,
+        result: Result<D::State, JobError>,
+        parent: &D::State,
+        derive_on_host: impl FnOnce(&StageState) -> Result<StageState, ModelError>,
+    ) -> Result<D::State, JobError> {
+        match self.handle_device_loss(result) {
+            Err(JobError::DeviceFailed(_) | JobError::DeviceLost(_)) => {
+                Ok(self.device.create_state(derive_on_host(D::get_host_state(parent))?))
+            }
+            result => result,
+        }
+    }
+
+    fn resume_update(
+        &self,
+        config: StageConfig,
+        inputs: &UpdateInputs,
+        update: Option<D::Update>,
+    ) -> Result<D::Update, JobError> {
+        let parent = self.get_state(&inputs.parent)?;
+        update.map_or_else(|| self.device.start_update(config, &parent, inputs.learning_rate_scale), Ok)
+    }
+
+    /// An error discards the progress, and the job that finishes the update starts from the parent.
+    pub(super) fn execute_partial_update(&self, config: StageConfig, job: PartialUpdateJob) -> Result<(), JobError> {
+        let Some(handle) = job.progress.upgrade() else { return Ok(()) };
+        let Ok(progress) = self.resources.take_optional(&handle) else { return Ok(()) };
+        let progress = append_shards(progress, &job.inputs.shards);
+        let mut update = self.resume_update(config, &job.inputs, progress.update)?;
+        self.device.apply_prefix(&mut update, &progress.gradient)?;
+        self.resources.put_transient(&handle, UpdateProgress { update: Some(update), ..progress });
+        Ok(())
+    }
+}

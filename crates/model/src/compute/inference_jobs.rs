@@ -1,0 +1,53 @@
+//! The job that runs a batch of inference rows through one stage.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{CacheId, StateId};
+use crate::sampler::{SampledToken, Sampling};
+
+/// What the last stage derives from a chunk's logits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OutputKind {
+    /// Nothing: the prompt continues in the next chunk.
+    Empty,
+    /// A sample after each node of the draft tree.
+    Samples(Sampling),
+    /// Each row's target with its log-probability.
+    Scores,
+}
+
+/// Computes the valid items together. An invalid item does not affect the others.
+pub struct InferenceJob {
+    pub state: StateId,
+    pub items: Vec<InferenceItem>,
+}
+
+/// The next rows of one sequence: consecutive tokens, then a draft tree whose root is the last of them.
+pub struct InferenceItem {
+    pub cache: CacheId,
+    /// The rows of the previous item that stay in the cache.
+    pub retained_rows: Vec<u32>,
+    /// The index in the sequence of the first token.
+    pub start_index: usize,
+    /// The positive number of consecutive tokens.
+    pub token_count: u32,
+    /// Each draft's parent node, which precedes it. Node 0 is the root.
+    pub draft_parents: Vec<u16>,
+    /// Little-endian u32 tokens at stage 0, and f32 activations elsewhere.
+    pub payload: Bytes,
+    pub output: OutputKind,
+    /// One for each row, if `output` is [`OutputKind::Scores`] at the last stage.
+    pub targets: Vec<u32>,
+}
+
+/// The result of one [`InferenceItem`].
+#[derive(Debug, PartialEq)]
+pub enum InferenceOutput {
+    Activations(Bytes),
+    Tokens(Vec<SampledToken>),
+    /// The input is malformed, or the output is not finite.
+    Invalid,
+    /// The backend has lost the item's cache.
+    MissingCache,
+}

@@ -1,0 +1,99 @@
+//! The compute boundary: jobs over handles, and the backends that execute them.
+//!
+//! The protocol describes work as a [`Job`], and a driver passes it to its [`Backend`]. [`Executor`] is the backend for
+//! any [`Device`]: it owns the resources, decodes and checks inputs, and leaves the arithmetic to the device.
+
+mod compression;
+mod containment;
+mod device;
+mod error;
+mod executor;
+mod handle;
+mod inference_jobs;
+mod state_jobs;
+mod training_jobs;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use self::compression::compress_frame;
+pub use self::containment::ContainmentConfig;
+pub use self::device::Device;
+pub use self::error::JobError;
+pub use self::executor::{Executor, verify_shard};
+pub use self::handle::{CacheId, GradientSumId, Handle, StateId, TapeId, UpdateId, WeakHandle, WeightTapeId};
+pub use self::inference_jobs::*;
+pub use self::state_jobs::*;
+pub use self::training_jobs::*;
+use crate::{CodecConfig, GradientCodec, ModelConfig, OptimizerConfig, StageState};
+
+/// The settings under which a stage's jobs run.
+#[derive(Clone, Copy)]
+pub struct StageConfig<'a> {
+    pub model: &'a ModelConfig,
+    pub optimizer: &'a OptimizerConfig,
+    pub codec: &'a CodecConfig,
+    pub containment: &'a ContainmentConfig,
+    pub batch_tokens: usize,
+    pub stage_index: usize,
+}
+
+impl StageConfig<'_> {
+    /// Returns the codec of the stage's weight gradient.
+    pub fn create_gradient_codec(&self) -> GradientCodec {
+        GradientCodec::new(self.model, self.stage_index, self.codec)
+    }
+}
+
+/// Values that may be slow to drop.
+pub type Garbage = Vec<Box<dyn Send>>;
+
+/// A computation as plain data: handles, encoded bytes and numbers.
+pub trait Job: Send + 'static {
+    type Output: Send;
+
+    /// Calls the method of `backend` that executes this kind of job.
+    fn run(self, backend: &dyn Backend, config: StageConfig) -> Result<Self::Output, JobError>;
+}
+
+macro_rules! define_backend {
+    ($($method:ident($job:ty) -> $output:ty;)*) => {
+        /// Executes jobs, from several threads at once, and owns the resources that their handles name.
+        ///
+        /// A state lasts as long as its handle. Every other resource is transient: a job that fails loses those that it
+        /// was changing, and later jobs on them fail with [`JobError::MissingResource`].
+        pub trait Backend: Send + Sync {
+            $(fn $method(&self, config: StageConfig, job: $job) -> Result<$output, JobError>;)*
+
+            /// Returns the copy of `state` in host memory, in constant time.
+            fn get_host_state(&self, state: &StateId) -> Result<Arc<StageState>, JobError>;
+
+            /// Removes the resources whose handles were dropped. The caller chooses the thread that frees them.
+            fn take_garbage(&self) -> Garbage;
+        }
+
+        $(impl Job for $job {
+            type Output = $output;
+
+            fn run(self, backend: &dyn Backend, config: StageConfig) -> Result<$output, JobError> {
+                backend.$method(config, self)
+            }
+        })*
+    };
+}
+
+define_backend! {
+    derive_state(DeriveJob) -> DerivedState;
+    encode_snapshot(SnapshotJob) -> Bytes;
+    advance_update(PartialUpdateJob) -> ();
+    warm_up_passes(WarmUpJob) -> ();
+    prepare_step(PrepareJob) -> ();
+    run_forward(ForwardJob) -> ForwardOutput;
+    run_backward(BackwardJob) -> BackwardOutput;
+    run_loss(LossJob) -> BackwardOutput;
+    accumulate_gradients(AccumulateJob) -> ();
+    encode_shards(EncodeJob) -> Vec<Bytes>;
+    reduce_shard(ReduceJob) -> Bytes;
+    run_inference(InferenceJob) -> Vec<InferenceOutput>;
+}

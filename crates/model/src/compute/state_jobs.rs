@@ -1,0 +1,105 @@
+//! The jobs that create states.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+
+use super::handle::UpdateKind;
+use super::{StageConfig, StateId, UpdateId, WeakHandle};
+use crate::{ModelError, Seed, StageState};
+
+/// Creates a state. The result has the same bits on every backend, and no device failure makes the job fail.
+pub enum DeriveJob {
+    Initialize(Seed),
+    /// Decodes a `safetensors` file.
+    Import(Bytes),
+    Restore(StoredState),
+    /// Applies all shards of a gradient, continuing from `progress`.
+    Update {
+        inputs: UpdateInputs,
+        progress: UpdateId,
+    },
+    /// See [`StageState::fold`].
+    Fold {
+        parent: StateId,
+        incoming: Seed,
+        outgoing: Option<Seed>,
+        keep_master_copy: bool,
+    },
+}
+
+/// The output of a [`DeriveJob`].
+pub struct DerivedState {
+    pub state: StateId,
+    pub digest: [u8; 32],
+    /// After an update, the concatenated shards from which the state was computed. Otherwise empty.
+    pub gradient: Bytes,
+}
+
+/// Encodes a state as a `safetensors` file, with `step` and `epoch` as metadata.
+pub struct SnapshotJob {
+    pub state: StateId,
+    pub step: u64,
+    pub epoch: u64,
+}
+
+/// One optimizer step, with the leading shards of its encoded gradient.
+pub struct UpdateInputs {
+    pub parent: StateId,
+    pub learning_rate_scale: f32,
+    pub shards: Vec<Bytes>,
+}
+
+/// Updates the matrices that `inputs.shards` cover, unless `progress` has been released or finished.
+///
+/// Every job on one `progress` passes the same parent and scale and all leading shards, so their order does not matter.
+pub struct PartialUpdateJob {
+    pub inputs: UpdateInputs,
+    pub progress: WeakHandle<UpdateKind>,
+}
+
+/// A snapshot and the updates after it, each with the digest that it must give.
+pub struct StoredState {
+    /// Consecutive parts of a `safetensors` file.
+    pub snapshot_parts: Vec<Bytes>,
+    pub snapshot_digest: [u8; 32],
+    pub updates: Vec<LoggedUpdate>,
+}
+
+/// One update of a [`StoredState`].
+pub struct LoggedUpdate {
+    pub learning_rate_scale: f32,
+    pub gradient: Bytes,
+    pub digest: [u8; 32],
+}
+
+impl StoredState {
+    /// Replays the updates in host memory, and checks the digest after each.
+    pub fn restore(self, config: StageConfig) -> Result<StageState, ModelError> {
+        let snapshot = match &self.snapshot_parts[..] {
+            [part] => Cow::Borrowed(&part[..]),
+            parts => {
+                let snapshot = parts.concat();
+                drop(self.snapshot_parts);
+                Cow::Owned(snapshot)
+            }
+        };
+        let mut state = StageState::from_safetensors(config.model, config.stage_index, &snapshot)?;
+        drop(snapshot);
+        check_digest(&state, self.snapshot_digest)?;
+        for LoggedUpdate { learning_rate_scale, gradient, digest } in self.updates {
+            state = state.apply_update(config.optimizer, config.codec, learning_rate_scale, &gradient)?;
+            check_digest(&state, digest)?;
+        }
+        Ok(state)
+    }
+}
+
+fn check_digest(state: &StageState, expected_digest: [u8; 32]) -> Result<(), ModelError> {
+    if state.get_digest() == expected_digest {
+        return Ok(());
+    }
+    let [actual, expected] = [state.get_digest(), expected_digest].map(blake3::Hash::from);
+    let reason = format!("the state does not match its digest {expected}; it hashes to {actual}");
+    Err(ModelError::InvalidSnapshot { reason })
+}

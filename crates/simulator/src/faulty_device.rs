@@ -1,0 +1,72 @@
+//! A CPU that fails on demand, as a GPU does when it is lost or runs out of memory.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use shapeshift_backend_cpu::CpuDevice;
+use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
+use shapeshift_model::{Buffer, GradientCodec, InferenceRequest, Seed, StageInput, StageState};
+
+#[derive(Default)]
+pub(crate) struct FaultyDevice {
+    next_error: Mutex<Option<JobError>>,
+}
+
+impl FaultyDevice {
+    /// Makes the next call that can fail return `error`.
+    pub fn inject_error(&self, error: JobError) {
+        *self.next_error.lock().unwrap() = Some(error);
+    }
+}
+
+macro_rules! delegate_fallible_methods {
+    ($($method:ident($($argument:ident: $argument_type:ty),*) -> $output:ty;)*) => {$(
+        fn $method(&self, $($argument: $argument_type),*) -> Result<$output, JobError> {
+            self.next_error.lock().unwrap().take().map_or(Ok(()), Err)?;
+            CpuDevice.$method($($argument),*)
+        }
+    )*};
+}
+
+impl Device for FaultyDevice {
+    type State = <CpuDevice as Device>::State;
+    type Update = <CpuDevice as Device>::Update;
+    type Tape = <CpuDevice as Device>::Tape;
+    type WeightTape = <CpuDevice as Device>::WeightTape;
+    type GradientSum = <CpuDevice as Device>::GradientSum;
+    type Cache = <CpuDevice as Device>::Cache;
+
+    fn create_state(&self, state: StageState) -> Self::State {
+        CpuDevice.create_state(state)
+    }
+
+    fn get_host_state(state: &Self::State) -> &Arc<StageState> {
+        CpuDevice::get_host_state(state)
+    }
+
+    fn get_tape_byte_count(tape: &Self::Tape) -> usize {
+        CpuDevice::get_tape_byte_count(tape)
+    }
+
+    fn create_cache(&self, state: &Self::State) -> Self::Cache {
+        CpuDevice.create_cache(state)
+    }
+
+    delegate_fallible_methods! {
+        fold_state(parent: &Self::State, incoming: &Seed, outgoing: Option<&Seed>, is_frozen: bool) -> Self::State;
+        start_update(config: StageConfig, parent: &Self::State, learning_rate_scale: f32) -> Self::Update;
+        apply_prefix(update: &mut Self::Update, encoded_prefix: &[u8]) -> ();
+        finish_update(update: Self::Update, encoded_gradient: &[u8]) -> Self::State;
+        warm_up_passes(state: &Self::State, job: &WarmUpJob) -> ();
+        prepare_weights(state: &Self::State) -> ();
+        run_forward(state: &Self::State, input: StageInput) -> (Buffer, Self::Tape);
+        run_backward(state: &Self::State, tape: Self::Tape, output_gradient: &[f32]) -> (Buffer, Self::WeightTape);
+        compute_loss(state: &Self::State, input: StageInput, targets: &[u32], token_weight: f32)
+            -> (f64, Buffer, Self::WeightTape);
+        create_sum(state: &Self::State, max_deferred_byte_count: usize) -> Self::GradientSum;
+        add_microbatch(sum: &mut Self::GradientSum, tape: Self::WeightTape) -> ();
+        encode_blocks(sum: &mut Self::GradientSum, codec: &GradientCodec, blocks: Range<usize>) -> Vec<u8>;
+        retain_path(cache: &mut Self::Cache, rows: &[u32]) -> usize;
+        run_inference(state: &Self::State, requests: &mut [InferenceRequest]) -> Vec<Vec<f32>>;
+    }
+}
