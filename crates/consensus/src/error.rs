@@ -43,6 +43,14 @@ pub enum ConsensusError {
         /// The state machine's error.
         reason: String,
     },
+    /// The state machine cannot read a committed command.
+    #[error("cannot apply the command at index {index}: {reason}")]
+    InvalidCommand {
+        /// Index of the command.
+        index: u64,
+        /// The state machine's error.
+        reason: String,
+    },
     /// The thread, its runtime or openraft failed.
     #[error("consensus runtime failed: {0}")]
     Runtime(String),

@@ -19,8 +19,9 @@ use crate::{ConsensusError, Event, StoredState};
 
 /// A deterministic state machine. A member keeps its own instance, from which it takes snapshots.
 pub trait StateMachine: Send + 'static {
-    /// Applies the committed command at `index`.
-    fn apply(&mut self, index: u64, command: &[u8]);
+    /// Applies the committed command at `index`, or returns the reason why it is unreadable. No later command is
+    /// applied after a failure.
+    fn apply(&mut self, index: u64, command: &[u8]) -> Result<(), String>;
     /// Serializes the state.
     fn snapshot(&self) -> Vec<u8>;
     /// Replaces the state with a snapshot, or returns the reason why the snapshot is invalid.
@@ -58,8 +59,7 @@ impl Applier {
         Ok(())
     }
 
-    fn apply_entry(&mut self, entry: Entry) {
-        self.applied.last_log_id = Some(entry.log_id);
+    fn apply_entry(&mut self, entry: Entry) -> Result<(), ConsensusError> {
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
@@ -67,13 +67,18 @@ impl Applier {
             }
             EntryPayload::Normal(command) => {
                 let index = entry.log_id.index;
-                self.state_machine.apply(index, &command.0);
-                self.report_event(
-                    index,
-                    Event::Committed { previous_index: self.command_index, index, bytes: command.0 },
-                );
+                let result = self.state_machine.apply(index, &command.0);
+                let previous_index = self.command_index;
+                // An unreadable command is reported too, so that the caller learns why this member stops.
+                self.report_event(index, Event::Committed { previous_index, index, bytes: command.0 });
+                if let Err(reason) = result {
+                    self.command_index = previous_index;
+                    return Err(ConsensusError::InvalidCommand { index, reason });
+                }
             }
         }
+        self.applied.last_log_id = Some(entry.log_id);
+        Ok(())
     }
 
     fn report_event(&mut self, index: u64, event: Event) {
@@ -101,7 +106,7 @@ pub fn read_stored_state(
     let Some((meta, data)) = &state.snapshot else { return Ok(None) };
     let mut applier = Applier::new(Box::new(state_machine), Arc::new(drop));
     applier.restore_snapshot(meta, data)?;
-    state.get_entries_after_snapshot().for_each(|entry| applier.apply_entry(entry.clone()));
+    state.get_entries_after_snapshot().try_for_each(|entry| applier.apply_entry(entry.clone()))?;
     let SnapshotData { command_index: index, bytes: snapshot } = applier.create_snapshot();
     let term = state.get_last_log_id().as_ref().map_or(0, get_term);
     Ok(Some(StoredState { index, term, snapshot }))
@@ -160,7 +165,7 @@ impl RaftStateMachine<Types> for StateMachineAdapter {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.use_applier(|applier| applier.apply_entry(entry))?;
+            self.use_applier(|applier| applier.apply_entry(entry))?.map_err(io::Error::other)?;
             if let Some(responder) = responder {
                 responder.send(());
             }

@@ -16,8 +16,8 @@ use crate::error::NodeError;
 struct LedgerMachine(Ledger);
 
 impl StateMachine for LedgerMachine {
-    fn apply(&mut self, index: u64, command: &[u8]) {
-        self.0.apply_entry(index, command);
+    fn apply(&mut self, index: u64, command: &[u8]) -> Result<(), String> {
+        self.0.apply_entry(index, command).map(drop).map_err(|error| error.to_string())
     }
 
     fn snapshot(&self) -> Vec<u8> {

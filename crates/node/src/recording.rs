@@ -17,7 +17,11 @@ use crate::error::NodeError;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
     /// A saved version of the node's stage, as the flat buffer of its weights.
-    Weights { position: Position, values: Vec<f32> },
+    Weights {
+        position: Position,
+        #[serde(with = "float_bytes")]
+        values: Vec<f32>,
+    },
     /// The derivation of a version by a fold, which names the seeds.
     Fold(VersionRecord),
     /// A message with a seed, activations or gradients.
@@ -113,6 +117,20 @@ fn list_files(path: &Path) -> Result<Vec<(u64, u64)>, NodeError> {
     let mut files: Vec<_> = files.collect();
     files.sort_unstable();
     Ok(files)
+}
+
+/// Serde adapter that stores floats as one little-endian byte string, without a tag for each.
+mod float_bytes {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(values: &[f32], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&values.iter().flat_map(|value| value.to_le_bytes()).collect::<Vec<_>>())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<f32>, D::Error> {
+        Ok(Bytes::deserialize(deserializer)?.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect())
+    }
 }
 
 #[cfg(test)]

@@ -1,17 +1,39 @@
-//! The binary encoding of stored records and ledger entries: a format version, then postcard.
+//! The tagged encoding of stored records, ledger entries and messages: MessagePack with named fields and variants.
+//!
+//! A record starts with one byte that names its encoding. `docs/formats.md` has the rules for changing a type.
 
+use std::collections::BTreeMap;
+use std::io;
+
+use rmp_serde::config::BytesMode;
+use rmpv::ValueRef;
+use rmpv::decode::read_value_ref;
 use serde::{Deserialize, Serialize};
 
-/// The version of stored records and ledger entries.
-pub const FORMAT_VERSION: u8 = 1;
+use crate::feature::UnsupportedProtocolVersion;
+
+/// Postcard, which has no tags. Only [`crate::migration`] reads it.
+pub(crate) const POSITIONAL_FORMAT: u8 = 1;
+const TAGGED_FORMAT: u8 = 2;
+/// The tagged encoding in a zstd frame.
+pub(crate) const COMPRESSED_FORMAT: u8 = 3;
+const COMPRESSION_LEVEL: i32 = 3;
 
 /// Bytes that are not a valid message or record.
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("format version {0} is not supported; this build reads version {FORMAT_VERSION}")]
+    #[error("format version {0} is unknown to this build; upgrade shapeshift")]
     UnsupportedVersion(u8),
-    #[error("malformed encoding: {0}")]
-    Malformed(#[from] postcard::Error),
+    #[error(transparent)]
+    UnsupportedProtocolVersion(#[from] UnsupportedProtocolVersion),
+    #[error("field {0} is unknown to this build; upgrade shapeshift")]
+    UnknownField(String),
+    #[error("the data is malformed or was written by a newer build: {0}")]
+    Malformed(#[from] rmp_serde::decode::Error),
+    #[error("the data of format version 1 is malformed: {0}")]
+    MalformedVersion1(#[from] postcard::Error),
+    #[error("the data is malformed: {0}")]
+    Unreadable(#[from] io::Error),
     #[error("the {0} is inconsistent")]
     Inconsistent(&'static str),
     #[error("{byte_count} bytes exceed the limit of {max_byte_count}")]
@@ -25,13 +47,88 @@ impl DecodeError {
     }
 }
 
-pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("protocol types are serializable")
+/// For `#[serde(default, skip_serializing_if = "is_default")]`, which adds a field without changing existing bytes.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
-pub fn decode_versioned<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes)? {
-        (FORMAT_VERSION, content) => Ok(postcard::from_bytes(content)?),
+/// Appends the tagged encoding of `value` to `bytes`. Byte arrays, such as keys and digests, become byte strings.
+pub(crate) fn append_tagged<T: Serialize + ?Sized>(mut bytes: Vec<u8>, value: &T) -> Vec<u8> {
+    let mut serializer = rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_bytes(BytesMode::ForceAll);
+    value.serialize(&mut serializer).expect("protocol types are serializable");
+    bytes
+}
+
+/// Checks that `value`, which was decoded from the tagged `content`, has every field of it.
+pub(crate) fn check_fields(mut content: &[u8], value: &impl Serialize) -> Result<(), DecodeError> {
+    let known_content = append_tagged(Vec::with_capacity(content.len()), value);
+    if known_content == content {
+        return Ok(());
+    }
+    let stored = read_value_ref(&mut content).map_err(io::Error::from)?;
+    let known = read_value_ref(&mut known_content.as_slice()).map_err(io::Error::from)?;
+    find_unknown_field(&stored, &known).map_or(Ok(()), |name| Err(DecodeError::UnknownField(name)))
+}
+
+fn find_unknown_field(stored: &ValueRef, known: &ValueRef) -> Option<String> {
+    match (stored, known) {
+        (ValueRef::Array(stored), ValueRef::Array(known)) => {
+            stored.iter().zip(known).find_map(|(stored, known)| find_unknown_field(stored, known))
+        }
+        (ValueRef::Map(stored), ValueRef::Map(known)) => {
+            let known: BTreeMap<_, _> = known.iter().map(|(key, value)| (key.to_string(), value)).collect();
+            stored.iter().find_map(|(key, stored)| match known.get(&key.to_string()) {
+                Some(known) => find_unknown_field(stored, known),
+                None => Some(key.to_string()),
+            })
+        }
+        _ => None,
+    }
+}
+
+/// Splits off the byte that names the encoding of a record or the kind of a message.
+pub(crate) fn split_header(bytes: &[u8]) -> Result<(u8, &[u8]), DecodeError> {
+    let (header, content) = bytes.split_first().ok_or(DecodeError::Inconsistent("length of 0 bytes"))?;
+    Ok((*header, content))
+}
+
+pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    append_tagged(vec![TAGGED_FORMAT], value)
+}
+
+/// Decodes the output of [`encode_versioned`]. A type that version 1 stored needs [`crate::migration::decode_stored`].
+pub fn decode_versioned<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match split_header(bytes)? {
+        (TAGGED_FORMAT, content) => {
+            let value = rmp_serde::from_slice(content)?;
+            check_fields(content, &value).map(|()| value)
+        }
         (version, _) => Err(DecodeError::UnsupportedVersion(version)),
+    }
+}
+
+/// Returns `header`, followed by the compressed `content`.
+pub(crate) fn compress_bytes(header: u8, content: &[u8]) -> Vec<u8> {
+    let frame = zstd::bulk::compress(content, COMPRESSION_LEVEL).expect("the compression level is valid");
+    [&[header], frame.as_slice()].concat()
+}
+
+pub(crate) fn decompress_bytes(frame: &[u8], max_byte_count: usize) -> Result<Vec<u8>, DecodeError> {
+    Ok(zstd::bulk::decompress(frame, max_byte_count)?)
+}
+
+/// Serde adapter for `Option<Option<T>>`, whose `None` and `Some(None)` would both be MessagePack's nil. It wraps the
+/// inner option in a tuple, which leaves the postcard encoding, and therefore signatures, unchanged.
+pub(crate) mod nested_option {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &Option<Option<T>>, serializer: S) -> Result<S::Ok, S::Error> {
+        value.as_ref().map(|inner| (inner,)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Option<T>>, D::Error> {
+        Ok(Option::<(Option<T>,)>::deserialize(deserializer)?.map(|(inner,)| inner))
     }
 }

@@ -12,7 +12,9 @@ use shapeshift_storage::Contents;
 pub use shapeshift_storage::StorageRequest;
 
 use crate::admission::{InvitationError, InvitationToken, Proposal};
+use crate::encoding::DecodeError;
 use crate::event::Event;
+use crate::feature::UnsupportedProtocolVersion;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey};
 use crate::ledger::Entry;
@@ -60,13 +62,6 @@ pub struct StoredContents {
 impl From<Contents> for StoredContents {
     fn from(contents: Contents) -> Self {
         Self { files: contents.files, logs: contents.logs }
-    }
-}
-
-impl StoredContents {
-    /// Reads the first record of the log `name`, unless it is missing or corrupt.
-    pub(crate) fn read_record<T: serde::de::DeserializeOwned>(&self, name: &str) -> Option<T> {
-        crate::encoding::decode_versioned(self.logs.get(name)?.first()?).ok()
     }
 }
 
@@ -179,7 +174,7 @@ pub enum Output {
     Exit(ExitReason),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExitReason {
     #[error("the node has left the run")]
     Left,
@@ -189,6 +184,19 @@ pub enum ExitReason {
     Removed,
     #[error("the run refused this node: {0}")]
     Refused(InvitationError),
+    #[error(transparent)]
+    Outdated(#[from] UnsupportedProtocolVersion),
+    #[error("cannot read the committed ledger at index {index}: {reason}")]
+    UnreadableLedger { index: u64, reason: String },
+}
+
+impl ExitReason {
+    pub(crate) fn from_decode_error(index: u64, error: DecodeError) -> Self {
+        match error {
+            DecodeError::UnsupportedProtocolVersion(error) => Self::Outdated(error),
+            error => Self::UnreadableLedger { index, reason: error.to_string() },
+        }
+    }
 }
 
 /// Transport classes, most urgent first.

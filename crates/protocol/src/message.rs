@@ -6,16 +6,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::{AdmissionMessage, Audience};
 use crate::control::ControlMessage;
-use crate::encoding::DecodeError;
+use crate::encoding::{DecodeError, append_tagged, split_header};
+pub use crate::feature::PROTOCOL_VERSION;
 use crate::io::Priority;
 use crate::ledger::{FeedMessage, Ledger};
 use crate::replica::{SeedMessage, StepBody, StepMessage, TensorKind, TransferMessage};
 use crate::serving::ServingMessage;
 
-/// Nodes with different protocol versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 1;
-const CONTROL_VARIANT_INDEX: u32 = 0;
-const TRANSFER_VARIANT_INDEX: u32 = 4;
+/// Covers the field names of a tensor message, so that its buffer is allocated once.
+const TAG_CAPACITY: usize = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -29,21 +28,35 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the variant's index, followed by the tagged encoding of its content.
     pub fn encode(&self) -> Bytes {
-        let byte_count = postcard::experimental::serialized_size(self).expect("messages are serializable");
-        postcard::to_extend(self, Vec::with_capacity(byte_count)).expect("messages are serializable").into()
+        match self {
+            Self::Control(content) => encode_variant(0, content),
+            Self::Feed(content) => encode_variant(1, content),
+            Self::Step(content) => encode_variant(2, content),
+            Self::Seed(content) => encode_variant(3, content),
+            Self::Transfer(content) => encode_variant(4, content),
+            Self::Admission(content) => encode_variant(5, content),
+            Self::Serving(content) => encode_variant(6, content),
+        }
     }
 
+    /// Ignores unknown fields, which a newer sender may add without a [`crate::Feature`] if they are only advisory.
+    ///
     /// Refuses an oversized message before it allocates. Decoded lists can be far larger than their encoding, so the
     /// variants that carry no tensor or ledger have a lower limit than the transport's.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let max_byte_count = match postcard::from_bytes::<u32>(bytes)? {
-            CONTROL_VARIANT_INDEX => 2 << 20,
-            TRANSFER_VARIANT_INDEX => 8 << 20,
-            _ => usize::MAX,
-        };
-        DecodeError::check_size(bytes, max_byte_count)?;
-        Ok(postcard::from_bytes(bytes)?)
+        let (variant_index, content) = split_header(bytes)?;
+        match variant_index {
+            0 => decode_variant(content, 2 << 20).map(Self::Control),
+            1 => decode_variant(content, usize::MAX).map(Self::Feed),
+            2 => decode_variant(content, usize::MAX).map(Self::Step),
+            3 => decode_variant(content, usize::MAX).map(Self::Seed),
+            4 => decode_variant(content, 8 << 20).map(Self::Transfer),
+            5 => decode_variant(content, usize::MAX).map(Self::Admission),
+            6 => decode_variant(content, usize::MAX).map(Self::Serving),
+            _ => Err(DecodeError::UnsupportedVersion(variant_index)),
+        }
     }
 
     pub fn get_priority(&self) -> Priority {
@@ -77,6 +90,18 @@ impl Message {
             Self::Control(_) | Self::Feed(_) | Self::Admission(_) | Self::Seed(SeedMessage::Request { .. }) => None,
         }
     }
+}
+
+fn encode_variant(variant_index: u8, content: &impl Serialize) -> Bytes {
+    let value_byte_count = postcard::experimental::serialized_size(content).expect("messages are serializable");
+    let mut bytes = Vec::with_capacity(value_byte_count + TAG_CAPACITY);
+    bytes.push(variant_index);
+    append_tagged(bytes, content).into()
+}
+
+fn decode_variant<'a, T: Deserialize<'a>>(content: &'a [u8], max_byte_count: usize) -> Result<T, DecodeError> {
+    DecodeError::check_size(content, max_byte_count)?;
+    Ok(rmp_serde::from_slice(content)?)
 }
 
 #[cfg(test)]

@@ -4,7 +4,10 @@ use std::time::{Duration, Instant};
 
 use shapeshift_model::compute::StateId;
 
-use crate::admission::{Applicant, InvitationError, InvitationToken, read_stored_invitation, store_invitation};
+use crate::admission::{
+    Applicant, InvitationError, InvitationToken, read_stored_certificate, read_stored_invitation, read_stored_pledges,
+    store_invitation,
+};
 use crate::context::Environment;
 use crate::encoding::DecodeError;
 use crate::identity::PublicKey;
@@ -12,7 +15,9 @@ use crate::io::{ExitReason, FOLLOWER_TICK_INTERVAL, Input, NodeOptions, Output, 
 use crate::ledger::{Ledger, read_endorsed_ledger};
 use crate::message::Message;
 use crate::participant::Participant;
+use crate::replica::{check_download_records, check_update_records};
 use crate::status::Status;
+use crate::stored_records::RecordError;
 use crate::version::Version;
 
 /// Why a node cannot start.
@@ -21,11 +26,21 @@ pub enum StartError {
     #[error("the stored ledger is unreadable: {0}")]
     StoredLedger(#[from] DecodeError),
     #[error(transparent)]
+    StoredRecord(#[from] RecordError),
+    #[error(transparent)]
     Invitation(#[from] InvitationError),
     #[error("the invitation is for run {invitation_run_id}, but this node belongs to run {run_id}")]
     WrongRun { invitation_run_id: String, run_id: String },
     #[error("identity {0} is not one of the run's first voters, so it needs an invitation")]
     MissingInvitation(PublicKey),
+}
+
+/// Decodes the logs that the roles read later, so that an unreadable record stops the node before it writes anything.
+fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
+    read_stored_certificate(contents)?;
+    read_stored_pledges(contents)?;
+    check_download_records(contents)?;
+    check_update_records(contents)
 }
 
 /// One node. It is deterministic: the same options, contents and inputs give the same outputs.
@@ -39,11 +54,12 @@ pub struct Node {
 
 impl Node {
     pub fn new(options: NodeOptions, contents: StoredContents, now: Instant) -> Result<Self, StartError> {
+        check_stored_records(&contents)?;
         let mut environment = Environment::new(&options, now);
         let ledger =
             read_endorsed_ledger(&contents)?.or_else(|| options.genesis.map(|genesis| Ledger::new(genesis).into()));
         let identity = environment.public_key;
-        let stored_invitation = read_stored_invitation(&contents);
+        let stored_invitation = read_stored_invitation(&contents)?;
         let stored_terms = stored_invitation.as_ref().map(InvitationToken::get_terms);
         let Some(invitation) = options.invitation.or(stored_invitation) else {
             let participant = ledger.and_then(|ledger| Participant::new(&mut environment, ledger, contents, None));

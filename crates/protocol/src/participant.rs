@@ -329,7 +329,12 @@ impl Participant {
         let (stage_index, mut events) = (self.process.stage_index, Vec::new());
         let observe_command =
             |ledger: &Ledger, command: &Command| events.extend(Event::from_command(ledger, stage_index, command));
-        self.process.feed.append_entries(environment, (&entries, endorsement), self.group.is_lead(), observe_command);
+        let sync = self.group.is_lead();
+        if let Err(reason) =
+            self.process.feed.append_entries(environment, (&entries, endorsement), sync, observe_command)
+        {
+            return self.exit(environment, reason);
+        }
         let mut recipients = self.group.get_followers(&self.process.get_context(environment));
         recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
         // Consensus delivers the entry to voters. One that it misses pulls the entry after the lead's next heartbeat.

@@ -152,7 +152,8 @@ impl World {
         let previous_index = self.consensus.ledger.index;
         let entry = Entry { previous_index, index: previous_index + self.rng.random_range(1..=2), bytes };
         let total_steps = self.consensus.ledger.total_steps;
-        let results = self.consensus.ledger.apply_entry(entry.index, &entry.bytes);
+        let results =
+            self.consensus.ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
         self.consensus.log.push(entry);
         self.check_entry(&results, total_steps);
     }

@@ -51,7 +51,7 @@ pub fn run_decoders(bytes: &[u8]) -> usize {
     let mut ledger = FIXTURE.0.clone();
     let (model, text) = (ledger.get_config().model.clone(), String::from_utf8_lossy(bytes));
     let codec = GradientCodec::new(&model, 1, &CodecConfig::default());
-    let has_commands = !ledger.apply_entry(ledger.index + 1, bytes).is_empty();
+    let has_commands = ledger.apply_entry(ledger.index + 1, bytes).is_ok_and(|results| !results.is_empty());
     let results = [
         has_commands && Status::from_ledger(&ledger).is_initialized,
         Message::decode(bytes).map(|message| message.encode()).is_ok(),

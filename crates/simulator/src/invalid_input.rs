@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rayon::prelude::*;
 use shapeshift_protocol::admission::AdmissionMessage;
-use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
+use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::ledger::{Command, Endorsement, FeedMessage, Snapshot};
 use shapeshift_protocol::{Ledger, Message, StoredContents};
 
@@ -110,12 +110,12 @@ impl World {
             Message::Feed(FeedMessage::Entries(mut batch)) if rng.random_bool(0.8) => {
                 batch.entries.truncate(1);
                 let entry = batch.entries.first_mut()?;
-                let mut commands: Vec<Command> = decode_versioned(&entry.bytes).ok()?;
+                let mut ledger = self.machines[recipient].process.as_ref()?.node.get_ledger()?.clone();
+                let mut commands: Vec<Command> = ledger.decode_entry(&entry.bytes).ok()?;
                 let variant_index = rng.random_range(0..32);
                 commands.extend(draw_value(rng, variant_index));
                 entry.bytes = encode_versioned(&mutate_value(rng, &commands)?).into();
-                let mut ledger = self.machines[recipient].process.as_ref()?.node.get_ledger()?.clone();
-                ledger.apply_entry(entry.index, &entry.bytes);
+                ledger.apply_entry(entry.index, &entry.bytes).ok()?;
                 batch.endorsement = self.endorse_ledger(&ledger)?;
                 Some(Message::Feed(FeedMessage::Entries(batch)))
             }

@@ -78,7 +78,7 @@ impl World {
         let signer = if self.rng.random() { own_id } else { *ledger.replicas[0].first()? };
         let bytes = encode_versioned(&[Command::Abort { attempt: ledger.attempt }][..]).into();
         let entry = Entry { previous_index: ledger.index, index: FALSE_COUNTER, bytes };
-        ledger.apply_entry(entry.index, &entry.bytes);
+        ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
         let endorsement = Endorsement::new(&ledger, signer, &machine.secret_key);
         let snapshot = Box::new(Snapshot { bytes: ledger.to_bytes().into(), endorsement: endorsement.clone() });
         Some(match self.rng.random_range(0..4) {

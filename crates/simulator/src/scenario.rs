@@ -10,7 +10,7 @@ use shapeshift_data::Dataset;
 use shapeshift_model::{CodecConfig, ModelConfig, TrainingPrecision};
 use shapeshift_protocol::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
+use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
 
 pub(crate) const VOTER_COUNT: usize = 3;
 pub(crate) const SEQUENCE_LENGTH: usize = 8;
@@ -66,13 +66,13 @@ impl Scenario {
         let mut draw_keys = |count| (0..count).map(|_| SecretKey::from_bytes(rng.random())).collect::<Vec<_>>();
         let (founders, initial_keys) = (draw_keys(3), draw_keys(node_count));
         let voters = initial_keys[..VOTER_COUNT].iter();
-        let genesis = Genesis {
+        let genesis = Genesis::new(GenesisContents {
             config,
             founders: founders.iter().map(SecretKey::get_public_key).collect(),
             voters: voters.map(|key| Contact { public_key: key.get_public_key(), addresses: Vec::new() }).collect(),
             dataset_digest: [0; 32],
             nonce: rng.random(),
-        };
+        });
         let mut draw_tokens = |count| (0..count).map(|_| rng.random_range(0..VOCABULARY_SIZE)).collect();
         Self {
             genesis: Arc::new(genesis),

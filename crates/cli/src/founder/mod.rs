@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use shapeshift_node::{create_private_directory, read_json};
 use shapeshift_protocol::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::config::RunConfig;
-use shapeshift_protocol::genesis::{Contact, Genesis, MINIMUM_FOUNDER_COUNT};
+use shapeshift_protocol::genesis::{Contact, Genesis, GenesisContents, MINIMUM_FOUNDER_COUNT};
 use shapeshift_protocol::identity::{PublicKey, SecretKey};
 
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
@@ -42,7 +42,8 @@ pub fn create_genesis(
     voters: Vec<Contact>,
     dataset_digest: [u8; 32],
 ) -> anyhow::Result<Genesis> {
-    let genesis = Genesis { config, founders, voters, dataset_digest, nonce: generate_random_bytes()? };
+    let genesis =
+        Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce: generate_random_bytes()? });
     validate_genesis(&genesis)?;
     Ok(genesis)
 }

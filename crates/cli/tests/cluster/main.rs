@@ -8,6 +8,7 @@ mod harness;
 mod lifecycle;
 mod options;
 mod outages;
+mod released_data;
 mod scenarios;
 mod secrets;
 mod test_peer;

@@ -43,10 +43,11 @@ pub struct HashChain {
 }
 
 impl StateMachine for HashChain {
-    fn apply(&mut self, index: u64, command: &[u8]) {
+    fn apply(&mut self, index: u64, command: &[u8]) -> Result<(), String> {
         let mut hasher = DefaultHasher::new();
         (self.hash, index, command).hash(&mut hasher);
         self.hash = hasher.finish();
+        Ok(())
     }
 
     fn snapshot(&self) -> Vec<u8> {
@@ -85,7 +86,7 @@ impl Checker {
             Event::Committed { previous_index, index, bytes } => {
                 let is_consecutive = *previous_index == observation.index;
                 let extends_history = self.hashes.contains_key(index) || *previous_index == self.get_last_index();
-                observation.state.apply(*index, bytes);
+                observation.state.apply(*index, bytes).unwrap();
                 observation.index = *index;
                 let hash = observation.state.hash;
                 is_consecutive && extends_history && *self.hashes.entry(*index).or_insert(hash) == hash

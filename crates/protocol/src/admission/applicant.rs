@@ -14,7 +14,9 @@ use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, Output, StoredContents};
 use crate::ledger::{EndorsedLedger, Ledger};
+use crate::migration::version1;
 use crate::status::Status;
+use crate::stored_records::RecordError;
 
 const INVITATION_FILE_NAME: &str = "invitation.log";
 /// The first timeout of a request to a contact. It covers a handshake, because the next contact costs another one.
@@ -30,8 +32,8 @@ const MAX_CONTACT_COUNT: usize = 64;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Reads the invitation with which a node joined from its directory.
-pub fn read_stored_invitation(contents: &StoredContents) -> Option<InvitationToken> {
-    contents.read_record(INVITATION_FILE_NAME)
+pub fn read_stored_invitation(contents: &StoredContents) -> Result<Option<InvitationToken>, RecordError> {
+    Ok(contents.read_records::<version1::InvitationToken, _>(INVITATION_FILE_NAME)?.pop())
 }
 
 /// Keeps `invitation` for restarts.

@@ -34,7 +34,7 @@ impl LedgerRequests {
             return None;
         }
         let (recipient, _) = self.request_times.pop_first()?;
-        let byte_count = postcard::experimental::serialized_size(context.ledger).unwrap_or(0);
+        let byte_count = context.ledger.to_bytes().len();
         self.copies.insert(recipient, (context.now, byte_count));
         Some(recipient)
     }

@@ -8,12 +8,18 @@ use super::certificate::Assignment;
 use super::message::VoterMessage;
 use super::signer::MAX_BATCH_SIZE;
 use crate::context::Context;
-use crate::encoding::{decode_versioned, encode_versioned};
+use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
 use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::MemberId;
+use crate::migration::version1;
+use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const LOG_NAME: &str = "assignments.log";
+
+pub(crate) fn read_stored_pledges(contents: &StoredContents) -> Result<Vec<Vec<Assignment>>, RecordError> {
+    contents.read_records::<Vec<version1::Assignment>, _>(LOG_NAME)
+}
 
 /// The first stage seen for each identity, and the first identity seen for each invitation.
 #[derive(Default)]
@@ -29,10 +35,8 @@ pub(super) struct PledgeRecords {
 impl PledgeRecords {
     pub fn new(contents: &StoredContents) -> Self {
         let mut records = Self::default();
-        for record in contents.logs.get(LOG_NAME).into_iter().flatten() {
-            for assignment in decode_versioned::<Vec<Assignment>>(record).unwrap_or_default() {
-                records.insert_assignment(&assignment);
-            }
+        for assignment in read_stored_pledges(contents).expect(CHECKED_AT_START).iter().flatten() {
+            records.insert_assignment(assignment);
         }
         records
     }

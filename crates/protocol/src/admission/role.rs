@@ -27,7 +27,9 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::{Ledger, MemberId, Snapshot};
 use crate::message::Message;
+use crate::migration::version1;
 use crate::status::Status;
+use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const CERTIFICATE_FILE_NAME: &str = "certificate.log";
 /// Proposals and requests can be lost. They are repeated at this interval until they have had their effect.
@@ -91,9 +93,13 @@ pub(super) fn take_timeout(timer: &mut Option<Instant>, now: Instant, interval: 
     is_due
 }
 
+pub(crate) fn read_stored_certificate(contents: &StoredContents) -> Result<Option<Certificate>, RecordError> {
+    Ok(contents.read_records::<version1::Certificate, _>(CERTIFICATE_FILE_NAME)?.pop())
+}
+
 impl AdmissionRole {
     pub fn new(context: &mut Context, redemption: Option<Redemption>, contents: &StoredContents) -> Self {
-        let stored = contents.read_record::<Certificate>(CERTIFICATE_FILE_NAME);
+        let stored = read_stored_certificate(contents).expect(CHECKED_AT_START);
         let voter = (context.stage_index == 0).then(|| Voter {
             draw: DrawVoter::default(),
             issuer: Issuer::default(),

@@ -13,6 +13,7 @@ use super::schedule::Schedule;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
+use crate::feature::PROTOCOL_VERSION;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, Output};
 use crate::ledger::{Command, Ledger, MemberId, Registration};
@@ -139,18 +140,21 @@ impl Coordinator {
             );
             entry.extend(plan.map(Command::SetPlan));
         }
+        if entry.is_empty() && commands.is_empty() && ledger.get_protocol_version() < PROTOCOL_VERSION {
+            commands.push(Command::ActivateProtocolVersion(PROTOCOL_VERSION));
+        }
         entry.append(&mut commands);
         let registrations = std::mem::take(&mut self.registrations).into_values();
         entry.extend(registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger)));
         // Consensus drops an oversized entry, and with it the save. Proposers repeat whatever does not fit.
         let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
         entry.extend(self.queued_commands.drain(..).filter(|command| {
-            let byte_count = postcard::experimental::serialized_size(command).unwrap_or(usize::MAX);
+            let byte_count = encode_versioned(command).len();
             byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
         }));
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
-            let request = ConsensusRequest::Propose(encode_versioned(&entry).into());
+            let request = ConsensusRequest::Propose(ledger.encode_entry(&entry).into());
             context.environment.outputs.push_back(Output::Consensus(request));
         }
     }

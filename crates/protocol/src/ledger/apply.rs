@@ -8,28 +8,27 @@ use super::{
     are_addresses_bounded,
 };
 use crate::admission::Standing;
-use crate::encoding::{DecodeError, decode_versioned};
+use crate::encoding::DecodeError;
 use crate::identity::PublicKey;
 use crate::version::Position;
 
-/// Consensus commits nothing that is larger.
-const MAX_ENTRY_BYTES: usize = 1 << 20;
+/// A command, and whether the ledger accepted it.
+type CommandResult = (Command, Result<(), Refusal>);
 
 impl Ledger {
     /// Applies the commands of a committed entry and returns each with its result.
     ///
-    /// An entry that cannot be decoded changes only the index, identically on every node.
-    pub fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Vec<(Command, Result<(), Refusal>)> {
+    /// If this build cannot decode the entry, the ledger is unchanged, and the caller must not apply later entries.
+    pub fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<Vec<CommandResult>, DecodeError> {
+        let commands = self.decode_entry(bytes)?;
         (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
-        let commands: Vec<Command> =
-            DecodeError::check_size(bytes, MAX_ENTRY_BYTES).and_then(|()| decode_versioned(bytes)).unwrap_or_default();
         let apply = |command: Command| {
             let result = self.apply_command(&command);
             (command, result)
         };
         let results = commands.into_iter().map(apply).collect();
         self.release_waiting_members();
-        results
+        Ok(results)
     }
 
     fn apply_command(&mut self, command: &Command) -> Result<(), Refusal> {
@@ -47,6 +46,7 @@ impl Ledger {
             Command::SetReplicas { stage_index, replicas, position, holders, ledger_index } => {
                 self.set_replicas(*stage_index, replicas, *position, holders, *ledger_index)
             }
+            Command::ActivateProtocolVersion(version) => self.activate_protocol_version(*version),
             Command::SetPlan(plan) => self.set_plan(plan),
             Command::BeginRotation { epoch, after_step } => self.begin_rotation(*epoch, *after_step),
             Command::CommitSeed { epoch, boundary_index, commitment } => {

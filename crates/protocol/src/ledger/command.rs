@@ -56,6 +56,8 @@ pub enum Command {
         attempt: u64,
     },
     Admission(AdmissionCommand),
+    /// Activates every feature up to this protocol version. A node that lacks the version exits.
+    ActivateProtocolVersion(u32),
 }
 
 impl Command {
@@ -163,6 +165,8 @@ pub enum Refusal {
     Metering(#[from] MeteringError),
     #[error("lease command {received_number} is not the expected command {expected_number}")]
     WrongLeaseNumber { expected_number: u64, received_number: u64 },
+    #[error("protocol version {version} is not above the active version {active_version}")]
+    OutdatedProtocolVersion { version: u32, active_version: u32 },
     #[error("attempt {received_attempt} is not the current attempt {expected_attempt}")]
     WrongAttempt { expected_attempt: u64, received_attempt: u64 },
     #[error("position {received:?} is not the expected position {expected:?}")]

@@ -10,6 +10,7 @@ use super::{Entry, Ledger, MemberId};
 use crate::admission::{Certificate, Gate};
 use crate::encoding::DecodeError;
 use crate::identity::{PublicKey, SecretKey, Signature};
+use crate::migration::encode_version1_snapshot;
 use crate::version::Digest;
 
 const ENDORSEMENT_DOMAIN: &str = "shapeshift ledger endorsement v1";
@@ -102,6 +103,16 @@ impl EntryBatch {
 }
 
 impl Snapshot {
+    /// Encodes `ledger` in the format that `endorsement` covers, which is version 1 until the first entry after an
+    /// upgrade from that version.
+    pub(super) fn new(ledger: &Ledger, endorsement: Endorsement) -> Self {
+        let mut bytes = ledger.to_bytes();
+        if Digest::from_content(&bytes) != endorsement.state_digest {
+            bytes = encode_version1_snapshot(ledger.genesis.get_json(), ledger).unwrap_or(bytes);
+        }
+        Self { bytes: bytes.into(), endorsement }
+    }
+
     /// Checks the endorsement of `decoded`, the ledger in `bytes`. `current` is the receiver's ledger, if it has one.
     pub(crate) fn verify(
         &self,

@@ -16,7 +16,7 @@ use super::{Command, Endorsement, EntryBatch, Ledger, MAX_COUNTER, MemberId, Sna
 use crate::context::Environment;
 use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
-use crate::io::StorageRequest;
+use crate::io::{ExitReason, StorageRequest};
 use crate::message::Message;
 
 const MAX_STORED_ENTRY_COUNT: usize = 256;
@@ -127,11 +127,12 @@ impl LedgerFeed {
         (entries, endorsement): (&[Entry], Option<Endorsement>),
         sync: bool,
         mut observe_command: impl FnMut(&Ledger, &Command),
-    ) {
+    ) -> Result<(), ExitReason> {
         (self.was_voter, self.endorsement) = (self.ledger.is_voter(self.member_id), endorsement);
         let mut has_voter_change = false;
         for entry in entries {
             let results = self.ledger.apply_entry(entry.index, &entry.bytes);
+            let results = results.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
             for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
                 has_voter_change |= command.changes_voters(&self.ledger);
                 observe_command(&self.ledger, command);
@@ -154,6 +155,7 @@ impl LedgerFeed {
             let record = encode_versioned(&StoredRecord::Entries(entries.to_vec(), self.endorsement.clone())).into();
             environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync });
         }
+        Ok(())
     }
 
     /// Decodes `snapshot`, and returns its ledger if that is newer than this node's.
@@ -205,7 +207,7 @@ impl LedgerFeed {
 
     pub fn create_snapshot(&mut self, environment: &Environment) -> Option<Box<Snapshot>> {
         let endorsement = self.get_endorsement(environment)?;
-        Some(Box::new(Snapshot { bytes: self.ledger.to_bytes().into(), endorsement }))
+        Some(Box::new(Snapshot::new(&self.ledger, endorsement)))
     }
 
     /// Pulls from `peer` if it claims a newer ledger.

@@ -3,11 +3,13 @@
 //! The ledger holds digests and public keys, never weights or seeds, and its size does not depend on the
 //! number of steps or rotations.
 
+mod activation;
 mod apply;
 mod claims;
 mod command;
 mod compact;
 mod endorsement;
+mod entry_format;
 mod feed;
 mod plan;
 mod stored;
@@ -30,10 +32,12 @@ pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use crate::admission::AdmissionState;
 use crate::config::RunConfig;
-use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
+use crate::encoding::{DecodeError, encode_versioned};
+use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
 use crate::genesis::Genesis;
 use crate::identity::PublicKey;
 use crate::metering::Metering;
+use crate::migration::decode_snapshot;
 use crate::serving::ServingLedger;
 use crate::version::{Digest, Position, Version};
 
@@ -107,6 +111,8 @@ impl Transition {
 /// The run state. Only `apply_entry` changes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ledger {
+    #[serde(default = "get_base_protocol_version")]
+    protocol_version: u32,
     pub genesis: Arc<Genesis>,
     /// The consensus index of the last applied entry.
     pub index: u64,
@@ -136,6 +142,10 @@ pub struct Ledger {
     pub metering: Metering,
 }
 
+fn get_base_protocol_version() -> u32 {
+    BASE_PROTOCOL_VERSION
+}
+
 /// The number of durable copies that a save needs: a majority of `replica_count`, and at least two.
 pub fn get_quorum_size(replica_count: usize) -> usize {
     (replica_count / 2 + 1).max(2)
@@ -146,6 +156,7 @@ impl Ledger {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let config = &genesis.config;
         let mut ledger = Self {
+            protocol_version: genesis.get_protocol_version(),
             index: 0,
             history_digest: Digest([0; 32]),
             members: BTreeMap::new(),
@@ -178,7 +189,8 @@ impl Ledger {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut ledger: Self = decode_versioned(bytes)?;
+        let mut ledger: Self = decode_snapshot(bytes)?;
+        check_protocol_version(ledger.protocol_version, PROTOCOL_VERSION)?;
         if !ledger.is_well_formed() {
             return Err(DecodeError::Inconsistent("ledger snapshot"));
         }

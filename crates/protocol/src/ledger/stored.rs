@@ -4,8 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{EndorsedLedger, Endorsement, Entry, Ledger};
-use crate::encoding::{DecodeError, decode_versioned};
+use crate::encoding::DecodeError;
 use crate::io::StoredContents;
+use crate::migration::{decode_stored, version1};
 
 /// The log that holds a node's copy of the ledger.
 pub const LEDGER_LOG_NAME: &str = "ledger.log";
@@ -26,14 +27,16 @@ fn is_continuation(entries: &[Entry], index: u64) -> bool {
 pub(crate) fn read_endorsed_ledger(contents: &StoredContents) -> Result<Option<EndorsedLedger>, DecodeError> {
     let mut stored: Option<EndorsedLedger> = None;
     for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
-        match (decode_versioned(record)?, &mut stored) {
+        match (decode_stored::<version1::LedgerRecord, _>(record)?, &mut stored) {
             (StoredRecord::Snapshot(bytes, endorsement), _) => {
                 stored = Some(EndorsedLedger { ledger: Ledger::from_bytes(&bytes)?, endorsement });
             }
             (StoredRecord::Entries(entries, endorsement), Some(stored))
                 if is_continuation(&entries, stored.ledger.index) =>
             {
-                entries.iter().for_each(|entry| drop(stored.ledger.apply_entry(entry.index, &entry.bytes)));
+                for entry in entries {
+                    stored.ledger.apply_entry(entry.index, &entry.bytes)?;
+                }
                 stored.endorsement = endorsement;
             }
             (StoredRecord::Entries(..), _) => {}
@@ -51,7 +54,7 @@ pub fn read_stored_ledger(contents: &StoredContents) -> Result<Option<Ledger>, D
 pub fn read_stored_index(contents: &StoredContents) -> Result<Option<u64>, DecodeError> {
     let mut index = None;
     for record in contents.logs.get(LEDGER_LOG_NAME).into_iter().flatten() {
-        match decode_versioned(record)? {
+        match decode_stored::<version1::LedgerRecord, _>(record)? {
             StoredRecord::Snapshot(bytes, _) => index = Some(Ledger::from_bytes(&bytes)?.index),
             StoredRecord::Entries(entries, _) if index.is_some_and(|index| is_continuation(&entries, index)) => {
                 index = entries.last().map(|entry| entry.index);

@@ -17,7 +17,7 @@ fn list_members(ids: impl IntoIterator<Item = u32>) -> BTreeSet<MemberId> {
 }
 
 fn apply_command(ledger: &mut Ledger, command: Command) -> Result<(), Refusal> {
-    ledger.apply_entry(ledger.index + 1, &encode_versioned(&vec![command])).remove(0).1
+    ledger.apply_entry(ledger.index + 1, &encode_versioned(&vec![command])).unwrap().remove(0).1
 }
 
 /// A save of the next position that every replica holds.
@@ -56,8 +56,13 @@ fn create_ledger() -> Ledger {
     let voters =
         (0..3).map(|id| Contact { public_key: create_key(MemberId(id)).get_public_key(), addresses: Vec::new() });
     let config = RunConfig { model, ..RunConfig::default() };
-    let genesis =
-        Genesis { config, founders: Vec::new(), voters: voters.collect(), dataset_digest: [0; 32], nonce: [0; 32] };
+    let genesis = Genesis::new(crate::GenesisContents {
+        config,
+        founders: Vec::new(),
+        voters: voters.collect(),
+        dataset_digest: [0; 32],
+        nonce: [0; 32],
+    });
     let mut ledger = Ledger::new(Arc::new(genesis));
     for member_id in list_members(3..8) {
         ledger.add_member(create_key(member_id).get_public_key(), 1, Vec::new());

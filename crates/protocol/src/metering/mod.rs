@@ -47,6 +47,7 @@ pub struct AccountUpdate {
     /// An amount to add to the balance.
     pub deposit: u64,
     /// Replaces the token quota; the inner `None` removes the limit.
+    #[serde(with = "crate::encoding::nested_option")]
     pub token_quota: Option<Option<u64>>,
 }
 

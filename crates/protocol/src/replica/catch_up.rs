@@ -19,12 +19,14 @@ use super::chunk_compression::CompressedChunk;
 use super::download::Download;
 use super::transfer::{OperationOffer, TransferMessage};
 use crate::context::Context;
-use crate::encoding::{decode_versioned, encode_versioned};
+use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::{MemberId, Transition};
 use crate::message::Message;
+use crate::migration::version1;
 use crate::status::DownloadProgress;
+use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Version, VersionRecord};
 
 /// Holds the chunks of a snapshot, so that a restart resumes its download.
@@ -81,15 +83,23 @@ pub(super) struct CatchUp {
     has_download_log: bool,
 }
 
+fn read_download_records(contents: &StoredContents) -> Result<Vec<DownloadRecord>, RecordError> {
+    contents.read_records::<version1::DownloadRecord, _>(DOWNLOAD_LOG_NAME)
+}
+
+pub(crate) fn check_download_records(contents: &StoredContents) -> Result<(), RecordError> {
+    read_download_records(contents).map(drop)
+}
+
 impl CatchUp {
     pub fn new(contents: &StoredContents) -> Self {
         let mut catch_up = Self { has_download_log: contents.logs.contains_key(DOWNLOAD_LOG_NAME), ..Self::default() };
-        for record in contents.logs.get(DOWNLOAD_LOG_NAME).into_iter().flatten() {
-            match (decode_versioned(record), &mut catch_up.download) {
-                (Ok(DownloadRecord::Header { version, chunk_digests }), slot) => {
+        for record in read_download_records(contents).expect(CHECKED_AT_START) {
+            match (record, &mut catch_up.download) {
+                (DownloadRecord::Header { version, chunk_digests }, slot) => {
                     *slot = Some((Target::Snapshot(version), Download::new(chunk_digests)));
                 }
-                (Ok(DownloadRecord::Chunk { chunk_index, bytes }), Some((_, download))) => {
+                (DownloadRecord::Chunk { chunk_index, bytes }, Some((_, download))) => {
                     download.insert_chunk(chunk_index, bytes);
                 }
                 _ => {}

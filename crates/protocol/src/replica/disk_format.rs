@@ -3,6 +3,7 @@
 //! A *segment* is a snapshot, `stage-STEP-EPOCH-DIGEST.safetensors`, and a log of later updates with the same stem.
 //! A fold always starts a new segment, because its seeds must not reach the disk.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -11,8 +12,9 @@ use shapeshift_model::compute::{LoggedUpdate, StoredState};
 use shapeshift_model::{ModelError, StageState};
 
 use crate::config::RunConfig;
-use crate::encoding::decode_versioned;
 use crate::io::StoredContents;
+use crate::migration::{decode_stored, version1};
+use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Position, Version};
 
 /// One record of a segment's log. After an abort, several records may have the same parent.
@@ -21,8 +23,8 @@ pub(super) struct StoredUpdate<'a> {
     pub parent: Version,
     pub version: Version,
     pub learning_rate_scale: f32,
-    #[serde(with = "serde_bytes")]
-    pub gradient: &'a [u8],
+    #[serde(borrow, with = "serde_bytes")]
+    pub gradient: Cow<'a, [u8]>,
 }
 
 /// Why a version cannot be read back.
@@ -32,6 +34,8 @@ pub enum RestoreError {
     Missing(Version),
     #[error(transparent)]
     Model(#[from] ModelError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
 }
 
 fn get_stem(base: Version) -> String {
@@ -60,6 +64,11 @@ pub(super) struct StoredSegment {
     pub records: Vec<Bytes>,
 }
 
+pub(crate) fn check_update_records(contents: &StoredContents) -> Result<(), RecordError> {
+    let mut log_names = contents.logs.keys().filter(|name| parse_segment_name(name).is_some());
+    log_names.try_for_each(|name| contents.read_records::<version1::StoredUpdate, StoredUpdate>(name).map(drop))
+}
+
 pub(super) fn read_segments(contents: &StoredContents) -> Vec<StoredSegment> {
     let segments = contents.files.iter().filter_map(|(name, snapshot)| {
         let base = parse_segment_name(name)?;
@@ -74,7 +83,7 @@ impl StoredSegment {
     fn get_updates(&self) -> BTreeMap<Version, (StoredUpdate<'_>, &Bytes)> {
         let mut updates = BTreeMap::new();
         for record in &self.records {
-            let Ok(update) = decode_versioned::<StoredUpdate>(record) else { continue };
+            let update = decode_stored::<version1::StoredUpdate, StoredUpdate>(record).expect(CHECKED_AT_START);
             let has_parent = update.parent == self.base || updates.contains_key(&update.parent);
             if has_parent && update.parent.position < update.version.position {
                 updates.insert(update.version, (update, record));
@@ -94,7 +103,10 @@ impl StoredSegment {
             std::iter::successors(updates.get(&version), |(update, _)| updates.get(&update.parent)).collect();
         let updates = path.into_iter().rev().map(|(update, record)| LoggedUpdate {
             learning_rate_scale: update.learning_rate_scale,
-            gradient: record.slice_ref(update.gradient),
+            gradient: match &update.gradient {
+                Cow::Borrowed(bytes) => record.slice_ref(bytes),
+                Cow::Owned(migrated_bytes) => Bytes::copy_from_slice(migrated_bytes),
+            },
             digest: update.version.digest.0,
         });
         let (snapshot_parts, snapshot_digest) = (vec![self.snapshot.clone()], self.base.digest.0);
@@ -109,6 +121,7 @@ pub fn restore_stored_version(
     stage_index: usize,
     version: Version,
 ) -> Result<StageState, RestoreError> {
+    check_update_records(contents)?;
     let segment = read_segments(contents).into_iter().find(|segment| segment.get_versions().contains(&version));
     let stored = segment.ok_or(RestoreError::Missing(version))?.select_state(version);
     Ok(stored.restore(config.get_stage_config(stage_index))?)

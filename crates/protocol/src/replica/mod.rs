@@ -32,8 +32,10 @@ use shapeshift_data::Dataset;
 use shapeshift_model::compute::{JobError, StateId};
 
 use self::catch_up::CatchUp;
+pub(crate) use self::catch_up::check_download_records;
 use self::chain::{Chain, Derived};
 pub use self::chunk_compression::CompressedChunk;
+pub(crate) use self::disk_format::check_update_records;
 pub use self::disk_format::{RestoreError, restore_stored_version};
 use self::partners::ReductionPartners;
 use self::persistence::{EncodedVersion, Persistence};

@@ -278,7 +278,7 @@ impl TestCluster {
         }
         for bytes in std::mem::take(&mut self.proposals) {
             let entry = Entry { previous_index: self.ledger.index, index: self.ledger.index + 1, bytes };
-            self.ledger.apply_entry(entry.index, &entry.bytes);
+            self.ledger.apply_entry(entry.index, &entry.bytes).unwrap();
             for index in &voters {
                 self.handle_input(*index, Input::Consensus(ConsensusEvent::Committed(entry.clone())));
             }
@@ -348,7 +348,7 @@ impl TestCluster {
     #[track_caller]
     pub fn wait_for_exit(&mut self, index: usize) -> ExitReason {
         self.wait_until(|cluster| cluster.nodes[index].exit_reason.is_some());
-        self.nodes[index].exit_reason.unwrap()
+        self.nodes[index].exit_reason.clone().unwrap()
     }
 
     /// Submits a proposal of two founders through node `index` until the ledger has executed it.

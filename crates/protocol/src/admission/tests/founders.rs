@@ -29,7 +29,8 @@ fn proposal_needs_a_majority_of_this_run_and_executes_once() {
     let mut altered = proposal.clone();
     altered.terms.action = FounderAction::EndTraining;
     assert!(matches!(get_refusal(&ledger, &altered, 0), AdmissionRefusal::UnsignedProposal(_)));
-    let other_run = Ledger::new(crate::Genesis { nonce: [1; 32], ..(*run.genesis).clone() }.into());
+    let other_run =
+        Ledger::new(crate::Genesis::new(crate::GenesisContents { nonce: [1; 32], ..(**run.genesis).clone() }).into());
     assert!(matches!(get_refusal(&other_run, &proposal, 0), AdmissionRefusal::UnsignedProposal(_)));
     assert!(matches!(get_refusal(&ledger, &proposal, DEFAULT_EXPIRY + 1), AdmissionRefusal::ExpiredProposal { .. }));
 

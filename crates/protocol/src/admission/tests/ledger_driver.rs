@@ -33,7 +33,7 @@ impl LedgerDriver {
     }
 
     pub fn commit_commands(&mut self, commands: Vec<Command>) {
-        for (command, result) in self.ledger.apply_entry(self.ledger.index + 1, &encode_versioned(&commands)) {
+        for (command, result) in self.ledger.apply_entry(self.ledger.index + 1, &encode_versioned(&commands)).unwrap() {
             assert_eq!(result, Ok(()), "{command:?}");
         }
     }

@@ -23,7 +23,7 @@ fn get_node_ledger(cluster: &TestCluster, index: usize) -> &Ledger {
 fn forge_state(cluster: &TestCluster, mut ledger: Ledger, forger: usize, signer: MemberId) -> (EntryBatch, Snapshot) {
     let bytes = encode_versioned(&[Command::Abort { attempt: ledger.attempt }][..]).into();
     let entry = Entry { previous_index: ledger.index, index: ledger.index + FALSE_COUNTER, bytes };
-    ledger.apply_entry(entry.index, &entry.bytes);
+    ledger.apply_entry(entry.index, &entry.bytes).unwrap();
     let endorsement = Endorsement::new(&ledger, signer, &cluster.nodes[forger].key);
     let snapshot = Snapshot { bytes: ledger.to_bytes().into(), endorsement: endorsement.clone() };
     (EntryBatch { entries: vec![entry], endorsement }, snapshot)
@@ -269,8 +269,11 @@ fn recovery_ignores_a_lying_witness_and_ends_the_authority_of_the_lost_voters() 
     assert!(cluster.nodes[survivor].rejections.iter().any(|reason| reason.contains("not a voter")));
 
     cluster.interceptor = Box::new(|_, _, _| true);
+    // Until the restarted replicas are available, the draw counts their stage as depleted too.
+    cluster.wait_until(|cluster| cluster.ledger.get_available_replicas(2).count() == 3);
     let successors = [(); 2].map(|()| cluster.invite_node(true));
     cluster.wait_until(|cluster| successors.iter().all(|index| cluster.is_serving(*index)));
+    assert_eq!(successors.map(|index| cluster.nodes[index].stage_index), [Some(0); 2]);
     cluster.execute_action(5, FounderAction::Resume);
     let mut base = base;
     base.index = cluster.ledger.index;

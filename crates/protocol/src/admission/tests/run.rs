@@ -9,7 +9,7 @@ use shapeshift_model::{CodecConfig, ModelConfig};
 
 use crate::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use crate::genesis::Contact;
-use crate::{Genesis, PublicKey, RunConfig, SecretKey};
+use crate::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
 
 pub const VOCABULARY_SIZE: u32 = 16;
 /// Test clocks start at Unix time 0.
@@ -49,7 +49,7 @@ impl TestRun {
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
         let [founders, voters] =
             [(); 2].map(|()| (0..3).map(|_| SecretKey::from_bytes(rng.random())).collect::<Vec<_>>());
-        let genesis = Genesis {
+        let genesis = Genesis::new(GenesisContents {
             config,
             founders: founders.iter().map(SecretKey::get_public_key).collect(),
             voters: voters
@@ -58,7 +58,7 @@ impl TestRun {
                 .collect(),
             dataset_digest: [0; 32],
             nonce: rng.random(),
-        };
+        });
         Self { rng, genesis: Arc::new(genesis), founders, voters }
     }
 

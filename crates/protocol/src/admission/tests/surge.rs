@@ -116,7 +116,7 @@ fn restart_costs_few_ledger_bytes_and_voters_receive_no_second_copy() {
     for (_, recipient, message) in recording.take() {
         let Message::Feed(FeedMessage::Entries(batch)) = message else { continue };
         assert_ne!(cluster.nodes[recipient].stage_index, Some(0));
-        let decode = |bytes| crate::encoding::decode_versioned::<Vec<Command>>(bytes).unwrap();
+        let decode = |bytes| cluster.ledger.decode_entry(bytes).unwrap();
         for command in batch.entries.iter().flat_map(|entry| decode(&entry.bytes)) {
             if let Command::Register { member_id, .. } = command {
                 registration_sizes.insert(member_id, postcard::experimental::serialized_size(&command).unwrap());

@@ -12,7 +12,7 @@ use crate::admission::AdmissionState;
 use crate::config::RunConfig;
 use crate::context::{Context, Environment};
 use crate::encoding::encode_versioned;
-use crate::genesis::{Contact, Genesis};
+use crate::genesis::{Contact, Genesis, GenesisContents};
 use crate::identity::SecretKey;
 use crate::io::{JobOutput, NodeOptions, Output, TICK_INTERVAL};
 use crate::ledger::{Ledger, MemberId, SavedStage, SavedVersion};
@@ -83,8 +83,13 @@ impl Cluster {
             ..ModelConfig::default()
         };
         let config = RunConfig { model, serving, ..RunConfig::default() };
-        let genesis =
-            Genesis { config, founders: Vec::new(), voters: Vec::new(), dataset_digest: [0; 32], nonce: [0; 32] };
+        let genesis = Genesis::new(GenesisContents {
+            config,
+            founders: Vec::new(),
+            voters: Vec::new(),
+            dataset_digest: [0; 32],
+            nonce: [0; 32],
+        });
         let (mut ledger, now) = (Ledger::new(Arc::new(genesis)), Instant::now());
         for node_index in 0..STAGE_COUNT * REPLICA_COUNT {
             let stage_index = node_index / REPLICA_COUNT;
@@ -95,8 +100,10 @@ impl Cluster {
         // The admission state of a genesis that names every node makes them all active.
         let contacts =
             ledger.members.values().map(|member| Contact { public_key: member.public_key, addresses: Vec::new() });
-        ledger.admission =
-            AdmissionState::new(&Genesis { voters: contacts.collect(), ..Genesis::clone(&ledger.genesis) });
+        ledger.admission = AdmissionState::new(&Genesis::new(GenesisContents {
+            voters: contacts.collect(),
+            ..GenesisContents::clone(&ledger.genesis)
+        }));
         let mut cluster = Self {
             ledger,
             nodes: (0..STAGE_COUNT * REPLICA_COUNT).map(|node_index| create_node(node_index, now)).collect(),
@@ -243,7 +250,9 @@ impl Cluster {
         }
         if !commands.is_empty() && !self.is_consensus_down {
             // Consensus may commit a retried proposal twice.
-            self.ledger.apply_entry(self.ledger.index + 1, &encode_versioned(&[commands.clone(), commands].concat()));
+            self.ledger
+                .apply_entry(self.ledger.index + 1, &encode_versioned(&[commands.clone(), commands].concat()))
+                .unwrap();
             self.announce_ledger_change();
         }
         for node_index in self.list_running_nodes() {

@@ -1,0 +1,107 @@
+//! Opens the clusters that a released binary wrote. `tests/fixtures/create.sh` describes them.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Workspace, send_signal, wait_for};
+
+/// Also returns a lock for the voters' ports, which the fixture's genesis fixes.
+fn extract_fixture(name: &str) -> (File, Workspace) {
+    let lock = File::create(std::env::temp_dir().join(format!("shapeshift-fixture-{name}.lock"))).unwrap();
+    lock.lock().unwrap();
+    let workspace = Workspace::new();
+    let archive_path = format!("{}/../../tests/fixtures/v1/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let exit_status = Command::new("tar").args(["xzpf", &archive_path]).current_dir(workspace.get_path(".")).status();
+    assert!(exit_status.unwrap().success());
+    std::fs::remove_file(workspace.get_path("cluster/nodes.json")).unwrap();
+    (lock, workspace)
+}
+
+fn request_completion(address: SocketAddr, api_key: &str) -> String {
+    let body = r#"{"prompt": "The ", "max_tokens": 8, "temperature": 0}"#;
+    let mut stream = TcpStream::connect(address).unwrap();
+    let headers = format!(
+        "Host: {address}\r\nAuthorization: Bearer {api_key}\r\nContent-Type: application/json\r\nContent-Length: {}",
+        body.len()
+    );
+    write!(stream, "POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+fn find_account<'a>(usage: &'a Value, name: &Value) -> &'a Value {
+    usage["members"].as_array().unwrap().iter().find(|account| account["member"] == *name).unwrap()
+}
+
+#[track_caller]
+fn assert_same_accounts(usage: &Value, expected: &Value) {
+    assert_eq!((&usage["prices"], &usage["revenue"]), (&expected["prices"], &expected["revenue"]));
+    for expected_account in expected["members"].as_array().unwrap() {
+        let account = find_account(usage, &expected_account["member"]);
+        for (field, expected_value) in expected_account.as_object().unwrap() {
+            assert_eq!(account[field], *expected_value, "{field} of {account}");
+        }
+    }
+}
+
+#[track_caller]
+fn assert_same_probe(probe: &Value, expected: &Value) {
+    assert_eq!(probe["step"], expected["step"]);
+    let [values, expected_values] = [probe, expected].map(|probe| probe["log_probabilities"].as_array().unwrap());
+    assert_eq!(values.len(), expected_values.len());
+    for (value, expected) in values.iter().zip(expected_values) {
+        assert!((value.as_f64().unwrap() - expected.as_f64().unwrap()).abs() < 1e-3, "{value}, expected {expected}");
+    }
+}
+
+/// `continuation` is the proposal that lets the stopped run train again.
+fn open_fixture(name: &str, continuation: &str) {
+    let (_lock, workspace) = extract_fixture(name);
+    let read_text = |name| std::fs::read_to_string(workspace.get_path(name)).unwrap().trim().to_owned();
+    let query = |command| wait_for(command, || workspace.query_json(command, "cluster"));
+    let expected_usage = workspace.read_json("expected/usage.json");
+    let saved_step = workspace.read_json("expected/status.json")["saved_step"].as_u64().unwrap();
+    assert_eq!(query("status")["saved_step"], saved_step);
+
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut local = workspace.spawn_process(&format!("local --data-dir cluster --keep-running --http {address}"));
+    workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    assert_eq!(query("status")["saved_step"], saved_step);
+    assert_same_probe(&query("probe"), &workspace.read_json("expected/probe.json"));
+    assert_same_accounts(&query("usage"), &expected_usage);
+
+    let get_balance = |usage: &Value| find_account(usage, &"bob".into())["balance"].as_u64().unwrap();
+    workspace.run_successfully(&format!("submit --data-dir cluster {}", read_text("proposal.txt")));
+    assert_eq!(get_balance(&query("usage")), get_balance(&expected_usage) + 7);
+    let expected_text = workspace.read_json("expected/bob-completion.json")["choices"][0]["text"].to_string();
+    for key_name in ["alice.key", "bob.key"] {
+        let response = request_completion(address, &read_text(key_name));
+        assert!(response.contains(" 200 OK") && response.contains(&expected_text), "{response}");
+    }
+
+    let _volunteer =
+        workspace.spawn_process(&format!("node --data-dir joiner --invite {}", read_text("invitation.txt")));
+    workspace.wait_for_available_replica("joiner");
+    workspace.run_successfully(&format!("propose {continuation} --data-dir cluster"));
+    workspace.wait_for_status("joiner", |status| status["held_position"]["step"].as_u64() >= Some(saved_step + 5));
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_exit();
+    workspace.check_history();
+    assert!(query("status")["saved_step"].as_u64() > Some(saved_step));
+}
+
+#[test]
+fn finished_cluster_of_version_1_opens_whole() {
+    open_fixture("finished", "extend --steps 40");
+}
+
+#[test]
+fn crashed_cluster_of_version_1_opens_whole() {
+    open_fixture("crashed", "resume");
+}

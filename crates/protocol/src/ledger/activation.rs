@@ -1,0 +1,38 @@
+//! The run's protocol version, and the conversion of the ledger's state when it rises.
+
+use strum::VariantArray;
+
+use super::{Ledger, Refusal};
+use crate::feature::Feature;
+
+impl Ledger {
+    pub fn get_protocol_version(&self) -> u32 {
+        self.protocol_version
+    }
+
+    /// Whether the run has `feature`. A new run has all features of the build that wrote its genesis.
+    pub fn is_active(&self, feature: Feature) -> bool {
+        feature.get_protocol_version() <= self.protocol_version
+    }
+
+    pub(super) fn activate_protocol_version(&mut self, version: u32) -> Result<(), Refusal> {
+        let active_version = self.protocol_version;
+        if version <= active_version {
+            return Err(Refusal::OutdatedProtocolVersion { version, active_version });
+        }
+        for &feature in Feature::VARIANTS {
+            if (active_version + 1..=version).contains(&feature.get_protocol_version()) {
+                self.protocol_version = feature.get_protocol_version();
+                self.convert_state(feature);
+            }
+        }
+        Ok(())
+    }
+
+    /// Converts the state that arose without `feature`. It is not called in a run whose genesis has the feature.
+    fn convert_state(&mut self, feature: Feature) {
+        match feature {
+            Feature::CompressedEntries => {}
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! The behavior of runs whose genesis is older than a setting.
+
+use serde_json::{Value, json};
+
+/// Returns every setting that was added after version 1, with the value that reproduces the behavior before it existed.
+/// The setting's default applies only to new runs.
+fn get_later_settings() -> Value {
+    json!({
+        "config": {
+            "model": {},
+            "optimizer": {},
+            "codec": {},
+            "training": {},
+            "rotation": {},
+            "membership": {},
+            "placement": {},
+            "serving": {},
+            "containment": {},
+        },
+    })
+}
+
+/// Adds the settings that the JSON form of a genesis lacks.
+pub(crate) fn insert_later_settings(genesis: &mut Value) {
+    insert_missing_fields(genesis, get_later_settings());
+}
+
+fn insert_missing_fields(target: &mut Value, source: Value) {
+    let (Value::Object(target), Value::Object(source)) = (target, source) else { return };
+    for (name, value) in source {
+        insert_missing_fields(target.entry(name).or_insert_with(|| value.clone()), value);
+    }
+}

@@ -1,0 +1,37 @@
+//! Typed access to the logs in a node's directory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::DecodeError;
+use crate::io::StoredContents;
+use crate::migration::decode_stored;
+
+/// The `expect` message for a log that is read again after the start.
+pub(crate) const CHECKED_AT_START: &str = "Node::new has decoded every stored record";
+
+/// A record with a valid checksum that this build cannot decode.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read record {record_index} of {log_name}: {error}")]
+pub struct RecordError {
+    log_name: String,
+    record_index: usize,
+    error: DecodeError,
+}
+
+impl StoredContents {
+    /// Decodes all records of `log_name`. A missing log has none. `Version1` is the frozen definition of `T`.
+    pub(crate) fn read_records<'a, Version1, T>(&'a self, log_name: &str) -> Result<Vec<T>, RecordError>
+    where
+        Version1: Serialize + Deserialize<'a>,
+        T: Serialize + Deserialize<'a>,
+    {
+        let records = self.logs.get(log_name).into_iter().flatten().enumerate().map(|(record_index, record)| {
+            decode_stored::<Version1, T>(record).map_err(|error| RecordError {
+                log_name: log_name.to_owned(),
+                record_index,
+                error,
+            })
+        });
+        records.collect()
+    }
+}
