@@ -11,6 +11,9 @@ use crate::{ConsensusError, PeerId};
 /// Votes, appends and snapshots wait for the peer's disk, so they get this multiple of the request timeout.
 pub(crate) const WRITE_TIMEOUT_FACTOR: u32 = 3;
 
+/// The default of [`ConsensusConfig::inquiry_timeout`].
+pub const DEFAULT_INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// A state machine's snapshot and its position in the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredState {
@@ -50,7 +53,7 @@ pub struct ConsensusConfig {
     pub generation: Generation,
     /// Time without a message from the leader before the first voter campaigns. The other timers scale with it.
     pub election_timeout: Duration,
-    /// How long a restarted member that reaches only a bare majority waits for more voters and for witnesses.
+    /// How long a restarted member that reaches only a bare majority waits for more voters before it asks for witnesses.
     pub inquiry_timeout: Duration,
     /// Number of entries between snapshots. Half as many stay in memory for lagging followers.
     pub snapshot_interval: u64,
@@ -63,7 +66,7 @@ impl ConsensusConfig {
             peer_id,
             generation,
             election_timeout: Duration::from_millis(1500),
-            inquiry_timeout: Duration::from_secs(5),
+            inquiry_timeout: DEFAULT_INQUIRY_TIMEOUT,
             snapshot_interval: 512,
         }
     }

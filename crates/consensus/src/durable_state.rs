@@ -15,9 +15,9 @@ use shapeshift_storage::Contents;
 
 use crate::types::{
     Entry, INITIAL_NONCE, LogId, Membership, RaftId, SnapshotData, SnapshotMeta, StoredMembership, Vote,
-    create_abstention, encode_value,
+    create_abstention, encode_value, get_position,
 };
-use crate::{ConsensusError, Generation, StoredState};
+use crate::{ConsensusError, Generation, LogSummary, StoredState};
 
 pub(crate) const RAFT_LOG_NAME: &str = "raft.log";
 pub(crate) const SEQUENCE_LOG_NAME: &str = "sequence.log";
@@ -103,6 +103,15 @@ impl DurableState {
             _ => None,
         });
         logged_membership.or_else(|| self.snapshot.as_ref().map(|(meta, _)| meta.last_membership.clone()))
+    }
+
+    pub fn summarize_log(&self) -> LogSummary {
+        LogSummary {
+            term: self.get_term(),
+            last_entry: get_position(self.get_last_log_id()),
+            committed: get_position(self.committed),
+            voter_sets: self.get_membership().map(|stored| stored.get_joint_config().clone()).unwrap_or_default(),
+        }
     }
 
     pub fn get_entries_after_snapshot(&self) -> impl DoubleEndedIterator<Item = &Entry> {

@@ -43,6 +43,9 @@ pub enum Event {
         /// The current term. A term has at most one leader.
         term: u64,
     },
+    /// The reachable voters cannot rule out an old disk. The caller asks the witnesses, and then calls
+    /// [`confirm_witness_quorum`](crate::Consensus::confirm_witness_quorum). A member reports this at most once.
+    WitnessesRequired,
 }
 
 /// What a member is doing.
@@ -51,6 +54,8 @@ pub enum Role {
     /// Asking the other voters whether this disk is current, or waiting for all of a generation's first voters.
     #[default]
     Inquiring,
+    /// Inquiring with a bare majority, which needs another voter or a quorum of witnesses.
+    AwaitingWitnesses,
     /// Not a voter: waiting to be added, catching up, or removed.
     Learner,
     /// A voter that does not lead.
@@ -76,4 +81,6 @@ pub struct Status {
     pub applied_index: u64,
     /// While inquiring, the voters that have not answered.
     pub awaited_peers: BTreeSet<PeerId>,
+    /// The voters that have lost their log. They cannot vote until a leader has added them again.
+    pub lost_voters: BTreeSet<PeerId>,
 }

@@ -118,6 +118,11 @@ impl Consensus {
         self.settings.send_modify(|settings| settings.witnessed.term = settings.witnessed.term.max(term));
     }
 
+    /// Records that a quorum of witnesses, asked after this member started, knows of no index or term beyond those set.
+    pub fn confirm_witness_quorum(&self) {
+        self.settings.send_modify(|settings| settings.witnessed.has_quorum = true);
+    }
+
     /// Returns the member's view of the group.
     pub fn get_status(&self) -> Status {
         self.status.borrow().clone()

@@ -6,19 +6,22 @@ use std::time::Duration;
 
 use shapeshift_storage::FileSystem;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::disk::Disk;
 use crate::durable_state::{DiskPosition, DurableState, StoredLog};
 use crate::event::EventHandler;
 use crate::handle::Input;
-use crate::inquiry::{ROUNDS_PER_REQUEST_TIMEOUT, Verification, VoteFloor};
 use crate::message::{Body, Inquiry, Report, Request};
+use crate::restart_rule::{RestartDecision, RestartRule, VoteFloor, Witnessed};
 use crate::session::run_session;
 use crate::state_machine::Applier;
 use crate::transport::Transport;
-use crate::types::{INITIAL_NONCE, LogId, RaftId, Witnessed, create_abstention};
+use crate::types::{INITIAL_NONCE, LogId, RaftId, create_abstention};
 use crate::{ConsensusConfig, ConsensusError, Event, PeerId, Role, StateMachine, Status, StoredState};
+
+const ROUNDS_PER_REQUEST_TIMEOUT: u32 = 2;
+const MAX_CONTACT_COUNT: usize = 256;
 
 /// The values that the caller sets on the handle.
 #[derive(Debug, Default)]
@@ -33,6 +36,8 @@ pub(crate) struct Settings {
 pub(crate) enum Interruption {
     #[error("peer {0} has seen writes that this disk lacks")]
     OutdatedDisk(RaftId),
+    #[error("peer {0} has lost writes that this member may have counted")]
+    RevertedPeer(RaftId),
     #[error(transparent)]
     Failure(#[from] ConsensusError),
 }
@@ -58,6 +63,9 @@ pub(crate) struct Member<F> {
     initial_state: StoredState,
     /// Whether there is any sign that this generation has held an election.
     has_history: bool,
+    has_requested_witnesses: bool,
+    /// The result of this process's inquiry, once it is stored. A later session detects an old disk by its sequence number.
+    floor: Option<VoteFloor>,
 }
 
 /// Returns an interval that does not make up for ticks missed during a stall.
@@ -93,6 +101,8 @@ impl<F: FileSystem> Member<F> {
             status: watch::Sender::default(),
             on_event,
             has_history: false,
+            has_requested_witnesses: false,
+            floor: None,
         };
         Ok((member, log))
     }
@@ -109,6 +119,7 @@ impl<F: FileSystem> Member<F> {
                     tracing::warn!("rejoining consensus as a learner: {interruption}");
                     outdated_nonce = Some(self.transport.get_position().nonce);
                 }
+                Interruption::RevertedPeer(_) => tracing::warn!("restarting consensus: {interruption}"),
                 Interruption::Failure(error) => {
                     if !matches!(self.status.borrow().role, Role::Suspended(_)) {
                         tracing::warn!(%error, "suspended consensus");
@@ -146,6 +157,12 @@ impl<F: FileSystem> Member<F> {
         }
     }
 
+    pub fn request_witnesses(&mut self) {
+        if !std::mem::replace(&mut self.has_requested_witnesses, true) {
+            (self.on_event)(Event::WitnessesRequired);
+        }
+    }
+
     /// Reports that no leader is known.
     pub fn withdraw_leader(&self) {
         let term = self.status.borrow().term;
@@ -153,10 +170,10 @@ impl<F: FileSystem> Member<F> {
     }
 
     /// Decodes `input` and drops what is addressed to another session or Raft ID.
-    pub fn handle_input(&mut self, input: Input) -> Result<Option<Incoming>, Interruption> {
+    pub fn handle_input(&mut self, input: Input, first_pending_index: u64) -> Result<Option<Incoming>, Interruption> {
         let (sender, body) = match input {
             Input::Proposal(command) => return Ok(Some(Incoming::Proposal(command))),
-            Input::Message(peer, bytes) => match self.transport.receive_message(peer, &bytes) {
+            Input::Message(peer, bytes) => match self.transport.receive_message(peer, &bytes, first_pending_index)? {
                 Some(message) => message,
                 None => return Ok(None),
             },
@@ -193,15 +210,12 @@ impl<F: FileSystem> Member<F> {
     }
 
     pub fn answer_inquiry(&self, peer: PeerId, inquiry: Inquiry, state: &DurableState) {
-        let report = Report {
-            inquiry,
-            has_history: self.has_seen_election(state),
-            term: state.get_term(),
-            last_log_id: state.get_last_log_id(),
-            committed: state.committed,
-            witnessed: self.get_witnessed_position(),
-            membership: state.get_membership().filter(|membership| *membership.log_id() != inquiry.membership_log_id),
-        };
+        let mut log = state.summarize_log();
+        if state.get_membership().is_some_and(|membership| *membership.log_id() == inquiry.membership_log_id) {
+            log.voter_sets.clear();
+        }
+        let (has_history, witnessed) = (self.has_seen_election(state), self.get_witnessed_position());
+        let report = Report { inquiry, has_history, log, witnessed };
         self.transport.send_message(peer, Body::Report(report));
     }
 
@@ -230,13 +244,18 @@ impl<F: FileSystem> Member<F> {
         self.transport.start_session(log.position);
         let mut state = log.state;
         let result = async {
-            // A new Raft ID has promised nothing, so it has nothing to verify.
-            let floor = if has_new_id { VoteFloor::default() } else { self.verify_disk(&mut state).await? };
+            let floor = match self.floor {
+                // A new Raft ID has promised nothing, so it has nothing to verify.
+                _ if has_new_id => VoteFloor::default(),
+                Some(floor) => floor,
+                None => self.verify_disk(&mut state).await?,
+            };
             if is_empty && self.config.generation.voters.contains(&self.config.peer_id) {
                 self.try_bootstrap(&mut state).await?;
             }
             // Stores the Raft ID and the adopted term, and shows that the disk is writable.
             self.disk.write_checkpoint(self.transport.get_position(), state.clone()).await?;
+            self.floor = Some(floor);
             run_session(self, state, floor).await
         };
         let Err(interruption) = result.await;
@@ -259,7 +278,7 @@ impl<F: FileSystem> Member<F> {
             match self.wait_for_message(&mut rounds, state).await? {
                 None => {
                     awaited_peers.iter().for_each(|peer| self.send_inquiry(*peer, 0, None));
-                    self.report_inquiry(awaited_peers.clone());
+                    self.report_inquiry(Role::Inquiring, awaited_peers.clone());
                 }
                 Some(Incoming::Report(sender, _)) => drop(awaited_peers.remove(&sender.peer)),
                 // Asking back at once lets every initial voter finish before the first election.
@@ -275,42 +294,54 @@ impl<F: FileSystem> Member<F> {
 
     /// Collects reports until they bound what this disk may have forgotten, and adopts the highest term.
     async fn verify_disk(&mut self, state: &mut DurableState) -> Result<VoteFloor, Interruption> {
-        let mut verification = Verification::new(self.get_own_id(), state);
+        let mut rule = RestartRule::new(self.get_own_id(), state.summarize_log(), self.config.inquiry_timeout);
         let membership_log_id = state.get_membership().and_then(|membership| *membership.log_id());
         let mut rounds = self.create_round_interval();
         let mut round_count: u32 = 0;
-        while !verification.check_completion(self.get_witnessed_position(), self.config.inquiry_timeout) {
+        // Peers that sent Raft requests. They may be voters that an old disk does not know.
+        let mut contacts = BTreeSet::new();
+        loop {
+            let role = match rule.evaluate_evidence(self.get_witnessed_position(), Instant::now().into_std()) {
+                RestartDecision::AwaitVoters => Role::Inquiring,
+                RestartDecision::AwaitWitnesses => {
+                    self.request_witnesses();
+                    Role::AwaitingWitnesses
+                }
+                RestartDecision::Participate { term, floor } => {
+                    if term > state.get_term() {
+                        state.vote = Some(create_abstention(term));
+                    }
+                    return Ok(floor);
+                }
+            };
             match self.wait_for_message(&mut rounds, state).await? {
                 None => {
-                    for peer in verification.get_recipients() {
-                        self.send_inquiry(peer, round_count, membership_log_id);
+                    for peer in rule.get_recipients().union(&contacts) {
+                        self.send_inquiry(*peer, round_count, membership_log_id);
                     }
                     round_count = round_count.saturating_add(1);
-                    self.report_inquiry(verification.get_awaited_peers());
+                    self.report_inquiry(role, rule.get_awaited_peers());
                 }
-                Some(Incoming::Report(sender, report)) => verification.add_report(sender, report),
-                Some(Incoming::Request { sender, .. }) if verification.add_contact(sender.peer) => {
+                Some(Incoming::Report(sender, report)) => rule.add_report(sender, report.log, report.witnessed),
+                Some(Incoming::Request { sender, .. })
+                    if contacts.len() < MAX_CONTACT_COUNT && contacts.insert(sender.peer) =>
+                {
                     self.send_inquiry(sender.peer, 0, membership_log_id);
                 }
                 Some(_) => {}
             }
         }
-        let (term, floor) = verification.get_result(self.config.inquiry_timeout + self.config.election_timeout * 2);
-        if term > state.get_term() {
-            state.vote = Some(create_abstention(term));
-        }
-        Ok(floor)
     }
 
     fn create_round_interval(&self) -> Interval {
         create_interval(self.config.get_request_timeout() / ROUNDS_PER_REQUEST_TIMEOUT)
     }
 
-    fn report_inquiry(&self, awaited_peers: BTreeSet<PeerId>) {
+    fn report_inquiry(&self, role: Role, awaited_peers: BTreeSet<PeerId>) {
         self.status.send_modify(|status| {
             status.awaited_peers = awaited_peers;
             if !matches!(status.role, Role::Suspended(_)) {
-                status.role = Role::Inquiring;
+                status.role = role;
             }
         });
     }
@@ -327,7 +358,7 @@ impl<F: FileSystem> Member<F> {
                 _ = rounds.tick() => return Ok(None),
                 Some(input) = self.inputs.recv() => input,
             };
-            let Some(incoming) = self.handle_input(input)? else { continue };
+            let Some(incoming) = self.handle_input(input, u64::MAX)? else { continue };
             match &incoming {
                 Incoming::Inquiry(peer, inquiry) => self.answer_inquiry(*peer, *inquiry, state),
                 Incoming::Request { sender, request_id, .. } => self.refuse_request(sender.peer, *request_id),

@@ -1,13 +1,14 @@
-//! The messages between members. Each is the postcard encoding of `(WIRE_VERSION, Header, Body)`.
+//! The messages between members. Each is the postcard encoding of `(WIRE_VERSION, Header, NoticeExchange, Body)`.
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
 use crate::durable_state::DiskPosition;
-use crate::types::{LogId, RaftId, SnapshotMeta, StoredMembership, Types, Vote, Witnessed};
+use crate::types::{LogId, RaftId, SnapshotMeta, Types, Vote};
+use crate::{LogSummary, Witnessed};
 
-pub(crate) const WIRE_VERSION: u8 = 1;
+pub(crate) const WIRE_VERSION: u8 = 2;
 /// Size of a snapshot chunk, and the size at which a batch of entries ends.
 pub(crate) const CHUNK_BYTE_COUNT: usize = 256 << 10;
 
@@ -87,11 +88,8 @@ pub(crate) struct Report {
     pub inquiry: Inquiry,
     /// Whether the sender has any sign that this generation has held an election.
     pub has_history: bool,
-    pub term: u64,
-    pub last_log_id: Option<LogId>,
-    pub committed: Option<LogId>,
+    pub log: LogSummary,
     pub witnessed: Witnessed,
-    pub membership: Option<StoredMembership>,
 }
 
 impl Request {
@@ -103,6 +101,16 @@ impl Request {
             Self::Snapshot(chunk) => chunk.vote,
             Self::TransferLeader(request) => *request.from_leader(),
         }
+    }
+
+    /// Returns whether the sender's log lacks the entry `committed`, which only a fork can cause. openraft does not
+    /// compare committed entries, and would append the sender's later entries to this member's history.
+    pub fn contradicts_entry(&self, committed: LogId) -> bool {
+        let Self::Append(request) = self else { return false };
+        let mut log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+        log_ids.any(|log_id| {
+            log_id.index <= committed.index && log_id.cmp(&committed) != log_id.index.cmp(&committed.index)
+        })
     }
 
     /// Checks the invariants that openraft assumes of a request from `sender`.

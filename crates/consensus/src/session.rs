@@ -17,7 +17,6 @@ use tokio::task::JoinSet;
 
 use crate::durable_state::DurableState;
 use crate::election::{ElectionTimer, TICKS_PER_TIMEOUT};
-use crate::inquiry::VoteFloor;
 use crate::log_store::LogStore;
 use crate::member::{Incoming, Interruption, Member, create_interval};
 use crate::membership::plan_change;
@@ -25,8 +24,8 @@ use crate::message::{Body, Request, Response};
 use crate::raft_network::ClientFactory;
 use crate::raft_server::RaftServer;
 use crate::state_machine::StateMachineAdapter;
-use crate::types::{Command, LogId, Metrics, Raft, RaftId, get_index, get_term};
-use crate::{ConsensusError, Role};
+use crate::types::{Command, LogId, Metrics, Raft, RaftId, get_index, get_position, get_term};
+use crate::{ConsensusError, PeerId, Role, VoteFloor};
 
 /// The leader drops proposals while this many entries are uncommitted.
 const MAX_UNCOMMITTED_ENTRY_COUNT: u64 = 1024;
@@ -153,7 +152,7 @@ impl<F: FileSystem> Session<'_, F> {
                     result.map_err(|_| ConsensusError::from_runtime_error("openraft stopped"))?;
                     self.report_leader(&current_metrics);
                 }
-                Some(input) = self.member.inputs.recv() => match self.member.handle_input(input)? {
+                Some(input) = self.member.inputs.recv() => match self.member.handle_input(input, self.get_first_pending_index())? {
                     Some(Incoming::Proposal(command)) => self.queue_proposal(command),
                     Some(Incoming::Request { sender, request_id, request }) => self.handle_request(sender, request_id, request),
                     Some(Incoming::Inquiry(peer, inquiry)) => {
@@ -163,6 +162,15 @@ impl<F: FileSystem> Session<'_, F> {
                 },
             }
         }
+    }
+
+    /// Returns the first index whose quorum this member is collecting: 0 in a campaign, and `u64::MAX` as a follower.
+    fn get_first_pending_index(&self) -> u64 {
+        self.log_store.read_state(|state| match state.vote.filter(|vote| vote.leader_id.voted_for == self.own_id) {
+            Some(vote) if vote.committed => get_index(state.committed) + 1,
+            Some(_) => 0,
+            None => u64::MAX,
+        })
     }
 
     fn is_leader(&self) -> bool {
@@ -205,7 +213,8 @@ impl<F: FileSystem> Session<'_, F> {
     }
 
     fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
-        self.floor.permits_candidate(last_log_id, self.member.get_witnessed_position())
+        let now = tokio::time::Instant::now().into_std();
+        self.floor.permits_candidate(get_position(last_log_id), self.member.get_witnessed_position(), now)
     }
 
     fn get_last_log_id(&self) -> Option<LogId> {
@@ -227,8 +236,10 @@ impl<F: FileSystem> Session<'_, F> {
                 if !is_stale && !is_deposed {
                     self.timer.record_leader_contact(sender);
                 }
+                let committed = self.log_store.read_state(|state| state.committed);
+                let is_forked = committed.is_some_and(|committed| request.contradicts_entry(committed));
                 // openraft answers a stale leader with the higher vote, which makes it step down.
-                is_stale || !is_deposed
+                is_stale || !(is_deposed || is_forked)
             }
         };
         if !is_permitted || self.replies.len() >= MAX_PENDING_REQUEST_COUNT {
@@ -267,6 +278,12 @@ impl<F: FileSystem> Session<'_, F> {
             self.raft.trigger().elect(true).await.map_err(ConsensusError::from_runtime_error)?;
         }
         self.report_leader(metrics);
+        if self.floor.requires_witnesses(get_position(self.get_last_log_id()), tokio::time::Instant::now().into_std()) {
+            self.member.request_witnesses();
+        }
+        let is_replaced = |id: &RaftId| self.get_latest_id(id.peer).is_some_and(|latest_id| latest_id != *id);
+        let lost_voters =
+            metrics.committed_membership_config.voter_ids().filter(is_replaced).map(|id| id.peer).collect();
         self.member.status.send_modify(|status| {
             status.role = match (is_leader, is_committed_voter) {
                 (true, _) => Role::Leader,
@@ -276,6 +293,7 @@ impl<F: FileSystem> Session<'_, F> {
             status.voters = metrics.committed_membership_config.voter_ids().map(|id| id.peer).collect();
             status.applied_index = get_index(metrics.last_applied);
             status.awaited_peers.clear();
+            status.lost_voters = lost_voters;
         });
         Ok(())
     }
@@ -316,6 +334,10 @@ impl<F: FileSystem> Session<'_, F> {
         current_followers.map(|(id, _)| *id).chain([self.own_id]).collect()
     }
 
+    fn get_latest_id(&self, peer: PeerId) -> Option<RaftId> {
+        if peer == self.own_id.peer { Some(self.own_id) } else { self.member.transport.get_latest_id(peer) }
+    }
+
     fn reconcile_membership(&mut self, metrics: &Metrics) {
         self.membership_changes.try_join_next();
         let membership = metrics.membership_config.membership();
@@ -327,9 +349,8 @@ impl<F: FileSystem> Session<'_, F> {
         if desired_peers.is_empty() {
             desired_peers = membership.voter_ids().map(|id| id.peer).collect();
         }
-        let get_id =
-            |peer| if peer == self.own_id.peer { Some(self.own_id) } else { self.member.transport.get_latest_id(peer) };
-        let desired_ids: BTreeMap<_, _> = desired_peers.into_iter().map(|peer| (peer, get_id(peer))).collect();
+        let desired_ids: BTreeMap<_, _> =
+            desired_peers.into_iter().map(|peer| (peer, self.get_latest_id(peer))).collect();
         if self.tick_count.is_multiple_of(TICKS_PER_DISCOVERY) {
             for (peer, _) in desired_ids.iter().filter(|(_, id)| id.is_none()) {
                 self.member.send_inquiry(*peer, 0, *metrics.membership_config.log_id());

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+use crate::LogPosition;
+
 /// A peer's Ed25519 public key.
 pub type PeerId = [u8; 32];
 
@@ -15,8 +17,10 @@ pub(crate) const INITIAL_NONCE: u64 = 0;
 
 /// One disk of one peer. A peer that loses data continues under a new nonce, which Raft treats as another node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct RaftId {
+pub struct RaftId {
+    /// The owner of the disk.
     pub peer: PeerId,
+    /// Distinguishes the disks of `peer`.
     pub nonce: u64,
 }
 
@@ -64,24 +68,9 @@ pub(crate) struct SnapshotData {
     pub bytes: Bytes,
 }
 
-/// What nodes outside the group know to be committed.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Witnessed {
-    /// The highest index of a committed entry.
-    pub index: u64,
-    /// The highest term in which an entry was committed.
-    pub term: u64,
-}
-
-impl Witnessed {
-    pub fn merge_with(self, other: Self) -> Self {
-        Self { index: self.index.max(other.index), term: self.term.max(other.term) }
-    }
-
-    /// Returns whether a log that ends at `last_log_id` can hold everything that was witnessed.
-    pub fn is_covered_by(self, last_log_id: Option<LogId>) -> bool {
-        get_index(last_log_id) >= self.index && last_log_id.as_ref().map_or(0, get_term) >= self.term
-    }
+/// Returns the position of `log_id`, or the lowest one for an empty log.
+pub(crate) fn get_position(log_id: Option<LogId>) -> LogPosition {
+    log_id.map(|log_id| LogPosition { term: get_term(&log_id), index: log_id.index }).unwrap_or_default()
 }
 
 /// Returns the term in which `log_id` was proposed.

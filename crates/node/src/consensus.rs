@@ -1,8 +1,9 @@
 //! Runs the ledger on the consensus crate.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, Role, StateMachine, StoredState};
+use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, PeerId, Role, StateMachine, StoredState};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input};
@@ -48,6 +49,7 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
             }
             Event::Restored { snapshot, .. } => ConsensusEvent::Restored(snapshot),
             Event::Leader { peer, term } => ConsensusEvent::Leader { peer: peer.map(PublicKey), term },
+            Event::WitnessesRequired => ConsensusEvent::WitnessesRequired,
         };
         handle.send_input(Input::Consensus(event));
     };
@@ -71,18 +73,25 @@ pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {
         ConsensusRequest::SetVoters(voters) => consensus.set_voters(voters.iter().map(|voter| voter.0).collect()),
         ConsensusRequest::SetWitnessedIndex(index) => consensus.set_witnessed_index(index),
         ConsensusRequest::SetWitnessedTerm(term) => consensus.set_witnessed_term(term),
+        ConsensusRequest::ConfirmWitnessQuorum => consensus.confirm_witness_quorum(),
     }
 }
 
 /// Says why this member takes no part in consensus, if it does not.
 pub(crate) fn get_wait_reason(consensus: &Consensus) -> Option<String> {
     let status = consensus.get_status();
+    let list_keys = |peers: &BTreeSet<PeerId>| peers.iter().copied().map(PublicKey).collect::<Vec<_>>();
     match status.role {
         Role::Suspended(reason) => Some(format!("consensus is suspended on this node: {reason}")),
-        Role::Inquiring if !status.awaited_peers.is_empty() => {
-            let peers: Vec<_> = status.awaited_peers.into_iter().map(PublicKey).collect();
-            Some(format!("consensus is waiting for the voters {peers:?}"))
+        Role::Inquiring | Role::AwaitingWitnesses if !status.awaited_peers.is_empty() => {
+            Some(format!("consensus is waiting for the voters {:?}", list_keys(&status.awaited_peers)))
         }
+        _ if status.leader.is_none() && !status.lost_voters.is_empty() => Some(format!(
+            "{} of {} voters have lost their consensus log and cannot vote: {:?}",
+            status.lost_voters.len(),
+            status.voters.len(),
+            list_keys(&status.lost_voters)
+        )),
         _ => None,
     }
 }

@@ -124,6 +124,8 @@ pub enum ConsensusEvent {
         peer: Option<PublicKey>,
         term: u64,
     },
+    /// The reachable voters cannot rule out an old disk. `ConsensusRequest::ConfirmWitnessQuorum` answers this.
+    WitnessesRequired,
 }
 
 /// An input of the consensus module.
@@ -135,6 +137,8 @@ pub enum ConsensusRequest {
     SetWitnessedIndex(u64),
     /// Some node has heard of a coordinator of this term, so an entry of this term is committed.
     SetWitnessedTerm(u64),
+    /// A quorum of witnesses knows of no index or term beyond those already set.
+    ConfirmWitnessQuorum,
 }
 
 /// Something that the driver must do.

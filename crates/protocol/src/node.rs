@@ -9,6 +9,7 @@ use crate::admission::{
     store_invitation,
 };
 use crate::context::Environment;
+use crate::control::read_stored_hint;
 use crate::encoding::DecodeError;
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, FOLLOWER_TICK_INTERVAL, Input, NodeOptions, Output, StoredContents, TICK_INTERVAL};
@@ -37,6 +38,7 @@ pub enum StartError {
 
 /// Decodes the logs that the roles read later, so that an unreadable record stops the node before it writes anything.
 fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
+    read_stored_hint(contents)?;
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;
     check_download_records(contents)?;

@@ -10,6 +10,7 @@ use shapeshift_model::compute::StateId;
 use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
 use crate::control::{BrokenLinks, CloneDetector, ControlMessage, Coordinator, DelayMonitor, StageGroup};
+use crate::control::{WitnessReport, WitnessSurvey, describe_outage};
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
@@ -63,6 +64,9 @@ pub(crate) struct Participant {
     /// The `registration_count` of each member when its addresses were last given to the transport.
     announced_members: BTreeMap<MemberId, u64>,
     witnessed_index: u64,
+    witness_survey: Option<WitnessSurvey>,
+    /// When this process started or last reached the coordinator.
+    contact_time: Instant,
     /// The number of committed rotations, and when this process saw it change.
     last_rotation: (Option<u64>, Instant),
     delay_monitor: DelayMonitor,
@@ -86,11 +90,13 @@ impl Participant {
         let incarnation = environment.rng.random_range(1..=u64::MAX);
         let process =
             Process { feed: LedgerFeed::new(environment, member_id, endorsed), member_id, stage_index, incarnation };
+        let mut group = StageGroup::new(environment.now);
+        group.hints.load_stored_hint(&contents);
         let mut participant = Self {
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             replica: Replica::new(contents),
             process,
-            group: StageGroup::new(environment.now),
+            group,
             serving: Serving::default(),
             broken_links: BrokenLinks::default(),
             coordinator: None,
@@ -98,6 +104,8 @@ impl Participant {
             registration: None,
             announced_members: BTreeMap::new(),
             witnessed_index: 0,
+            witness_survey: None,
+            contact_time: environment.now,
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
             clone_detector: CloneDetector::default(),
@@ -145,12 +153,18 @@ impl Participant {
                 if self.clone_detector.check_supersession(context, has_contact) {
                     return self.exit(environment, ExitReason::Fenced);
                 }
+                if has_contact {
+                    self.contact_time = context.now;
+                }
                 self.group.hints.renew_hint(context);
+                self.group.hints.store_hint(context);
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
                 self.handle_admission_outcome(environment, outcome);
+                self.process.feed.sync_overdue_entries(environment);
+                self.advance_witness_survey(environment);
                 self.advance_control(environment);
             }
             Input::Message { peer, message } => self.handle_message(environment, peer, message),
@@ -270,6 +284,19 @@ impl Participant {
         match message {
             FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
             FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
+            FeedMessage::WitnessRequest { survey_id } => {
+                let (ledger_index, hint) = (self.get_ledger().index, self.group.hints.get_witnessed_hint());
+                let report = WitnessReport { survey_id, ledger_index, hint, is_registered: self.is_registered };
+                environment.send_to_peer(peer, Message::Feed(FeedMessage::WitnessReport(Box::new(report))));
+            }
+            FeedMessage::WitnessReport(report) => {
+                let Some(survey) = &mut self.witness_survey else { return };
+                if let Some(hint) = report.hint {
+                    self.group.hints.handle_hint(&mut self.process.get_context(environment), sender, hint);
+                }
+                self.process.feed.observe_peer_index(environment, peer, report.ledger_index);
+                survey.record_report(sender, *report);
+            }
             _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {
                 environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
             }
@@ -292,6 +319,9 @@ impl Participant {
                 Ok(ledger) => self.install_ledger(environment, ledger.into()),
                 Err(error) => environment.reject_message(environment.public_key, error),
             },
+            ConsensusEvent::WitnessesRequired => {
+                self.witness_survey = Some(WitnessSurvey::new(&mut self.process.get_context(environment)));
+            }
             // A late event from the generation that a founders' recovery has ended.
             ConsensusEvent::Leader { term, .. } if term < self.get_ledger().get_generation().first_index => {}
             ConsensusEvent::Leader { peer, term } => {
@@ -320,6 +350,7 @@ impl Participant {
         let is_new_generation = endorsed.ledger.get_generation_number() != self.get_ledger().get_generation_number();
         if self.process.feed.install_ledger(environment, endorsed) {
             self.coordinator.take_if(|_| is_new_generation);
+            self.witness_survey.take_if(|_| is_new_generation);
             self.handle_ledger_change(environment);
         }
     }
@@ -393,6 +424,14 @@ impl Participant {
         }
     }
 
+    fn advance_witness_survey(&mut self, environment: &mut Environment) {
+        let context = &mut self.process.get_context(environment);
+        if self.witness_survey.take_if(|survey| survey.describe_wait(context.ledger).is_none()).is_some() {
+            context.environment.outputs.push_back(Output::Consensus(ConsensusRequest::ConfirmWitnessQuorum));
+        }
+        self.witness_survey.iter_mut().for_each(|survey| survey.send_requests(context));
+    }
+
     /// Refreshes this node's report, and lets the lead and the coordinator act.
     fn advance_control(&mut self, environment: &mut Environment) {
         if self.has_exited {
@@ -449,8 +488,8 @@ impl Participant {
             ..Status::from_ledger(ledger)
         };
         if !self.group.has_coordinator_contact(environment.now) {
-            let reason = "no coordinator is reachable; it needs a majority of the replicas of stage 0";
-            status.wait_reasons.insert(0, reason.to_owned());
+            status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
+            describe_outage(&mut status, environment.now - self.contact_time);
         }
         let rotation_age = environment.now - self.last_rotation.1;
         if ledger.saved.is_some() && rotation_age > ledger.rotation_interval.saturating_add(ROTATION_TOLERANCE) {

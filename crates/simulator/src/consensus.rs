@@ -1,7 +1,8 @@
 //! A model of consensus: one log, which a leader extends while it reaches a majority of the voters.
 //!
 //! It has the behavior that the protocol must tolerate: elections take time, a deposed leader learns of it late, and
-//! an entry in flight during a failure may or may not commit. The consensus crate has its own fault tests.
+//! an entry in flight during a failure may or may not commit. Each voter holds a prefix of the log, and the production
+//! restart rule decides whether it votes. The consensus crate has its own fault tests.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use shapeshift_consensus::{LogPosition, LogSummary, RaftId};
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest};
 use shapeshift_protocol::ledger::Entry;
 use shapeshift_protocol::{Input, Ledger};
@@ -16,6 +18,7 @@ use shapeshift_protocol::{Input, Ledger};
 use crate::checkers::Promise;
 use crate::machine::MachineIndex;
 use crate::scenario::{VOTER_COUNT, draw_milliseconds};
+use crate::voter::Voter;
 use crate::world::World;
 
 /// A voter that is further behind than this receives a snapshot.
@@ -25,44 +28,53 @@ pub(crate) struct Consensus {
     /// The state after every committed entry.
     pub ledger: Ledger,
     log: Vec<Entry>,
+    /// The last committed entry. As in Raft, each election and each change of voters takes an index.
+    pub last_entry: LogPosition,
     pub voters: BTreeSet<MachineIndex>,
-    /// Voters with a damaged disk. They do not vote until a leader has been elected without them.
-    pub amnesiac_voters: BTreeSet<MachineIndex>,
+    /// The Raft IDs of `voters`. A voter with another ID does not count until a leader has replaced the old one.
+    voter_ids: BTreeSet<RaftId>,
     requested_voters: Option<BTreeSet<MachineIndex>>,
     pub leader: Option<MachineIndex>,
     term: u64,
     election_time: Option<Duration>,
     /// Entries with their earliest commit time.
     proposals: VecDeque<(Duration, Bytes)>,
-    /// For each process of stage 0, the number of entries and the term that it has been told.
-    pub followers: BTreeMap<MachineIndex, (usize, u64)>,
+    /// The processes of stage 0.
+    pub members: BTreeMap<MachineIndex, Voter>,
 }
 
 impl Consensus {
     pub fn new(ledger: Ledger) -> Self {
         Self {
+            voter_ids: ledger
+                .genesis
+                .voters
+                .iter()
+                .map(|voter| RaftId { peer: voter.public_key.0, nonce: 0 })
+                .collect(),
             ledger,
+            last_entry: LogPosition::default(),
             log: Vec::new(),
             voters: (0..VOTER_COUNT).collect(),
-            amnesiac_voters: BTreeSet::new(),
             requested_voters: None,
             leader: None,
             term: 0,
             election_time: None,
             proposals: VecDeque::new(),
-            followers: BTreeMap::new(),
+            members: BTreeMap::new(),
         }
     }
 
     pub fn remove_process(&mut self, index: MachineIndex) {
-        self.followers.remove(&index);
+        self.members.remove(&index);
         self.leader.take_if(|leader| *leader == index);
     }
 }
 
 impl World {
     pub(crate) fn handle_consensus_request(&mut self, index: MachineIndex, request: ConsensusRequest) {
-        let is_current = self.consensus.followers.get(&index).is_some_and(|(_, term)| *term == self.consensus.term);
+        let Some(voter) = self.consensus.members.get_mut(&index) else { return };
+        let is_current = voter.delivered.1 == self.consensus.term;
         match request {
             ConsensusRequest::SetWitnessedIndex(ledger_index) if ledger_index > self.consensus.ledger.index => {
                 self.report_violation(
@@ -73,6 +85,11 @@ impl World {
             ConsensusRequest::SetWitnessedTerm(term) if term > self.consensus.term => {
                 self.report_violation(Promise::Progress, format!("machine {index} witnesses the future term {term}"));
             }
+            ConsensusRequest::SetWitnessedIndex(ledger_index) => {
+                voter.witnessed.index = voter.witnessed.index.max(ledger_index)
+            }
+            ConsensusRequest::SetWitnessedTerm(term) => voter.witnessed.term = voter.witnessed.term.max(term),
+            ConsensusRequest::ConfirmWitnessQuorum => voter.witnessed.has_quorum = true,
             _ if self.consensus.leader != Some(index) || !is_current => {}
             ConsensusRequest::Propose(bytes) => {
                 self.consensus.proposals.push_back((self.now + 2 * self.network.one_way_delay, bytes));
@@ -81,52 +98,101 @@ impl World {
                 self.consensus.requested_voters =
                     keys.iter().map(|key| self.machine_indices.get(key).copied()).collect();
             }
-            ConsensusRequest::SetWitnessedIndex(_) | ConsensusRequest::SetWitnessedTerm(_) => {}
         }
     }
 
-    fn can_reach(&self, source: MachineIndex, target: MachineIndex) -> bool {
+    pub(crate) fn can_reach(&self, source: MachineIndex, target: MachineIndex) -> bool {
         [source, target]
             .iter()
-            .all(|index| self.machines[*index].is_running() && self.consensus.followers.contains_key(index))
+            .all(|index| self.machines[*index].is_running() && self.consensus.members.contains_key(index))
             && self.network.is_connected(source, target)
     }
 
-    fn has_majority(&self, leader: MachineIndex, voters: &BTreeSet<MachineIndex>) -> bool {
-        let voting = voters.difference(&self.consensus.amnesiac_voters);
-        voting.filter(|voter| self.can_reach(leader, **voter)).count() > voters.len() / 2
+    /// Returns whether machine `index` is a voter that follows the present leader and holds its whole log.
+    pub(crate) fn is_current_voter(&self, index: MachineIndex) -> bool {
+        self.consensus.leader.is_some()
+            && self.is_participating(index)
+            && self.consensus.voter_ids.contains(&self.get_raft_id(index))
+            && self.machines[index].voter_disk.log.last_entry == self.consensus.last_entry
+    }
+
+    /// Returns those of `machines` that accept requests from `leader`.
+    fn find_followers(&self, leader: MachineIndex, machines: &BTreeSet<MachineIndex>) -> Vec<MachineIndex> {
+        machines
+            .iter()
+            .copied()
+            .filter(|index| self.can_reach(leader, *index) && self.is_participating(*index))
+            .collect()
+    }
+
+    fn is_quorum(&self, machines: &[MachineIndex]) -> bool {
+        let voters = machines.iter().filter(|index| self.consensus.voter_ids.contains(&self.get_raft_id(**index)));
+        voters.count() > self.consensus.voters.len() / 2
     }
 
     pub(crate) fn advance_consensus(&mut self) {
-        let Some(leader) = self.consensus.leader.filter(|leader| self.has_majority(*leader, &self.consensus.voters))
-        else {
+        let Some(leader) = self.consensus.leader else { return self.advance_election() };
+        let followers = self.find_followers(leader, &self.consensus.voters);
+        if !self.is_quorum(&followers) {
             return self.advance_election();
-        };
+        }
         self.consensus.election_time = None;
-        let rejoined: Vec<_> =
-            self.consensus.amnesiac_voters.iter().filter(|voter| self.can_reach(leader, **voter)).copied().collect();
-        self.consensus.amnesiac_voters.retain(|voter| !rejoined.contains(voter));
+        self.set_voters(self.consensus.voters.clone(), &followers);
         while let Some((_, bytes)) = self.consensus.proposals.pop_front_if(|(time, _)| *time <= self.now) {
             self.commit_entry(bytes);
         }
-        let followers = self.consensus.voters.iter().copied().filter(|voter| self.can_reach(leader, *voter));
-        for follower in followers.collect::<Vec<_>>() {
+        if let Some(voters) = self.consensus.requested_voters.clone() {
+            let next_followers = self.find_followers(leader, &voters);
+            if next_followers.len() > voters.len() / 2 {
+                self.consensus.requested_voters = None;
+                self.set_voters(voters, &next_followers);
+                self.replicate_log(&next_followers);
+            }
+        }
+        self.replicate_log(&followers);
+        for follower in followers {
             // Followers learn of a commit later than the leader does.
             if follower == leader || self.rng.random_bool(0.4) {
                 self.update_follower(follower, leader);
             }
         }
-        if let Some(voters) = self.consensus.requested_voters.clone().filter(|voters| self.has_majority(leader, voters))
-        {
-            (self.consensus.voters, self.consensus.requested_voters) = (voters, None);
-            if !self.consensus.voters.contains(&leader) {
-                self.consensus.leader = None;
-                self.handle_input(
-                    leader,
-                    Input::Consensus(ConsensusEvent::Leader { peer: None, term: self.consensus.term }),
-                );
+        if !self.consensus.voters.contains(&leader) {
+            self.consensus.leader = None;
+            let event = ConsensusEvent::Leader { peer: None, term: self.consensus.term };
+            self.handle_input(leader, Input::Consensus(event));
+        }
+    }
+
+    /// Commits a membership if it differs. A voter keeps its Raft ID unless it is among `followers`.
+    fn set_voters(&mut self, voters: BTreeSet<MachineIndex>, followers: &[MachineIndex]) {
+        let select_id = |index: &MachineIndex| {
+            let id = self.get_raft_id(*index);
+            let previous_id = self.consensus.voter_ids.iter().copied().find(|previous| previous.peer == id.peer);
+            previous_id.filter(|_| !followers.contains(index)).unwrap_or(id)
+        };
+        let voter_ids = voters.iter().map(select_id).collect();
+        self.consensus.last_entry.index += u64::from(voter_ids != self.consensus.voter_ids);
+        (self.consensus.voters, self.consensus.voter_ids) = (voters, voter_ids);
+    }
+
+    /// Writes the whole log to the disks of `followers`. A disk's commit index lags by one write.
+    fn replicate_log(&mut self, followers: &[MachineIndex]) {
+        let Consensus { term, last_entry, ref voter_ids, .. } = self.consensus;
+        for follower in followers {
+            let log = &mut self.machines[*follower].voter_disk.log;
+            if log.last_entry != last_entry {
+                *log = LogSummary { term, last_entry, committed: log.last_entry, voter_sets: vec![voter_ids.clone()] };
             }
         }
+    }
+
+    /// Returns the voters that would elect `candidate`, if they are a quorum.
+    fn find_electors(&self, candidate: MachineIndex) -> Option<Vec<MachineIndex>> {
+        let last_entry = self.machines[candidate].voter_disk.log.last_entry;
+        let mut electors = self.find_followers(candidate, &self.consensus.voters);
+        electors.retain(|voter| self.grants_vote(*voter, last_entry));
+        let is_voter = self.consensus.voter_ids.contains(&self.get_raft_id(candidate));
+        (is_voter && electors.contains(&candidate) && self.is_quorum(&electors)).then_some(electors)
     }
 
     fn advance_election(&mut self) {
@@ -134,15 +200,22 @@ impl World {
         if self.now < *self.consensus.election_time.get_or_insert(self.now + timeout) {
             return;
         }
-        let voters = &self.consensus.voters;
-        let candidates =
-            voters.difference(&self.consensus.amnesiac_voters).filter(|voter| self.has_majority(**voter, voters));
-        let Some(leader) = candidates.copied().collect::<Vec<_>>().into_iter().choose(&mut self.rng) else { return };
+        let candidates = self.consensus.voters.iter().filter_map(|voter| Some((*voter, self.find_electors(*voter)?)));
+        let Some((leader, electors)) = candidates.collect::<Vec<_>>().into_iter().choose(&mut self.rng) else { return };
+        let (last_entry, committed) = (self.machines[leader].voter_disk.log.last_entry, self.consensus.last_entry);
+        if last_entry < committed {
+            let description =
+                format!("machine {leader} is elected with {last_entry:?}, but {committed:?} is committed");
+            return self.report_violation(Promise::Durability, description);
+        }
         let surviving_count = self.rng.random_range(0..=self.consensus.proposals.len());
         for (_, bytes) in std::mem::take(&mut self.consensus.proposals).into_iter().take(surviving_count) {
             self.commit_entry(bytes);
         }
         self.consensus.term += 1;
+        self.consensus.last_entry =
+            LogPosition { term: self.consensus.term, index: self.consensus.last_entry.index + 1 };
+        self.replicate_log(&electors);
         (self.consensus.leader, self.consensus.election_time, self.consensus.requested_voters) =
             (Some(leader), None, None);
         self.trace(leader, format_args!("elected in term {}", self.consensus.term));
@@ -150,7 +223,8 @@ impl World {
 
     fn commit_entry(&mut self, bytes: Bytes) {
         let previous_index = self.consensus.ledger.index;
-        let entry = Entry { previous_index, index: previous_index + self.rng.random_range(1..=2), bytes };
+        self.consensus.last_entry.index += 1;
+        let entry = Entry { previous_index, index: self.consensus.last_entry.index, bytes };
         let total_steps = self.consensus.ledger.total_steps;
         let results =
             self.consensus.ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
@@ -160,8 +234,8 @@ impl World {
 
     fn update_follower(&mut self, follower: MachineIndex, leader: MachineIndex) {
         let consensus = &mut self.consensus;
-        let Some(progress) = consensus.followers.get_mut(&follower) else { return };
-        let (entry_count, term) = std::mem::replace(progress, (consensus.log.len(), consensus.term));
+        let Some(voter) = consensus.members.get_mut(&follower) else { return };
+        let (entry_count, term) = std::mem::replace(&mut voter.delivered, (consensus.log.len(), consensus.term));
         let mut events: Vec<_> = match &consensus.log[entry_count..] {
             entries if entries.len() > MAX_REPLAY_COUNT => {
                 vec![ConsensusEvent::Restored(consensus.ledger.to_bytes().into())]

@@ -11,13 +11,14 @@ use shapeshift_storage::MemoryFileSystem;
 
 use crate::machine::MachineIndex;
 use crate::scenario::draw_milliseconds;
+use crate::voter::VoterDisk;
 use crate::world::{Timer, World};
 
 const MAX_MACHINE_COUNT: usize = 22;
 const FORMATION_JOIN_INTERVAL: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub(crate) enum Fault {
     Kill,
     PowerLoss,
     StagePowerLoss,
@@ -74,7 +75,9 @@ impl World {
         if has_started && self.faults.end_time.is_none() {
             self.faults.end_time = Some(self.now + self.scenario.fault_phase_duration);
         }
-        if self.faults.end_time.is_some_and(|end_time| self.now >= end_time) {
+        let has_ended = self.faults.end_time.is_some_and(|end_time| self.now >= end_time);
+        self.advance_rollback(!has_ended);
+        if has_ended && self.rollback.is_none() {
             return self.advance_liveness_phase();
         }
         if self.now >= self.faults.next_fault_time {
@@ -169,7 +172,7 @@ impl World {
     }
 
     /// Two holders tolerate one lost disk, so a stage gets the next such fault only after it has recovered.
-    fn damage_disk(&mut self, index: MachineIndex, fault: Fault) {
+    pub(crate) fn damage_disk(&mut self, index: MachineIndex, fault: Fault) {
         let stage_index = self.machines[index].stage_index;
         if stage_index.is_none()
             || self.machines.iter().any(|other| other.stage_index == stage_index && other.has_damaged_disk)
@@ -178,20 +181,29 @@ impl World {
         }
         self.stop_process(index, true);
         let machine = &mut self.machines[index];
+        let empty_voter_disk = VoterDisk { nonce: self.rng.random(), ..VoterDisk::default() };
+        machine.voter_disk = empty_voter_disk.clone();
         match (fault, machine.backup.take()) {
             (Fault::CorruptDisk, _) => drop(machine.disk.corrupt_random_file(&mut self.rng)),
-            (Fault::OldDisk, Some(backup)) => machine.disk = backup,
+            (Fault::OldDisk, Some(backup)) => (machine.disk, machine.voter_disk) = backup,
             _ => machine.disk = MemoryFileSystem::new(),
         }
         machine.has_damaged_disk = true;
         machine.confirmed_versions.clear();
-        self.consensus.amnesiac_voters.insert(index);
+        if stage_index == Some(0) && matches!(fault, Fault::OldDisk) && !self.is_within_restart_bound() {
+            self.machines[index].voter_disk = empty_voter_disk;
+        }
     }
 
     pub(crate) fn repair_fault(&mut self, repair: Repair) {
         let index = match repair {
             Repair::Network => return self.network.heal(),
             Repair::Machine(index) if self.faults.dead_machines.iter().any(|dead| dead.contains(&index)) => return,
+            Repair::Machine(index)
+                if self.rollback.iter().any(|rollback| rollback.absent_machines.contains(&index)) =>
+            {
+                return;
+            }
             Repair::Machine(index) => index,
         };
         let machine = &mut self.machines[index];
@@ -210,8 +222,14 @@ impl World {
             self.network.loss_probability = 0.0;
             self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
         }
+        // P5 covers running majorities. A restarted bare majority of every stage cannot rule out old disks.
+        let is_running = self.consensus.voters.iter().all(|index| self.is_current_voter(*index));
         let has_damaged_disk = self.machines.iter().any(|machine| machine.has_damaged_disk);
-        if self.faults.dead_machines.is_none() && self.consensus.ledger.saved.is_some() && !has_damaged_disk {
+        if self.faults.dead_machines.is_none()
+            && self.consensus.ledger.saved.is_some()
+            && !has_damaged_disk
+            && is_running
+        {
             self.kill_minorities();
         }
         // An identity that was evicted during formation is replaced, which can leave another stage short.
@@ -229,7 +247,7 @@ impl World {
         (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));
     }
 
-    fn get_replica_machines(&self, stage_index: usize) -> Vec<MachineIndex> {
+    pub(crate) fn get_replica_machines(&self, stage_index: usize) -> Vec<MachineIndex> {
         let ledger = &self.consensus.ledger;
         ledger.replicas[stage_index]
             .iter()

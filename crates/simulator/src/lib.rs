@@ -1,7 +1,7 @@
 //! Seeded whole-cluster simulation with one checker per promise.
 //!
 //! The simulator runs the production `Node` state machine, the production storage code and a small real model. It
-//! replaces the network, the disks, the clock and consensus. One seed determines the cluster's shape, every delay and
+//! replaces the network, the disks, the clock and Raft. One seed determines the cluster's shape, every delay and
 //! every fault, so a failure replays exactly.
 //!
 //! A run has two phases. In the first, faults of every kind arrive at random. In the second, the largest possible
@@ -18,7 +18,9 @@ mod machine;
 mod mutation;
 mod network;
 mod planted_bug;
+mod rollback;
 mod scenario;
+mod voter;
 mod world;
 
 use std::ops::Range;
@@ -48,6 +50,8 @@ pub struct Statistics {
     pub abort_count: u64,
     pub fault_count: u64,
     pub catch_up_count: u64,
+    /// Restarts of a voter that needed a quorum of witnesses.
+    pub witnessed_restart_count: u64,
     pub rejected_message_count: u64,
     pub answer_count: u64,
     pub message_count: u64,
@@ -61,6 +65,7 @@ impl Statistics {
         self.abort_count += other.abort_count;
         self.fault_count += other.fault_count;
         self.catch_up_count += other.catch_up_count;
+        self.witnessed_restart_count += other.witnessed_restart_count;
         self.rejected_message_count += other.rejected_message_count;
         self.answer_count += other.answer_count;
         self.message_count += other.message_count;

@@ -11,6 +11,7 @@ use shapeshift_protocol::{Input, Node, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
 use crate::faulty_device::FaultyDevice;
+use crate::voter::VoterDisk;
 
 pub(crate) type MachineIndex = usize;
 
@@ -31,8 +32,9 @@ pub(crate) struct Machine {
     pub public_key: PublicKey,
     pub invitation: Option<InvitationToken>,
     pub disk: MemoryFileSystem,
+    pub voter_disk: VoterDisk,
     /// An earlier copy of the disk, which a fault may bring back.
-    pub backup: Option<MemoryFileSystem>,
+    pub backup: Option<(MemoryFileSystem, VoterDisk)>,
     pub process: Option<Process>,
     /// Counts the starts, so that timers of an earlier process are ignored.
     pub generation: u64,
@@ -47,6 +49,10 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
+    pub fn create_backup(&self) -> (MemoryFileSystem, VoterDisk) {
+        (self.disk.duplicate_disk(), self.voter_disk.clone())
+    }
+
     pub fn is_running(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.paused_inputs.is_none())
     }

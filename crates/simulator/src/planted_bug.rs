@@ -26,6 +26,8 @@ pub enum PlantedBug {
     MislabelAnswer,
     /// Seeds are not delivered to the stage before their boundary.
     LoseSeeds,
+    /// A restarted voter accepts a bare majority after a timeout, without a quorum of witnesses.
+    TrustBareMajority,
 }
 
 pub(crate) struct Saboteur {

@@ -21,7 +21,9 @@ use crate::lying_member::LyingMember;
 use crate::machine::{Machine, MachineIndex, Process};
 use crate::network::Network;
 use crate::planted_bug::Saboteur;
+use crate::rollback::Rollback;
 use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
+use crate::voter::VoterDisk;
 use crate::{Options, Statistics};
 
 /// The period of consensus, fault injection and the liveness check.
@@ -56,6 +58,7 @@ pub(crate) struct World {
     pub network: Network,
     pub consensus: Consensus,
     pub faults: Faults,
+    pub rollback: Option<Rollback>,
     pub saboteur: Saboteur,
     pub invalid_input: Option<InvalidInput>,
     pub lying_member: Option<LyingMember>,
@@ -79,6 +82,7 @@ impl World {
             network: Network::new(scenario.one_way_delay, scenario.loss_probability),
             consensus: Consensus::new(Ledger::new(scenario.genesis.clone())),
             faults: Faults::default(),
+            rollback: None,
             saboteur: Saboteur::new(options.planted_bug),
             checkers: Checkers::default(),
             statistics: Statistics::default(),
@@ -113,6 +117,7 @@ impl World {
         self.now = time;
         match timer {
             Timer::World => {
+                self.advance_voters();
                 self.advance_consensus();
                 self.advance_faults();
                 self.advance_checkers();
@@ -134,6 +139,10 @@ impl World {
             let member_id = machine.and_then(|machine| self.consensus.ledger.find_member_id(&machine.public_key));
             println!("{:9.3} machine {index} stage {stage_index:?} {member_id:?}: {text}", self.now.as_secs_f64());
         }
+    }
+
+    pub fn get_instant(&self) -> Instant {
+        self.origin + self.now
     }
 
     pub fn schedule(&mut self, delay: Duration, timer: Timer) {
@@ -159,6 +168,7 @@ impl World {
             public_key,
             invitation,
             disk: MemoryFileSystem::new(),
+            voter_disk: VoterDisk::default(),
             backup: None,
             process: None,
             generation: 0,
@@ -324,7 +334,7 @@ impl World {
                 Output::Admitted { stage_index, .. } => {
                     self.machines[index].stage_index = Some(stage_index);
                     if stage_index == 0 {
-                        self.consensus.followers.insert(index, (0, 0));
+                        self.start_voter(index);
                         self.handle_input(index, Input::Dataset(self.scenario.dataset.clone()));
                     }
                 }

@@ -18,6 +18,7 @@ fn keep_every_promise_on_a_thousand_seeds() {
         totals.answer_count,
     ];
     assert!(counts.iter().all(|count| *count > 1000) && totals.abort_count > 0, "too little happened: {totals:?}");
+    assert!(totals.witnessed_restart_count > 30, "too few restarts needed witnesses: {totals:?}");
 }
 
 #[test]
@@ -32,6 +33,14 @@ fn replay_a_seed_exactly() {
     for seed in 0..5 {
         assert_eq!(simulate_seed(seed, Options::default()), simulate_seed(seed, Options::default()));
     }
+}
+
+#[test]
+fn catch_a_rollback_by_a_bare_majority() {
+    let (_, failures) =
+        simulate_seeds(0..100, Options { planted_bug: Some(PlantedBug::TrustBareMajority), trace: false });
+    let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
+    assert!(caught_count >= 3, "the rollback was caught in {caught_count} of 100 seeds: {failures:?}");
 }
 
 #[test]

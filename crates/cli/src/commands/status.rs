@@ -31,6 +31,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut status = reply.as_ref().map_or_else(|| read_stopped_status(directory), |reply| Ok(reply.status.clone()))?;
     if !is_node {
         status.stage_index = None;
+        if reply.is_some() && !status.is_coordinator {
+            raise_to_stored_progress(&mut status, directory)?;
+        }
     }
     if arguments.json {
         let mut value = match &reply {
@@ -54,6 +57,37 @@ fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
     }
     let reason = format!("no node answers in {}; this is the last stored state", directory.display());
     Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], ..newest })
+}
+
+/// Without a coordinator, the node that answers may have an old disk while a stopped one holds later saves.
+fn raise_to_stored_progress(status: &mut Status, directory: &Path) -> anyhow::Result<()> {
+    let Some((node_directory, node)) = read_newest_stopped_node(directory)? else { return Ok(()) };
+    let stored = Status::from_ledger(&node.ledger);
+    if stored.ledger_index > status.ledger_index
+        && (stored.saved_step, stored.epoch) > (status.saved_step, status.epoch)
+    {
+        let Status {
+            ledger_index, is_initialized, saved_step, saved_tokens, epoch, rotation_count, training_loss, ..
+        } = stored;
+        if !status.wait_reasons.is_empty() {
+            status.wait_reasons.push(format!(
+                "the node that answers knows only step {}; {} holds the ledger of step {saved_step}",
+                status.saved_step,
+                node_directory.0.display()
+            ));
+        }
+        *status = Status {
+            ledger_index,
+            is_initialized,
+            saved_step,
+            saved_tokens,
+            epoch,
+            rotation_count,
+            training_loss,
+            ..std::mem::take(status)
+        };
+    }
+    Ok(())
 }
 
 fn print_status(status: &Status, is_node: bool) {

@@ -8,7 +8,7 @@ use shapeshift_protocol::ledger::LEDGER_LOG_NAME;
 use crate::harness::{NodeEntry, Workspace, copy_directory, snapshot_directory, wait_for, wait_until};
 use crate::outages::ENDLESS_RUN;
 
-fn list_state_directories(node: &NodeEntry) -> Vec<PathBuf> {
+pub fn list_state_directories(node: &NodeEntry) -> Vec<PathBuf> {
     let paths = ["state", "consensus"].map(|name| Path::new(&node.data_dir).join(name));
     paths.into_iter().filter(|path| path.exists()).collect()
 }

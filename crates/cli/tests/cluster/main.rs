@@ -9,6 +9,7 @@ mod lifecycle;
 mod options;
 mod outages;
 mod released_data;
+mod restarts;
 mod scenarios;
 mod secrets;
 mod test_peer;

@@ -27,12 +27,57 @@ async fn commit_without_node_2(seed: u64) -> (Cluster, MemoryFileSystem) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restart_with_bare_majority() {
+async fn restart_with_bare_majority_and_witnesses() {
     let mut cluster = Cluster::new(5, 5, 0).start_cluster().await;
+    cluster.lock_world().has_witnesses = true;
     cluster.crash_nodes(0..5);
     cluster.start_nodes(2..5);
     let duration = cluster.wait_for_commit(2..5).await;
     assert!(duration < Duration::from_secs(10), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_with_one_voter_more_than_a_majority() {
+    let mut cluster = Cluster::new(5, 5, 0).start_cluster().await;
+    cluster.crash_nodes(0..5);
+    cluster.start_nodes(1..5);
+    cluster.wait_for_commit(1..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn withhold_votes_of_bare_majority_without_witnesses() {
+    let (mut cluster, old_disk) = commit_without_node_2(0).await;
+    cluster.disks[0] = old_disk;
+    cluster.run_load(Duration::from_millis(500)).await;
+    cluster.start_nodes([0, 2]);
+    assert_no_leader(&mut cluster).await;
+    assert_eq!(cluster.get_status(0).role, Role::AwaitingWitnesses);
+    cluster.start_nodes([1]);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn discard_acknowledgement_that_an_old_disk_has_forgotten() {
+    let mut cluster = Cluster::new(5, 5, 0).start_cluster().await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let leader = cluster.find_leader().unwrap();
+    let [restored_node, late_node, first_node, second_node] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    let old_disk = cluster.disks[restored_node].duplicate_disk();
+    let isolate_leader_with = |cluster: &Cluster, peer| {
+        cluster.lock_world().partitions = (0..5).map(|node| usize::from(node == leader || node == peer)).collect();
+    };
+    isolate_leader_with(&cluster, restored_node);
+    cluster.propose_commands();
+    tokio::time::sleep(Duration::from_millis(150)).await;
+    isolate_leader_with(&cluster, leader);
+    cluster.replace_disk(restored_node, old_disk);
+    tokio::time::sleep(Duration::from_millis(150)).await;
+    // The entry now gets its third acknowledgement, but only two disks hold it.
+    isolate_leader_with(&cluster, late_node);
+    cluster.run_load(Duration::from_secs(10)).await;
+    cluster.wait_for_commit([restored_node, first_node, second_node]).await;
+    cluster.lock_world().partitions.fill(0);
+    cluster.wait_for_commit(0..5).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -59,8 +104,10 @@ async fn withhold_vote_of_wiped_disk() {
 #[tokio::test(start_paused = true)]
 async fn withhold_vote_of_corrupt_disk() {
     let (mut cluster, _) = commit_without_node_2(0).await;
+    cluster.lock_world().has_witnesses = true;
     cluster.start_nodes([0, 1]);
     cluster.wait_for_commit([0, 1]).await;
+    cluster.lock_world().has_witnesses = false;
     cluster.run_load(Duration::from_millis(500)).await;
     // The kernel writes the sequence log back before the power fails.
     cluster.disks[0].sync_file("sequence.log").unwrap();
@@ -143,8 +190,6 @@ async fn assert_deposed_leader_cannot_commit(cluster: &mut Cluster, restored_nod
 #[tokio::test(start_paused = true)]
 async fn refuse_deposed_leader_after_report_of_higher_term() {
     let (mut cluster, restored_node, other_node) = forget_new_term().await;
-    // Keeps the vote floor from expiring while `other_node` is cut off.
-    cluster.configs[restored_node].inquiry_timeout = Duration::from_secs(3600);
     cluster.start_nodes([restored_node, other_node]);
     assert_deposed_leader_cannot_commit(&mut cluster, restored_node).await;
 }

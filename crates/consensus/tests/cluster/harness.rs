@@ -74,6 +74,7 @@ pub struct Checker {
 pub struct Observation {
     pub index: u64,
     pub state: HashChain,
+    pub requires_witnesses: bool,
 }
 
 impl Checker {
@@ -97,6 +98,7 @@ impl Checker {
                 is_newer && is_restored && self.hashes.get(index) == Some(&observation.state.hash)
             }
             Event::Leader { peer: Some(peer), term } => self.leaders.entry(*term).or_insert(*peer) == peer,
+            Event::WitnessesRequired => !std::mem::replace(&mut observation.requires_witnesses, true),
             _ => true,
         };
         if !is_valid {
@@ -117,10 +119,27 @@ pub struct World {
     /// While this is `Some`, it collects every message with its link.
     pub recorded_messages: Option<Vec<((usize, usize), Bytes)>>,
     pub sent_byte_counts: Vec<usize>,
+    /// Whether a quorum of witnesses, which knows every commit, answers the members that require one.
+    pub has_witnesses: bool,
     pub rng: StdRng,
     process_numbers: Vec<u64>,
     handles: Vec<Option<Arc<Consensus>>>,
     links: BTreeMap<(usize, usize), mpsc::UnboundedSender<(Instant, Bytes)>>,
+}
+
+impl World {
+    fn answer_witness_requests(&mut self) {
+        for (handle, observation) in self.handles.iter().zip(&mut self.observations) {
+            if let Some(handle) = handle
+                && self.has_witnesses
+                && std::mem::take(&mut observation.requires_witnesses)
+            {
+                handle.set_witnessed_index(self.checker.get_last_index());
+                handle.set_witnessed_term(self.checker.leaders.keys().last().copied().unwrap_or(0));
+                handle.confirm_witness_quorum();
+            }
+        }
+    }
 }
 
 /// Delivers one link's messages in order.
@@ -169,6 +188,7 @@ impl Cluster {
             extra_delay: Duration::ZERO,
             recorded_messages: None,
             sent_byte_counts: vec![0; node_count],
+            has_witnesses: false,
             rng: StdRng::seed_from_u64(seed),
             process_numbers: vec![0; node_count],
             handles: vec![None; node_count],
@@ -295,6 +315,7 @@ impl Cluster {
 
     /// Proposes a distinct command on every running node. Only leaders accept theirs.
     pub fn propose_commands(&mut self) {
+        self.lock_world().answer_witness_requests();
         for handle in self.world.lock().unwrap().handles.iter().flatten() {
             self.proposal_count += 1;
             handle.propose(self.proposal_count.to_le_bytes().repeat(self.command_byte_count / 8).into());
@@ -331,7 +352,7 @@ impl Cluster {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         let describe_node = |node| {
-            let Status { role, term, leader, voters, applied_index, awaited_peers } = self.get_status(node);
+            let Status { role, term, leader, voters, applied_index, awaited_peers, .. } = self.get_status(node);
             let [leader, voters, awaited] = [leader.into_iter().collect(), voters, awaited_peers]
                 .map(|peers| peers.iter().map(|peer| peer[0] - 1).collect::<Vec<_>>());
             format!(

@@ -14,7 +14,6 @@ use crate::harness::{Cluster, get_peer_id};
 
 const CLUSTER_SIZE: usize = 7;
 const FAULT_COUNT: usize = 60;
-const DEFAULT_INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct FaultSchedule {
     cluster: Cluster,
@@ -74,8 +73,6 @@ impl FaultSchedule {
             1 => drop(cluster.disks[node].corrupt_random_file(&mut self.rng)),
             _ => cluster.disks[node] = self.backups[node].choose(&mut self.rng).unwrap().duplicate_disk(),
         }
-        // A bare majority without witnesses cannot detect an old disk, so this node must not settle for one.
-        cluster.configs[node].inquiry_timeout = Duration::from_secs(3600);
         self.damaged_node = Some((node, cluster.get_last_index()));
         self.data_loss_count += 1;
         if self.rng.random() {
@@ -114,15 +111,13 @@ async fn run_schedule(seed: u64) -> usize {
     for _ in 0..FAULT_COUNT {
         let max_milliseconds = *[200, 3000, 10_000].choose(&mut schedule.rng).unwrap();
         schedule.cluster.run_load(Duration::from_millis(schedule.rng.random_range(0..max_milliseconds))).await;
-        if let Some((node, _)) =
-            schedule.damaged_node.take_if(|(node, index)| schedule.cluster.is_current_voter(*node, *index + 8))
-        {
-            schedule.cluster.configs[node].inquiry_timeout = DEFAULT_INQUIRY_TIMEOUT;
-        }
+        schedule.damaged_node.take_if(|(node, index)| schedule.cluster.is_current_voter(*node, *index + 8));
+        schedule.cluster.lock_world().has_witnesses = schedule.damaged_node.is_none();
         schedule.apply_random_fault();
     }
     // Every desired voter must extend the one history, which proves that no committed entry was lost.
     schedule.repair_faults();
+    schedule.cluster.lock_world().has_witnesses = true;
     schedule.cluster.wait_for_commit(schedule.voters.clone()).await;
     schedule.data_loss_count
 }

@@ -11,11 +11,14 @@ use serde::{Deserialize, Serialize};
 use super::ControlMessage;
 use crate::context::Context;
 use crate::identity::{SecretKey, Signature};
-use crate::io::{ConsensusRequest, Output};
+use crate::io::{ConsensusRequest, Output, StoredContents};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Message;
+use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const HINT_DOMAIN: &str = "shapeshift coordinator hint v1";
+/// Holds a hint of the highest term, so that a node stays a witness of that term across a restart.
+const HINT_LOG_NAME: &str = "hint.log";
 /// Every node verifies one signature per interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -53,6 +56,10 @@ impl CoordinatorHint {
     }
 }
 
+pub(crate) fn read_stored_hint(contents: &StoredContents) -> Result<Option<CoordinatorHint>, RecordError> {
+    Ok(contents.read_records::<CoordinatorHint, _>(HINT_LOG_NAME)?.pop())
+}
+
 /// The newest hint that this node has verified or signed.
 #[derive(Default)]
 pub(crate) struct HintTracker {
@@ -60,9 +67,30 @@ pub(crate) struct HintTracker {
     /// The term and the leader that consensus has named to this node.
     consensus_leader: Option<(u64, MemberId)>,
     renewal_time: Option<Instant>,
+    stored_hint: Option<CoordinatorHint>,
 }
 
 impl HintTracker {
+    pub fn load_stored_hint(&mut self, contents: &StoredContents) {
+        self.stored_hint = read_stored_hint(contents).expect(CHECKED_AT_START);
+    }
+
+    /// Writes the hint to disk once per term.
+    pub fn store_hint(&mut self, context: &mut Context) {
+        let get_term = |hint: Option<CoordinatorHint>| {
+            hint.filter(|hint| context.ledger.is_voter(hint.signer)).map(|hint| hint.version.term)
+        };
+        if let Some(hint) = self.hint.filter(|_| get_term(self.hint) > get_term(self.stored_hint)) {
+            context.environment.store_record(HINT_LOG_NAME, &hint);
+            self.stored_hint = Some(hint);
+        }
+    }
+
+    /// Returns the hint with the highest term that this node has seen, before or since its restart.
+    pub fn get_witnessed_hint(&self) -> Option<CoordinatorHint> {
+        self.hint.into_iter().chain(self.stored_hint).max_by_key(|hint| hint.version)
+    }
+
     pub fn get_hint(&self) -> Option<&CoordinatorHint> {
         self.hint.as_ref()
     }

@@ -10,8 +10,10 @@ mod hint;
 mod lead;
 mod lead_monitor;
 mod membership;
+mod outage;
 mod schedule;
 mod stage_group;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -21,8 +23,12 @@ pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::delay_monitor::DelayMonitor;
+pub(crate) use self::hint::read_stored_hint;
 pub use self::hint::{CoordinatorHint, HintVersion};
+pub(crate) use self::outage::describe_outage;
 pub(crate) use self::stage_group::StageGroup;
+pub use self::witnesses::WitnessReport;
+pub(crate) use self::witnesses::WitnessSurvey;
 use crate::identity::Signature;
 use crate::ledger::{Command, MemberId, Registration};
 use crate::version::{Acknowledgement, Digest, Position, Version, VersionRecord};

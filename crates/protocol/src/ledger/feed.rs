@@ -5,6 +5,7 @@
 //! consensus member needs a voter's [`Endorsement`].
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use super::endorsement::EndorsementError;
 use super::stored::{LEDGER_LOG_NAME, StoredRecord};
 use super::{Command, Endorsement, EntryBatch, Ledger, MAX_COUNTER, MemberId, Snapshot};
 use crate::context::Environment;
+use crate::control::WitnessReport;
 use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, StorageRequest};
@@ -22,6 +24,9 @@ use crate::message::Message;
 const MAX_STORED_ENTRY_COUNT: usize = 256;
 /// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
 const MAX_STORAGE_BACKLOG: u64 = 64;
+/// A node is a witness of an entry across a power loss after this delay, or after this many more entries.
+const MAX_SYNC_DELAY: Duration = Duration::from_secs(1);
+const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
 
@@ -51,6 +56,11 @@ pub enum FeedMessage {
     SnapshotRequest,
     Entries(Box<EntryBatch>),
     Snapshot(Box<Snapshot>),
+    /// A restarted voter asks what the recipient knows to be committed.
+    WitnessRequest {
+        survey_id: u64,
+    },
+    WitnessReport(Box<WitnessReport>),
 }
 
 /// A ledger, with an endorsement of its present state unless that state came from consensus or from the genesis.
@@ -74,6 +84,8 @@ pub(crate) struct LedgerFeed {
     tail: VecDeque<Entry>,
     tail_byte_count: usize,
     stored_entry_count: usize,
+    /// When the oldest unsynced entry was written, and the number of unsynced entries.
+    unsynced: Option<(Instant, usize)>,
     claims: IndexClaims,
 }
 
@@ -87,6 +99,7 @@ impl LedgerFeed {
             tail: VecDeque::new(),
             tail_byte_count: 0,
             stored_entry_count: 0,
+            unsynced: None,
             claims: IndexClaims::default(),
         };
         feed.store_snapshot(environment);
@@ -152,6 +165,9 @@ impl LedgerFeed {
         } else {
             // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
             let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
+            let (_, unsynced_count) = self.unsynced.get_or_insert((environment.now, 0));
+            *unsynced_count += entries.len();
+            let sync = self.unsynced.take_if(|(_, count)| sync || *count > MAX_UNSYNCED_ENTRY_COUNT).is_some();
             let record = encode_versioned(&StoredRecord::Entries(entries.to_vec(), self.endorsement.clone())).into();
             environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync });
         }
@@ -183,8 +199,16 @@ impl LedgerFeed {
         is_newer
     }
 
+    /// Syncs the entries that are older than `MAX_SYNC_DELAY`, by appending an empty record.
+    pub fn sync_overdue_entries(&mut self, environment: &mut Environment) {
+        if self.unsynced.take_if(|(time, _)| environment.now - *time >= MAX_SYNC_DELAY).is_some() {
+            let record = encode_versioned(&StoredRecord::Entries(Vec::new(), None)).into();
+            environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync: true });
+        }
+    }
+
     fn store_snapshot(&mut self, environment: &mut Environment) {
-        self.stored_entry_count = 0;
+        (self.stored_entry_count, self.unsynced) = (0, None);
         let record = StoredRecord::Snapshot(self.ledger.to_bytes().into(), self.endorsement.clone());
         environment.store_record(LEDGER_LOG_NAME, &record);
     }

@@ -68,7 +68,7 @@ impl World {
             self.report_violation(Promise::Durability, format!("machine {index} resumes from unsaved {position:?}"));
         }
         let machine = &mut self.machines[index];
-        machine.backup.get_or_insert_with(|| machine.disk.duplicate_disk());
+        machine.backup = machine.backup.take().or_else(|| Some(machine.create_backup()));
     }
 
     /// A damaged disk has recovered once a version that the ledger confirmed to its new process is on it. A slow disk
@@ -77,7 +77,7 @@ impl World {
         for index in 0..self.machines.len() {
             let machine = &self.machines[index];
             let Some(process) = machine.process.as_ref().filter(|_| machine.has_damaged_disk) else { continue };
-            let is_amnesiac = self.consensus.amnesiac_voters.contains(&index) && self.consensus.voters.contains(&index);
+            let is_amnesiac = self.consensus.voters.contains(&index) && !self.is_current_voter(index);
             let has_state = self.consensus.ledger.saved.is_none() || process.node.get_saved_state().is_some();
             if !is_amnesiac && has_state && process.node.get_status().is_registered {
                 let saved = process.node.get_saved_state().map(|(version, _)| version);

@@ -1,0 +1,104 @@
+//! A sequence of faults that invites a rollback, which independent random faults would almost never produce.
+//!
+//! A minority of every stage is absent while the rest trains. Then one of the rest gets an old disk, and the other
+//! holders of the newest saves are absent while the old disks meet the minority.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use shapeshift_protocol::ledger::{LEDGER_LOG_NAME, read_stored_index};
+use shapeshift_storage::{FileSystem, read_contents};
+
+use crate::faults::{Fault, Repair};
+use crate::machine::MachineIndex;
+use crate::scenario::draw_milliseconds;
+use crate::world::{Timer, World};
+
+/// The probability that a sequence starts in one world tick.
+const START_PROBABILITY: f64 = 0.0005;
+
+/// The state of the sequence in progress.
+pub(crate) struct Rollback {
+    /// No repair starts these machines before `phase_end_time`.
+    pub absent_machines: BTreeSet<MachineIndex>,
+    phase_end_time: Duration,
+    /// The machines that get an old disk, and those that are absent afterwards. `None` in the second phase.
+    next_phase: Option<(Vec<MachineIndex>, BTreeSet<MachineIndex>)>,
+}
+
+impl World {
+    /// Starts a sequence only if `may_start`.
+    pub(crate) fn advance_rollback(&mut self, may_start: bool) {
+        if let Some(rollback) = self.rollback.take_if(|rollback| self.now >= rollback.phase_end_time) {
+            if let Some((restored_machines, holders)) = rollback.next_phase {
+                self.restore_old_disks(&restored_machines, holders);
+            }
+            for index in 0..self.machines.len() {
+                let delay = draw_milliseconds(&mut self.rng, 10..1000);
+                self.schedule(delay, Timer::Repair(Repair::Machine(index)));
+            }
+        } else if may_start
+            && self.rollback.is_none()
+            && self.consensus.ledger.saved.is_some()
+            && self.rng.random_bool(START_PROBABILITY)
+        {
+            self.stop_minorities();
+        }
+    }
+
+    fn stop_minorities(&mut self) {
+        let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+        for stage_index in 0..self.consensus.ledger.get_stage_count() {
+            let mut replicas = self.get_replica_machines(stage_index);
+            replicas.shuffle(&mut self.rng);
+            absent_machines.extend(replicas.drain(..replicas.len().saturating_sub(1) / 2));
+            restored_machines.extend(replicas.pop().filter(|_| self.rng.random_bool(0.85)));
+            holders.extend(replicas.into_iter().filter(|_| self.rng.random_bool(0.85)));
+        }
+        self.trace(0, format_args!("FAULT machines {absent_machines:?} miss the next saves"));
+        absent_machines.iter().for_each(|index| self.stop_process(*index, true));
+        for index in &restored_machines {
+            self.machines[*index].backup = Some(self.machines[*index].create_backup());
+        }
+        let phase_end_time = self.now + draw_milliseconds(&mut self.rng, 1000..7000);
+        self.rollback =
+            Some(Rollback { absent_machines, phase_end_time, next_phase: Some((restored_machines, holders)) });
+    }
+
+    fn restore_old_disks(&mut self, restored_machines: &[MachineIndex], holders: BTreeSet<MachineIndex>) {
+        self.trace(0, format_args!("FAULT machines {restored_machines:?} get old disks while {holders:?} are absent"));
+        self.statistics.fault_count += 1;
+        let (is_whole_cluster, is_power_loss) = (self.rng.random_bool(0.8), self.rng.random());
+        for index in (0..self.machines.len()).filter(|index| is_whole_cluster || holders.contains(index)) {
+            self.stop_process(index, is_power_loss);
+        }
+        restored_machines.iter().for_each(|index| self.damage_disk(*index, Fault::OldDisk));
+        let phase_end_time = self.now + draw_milliseconds(&mut self.rng, 7000..14_000);
+        self.rollback = Some(Rollback { absent_machines: holders, phase_end_time, next_phase: None });
+    }
+
+    /// Returns whether the restart rule promises to keep the last committed entry, given the voters' present disks.
+    ///
+    /// It does not if a voter's log lacks only entries that no majority of witnesses has synced yet.
+    pub(crate) fn is_within_restart_bound(&mut self) -> bool {
+        let mut witnessed_index = u64::MAX;
+        for stage_index in 1..self.consensus.ledger.get_stage_count() {
+            let replicas = self.get_replica_machines(stage_index).into_iter();
+            let mut indices: Vec<_> = replicas.map(|index| self.read_synced_ledger_index(index).unwrap_or(0)).collect();
+            indices.sort_unstable();
+            witnessed_index = witnessed_index.min(*indices.get(indices.len().saturating_sub(1) / 2).unwrap_or(&0));
+        }
+        let unwitnessed_indices = witnessed_index..self.consensus.last_entry.index;
+        let mut logs = self.consensus.voters.iter().map(|index| &self.machines[*index].voter_disk.log);
+        !logs.any(|log| unwitnessed_indices.contains(&log.last_entry.index))
+    }
+
+    /// Syncs the machine's ledger first, as its kernel may at any time.
+    fn read_synced_ledger_index(&mut self, index: MachineIndex) -> Option<u64> {
+        let disk = &mut self.machines[index].disk;
+        disk.sync_file(LEDGER_LOG_NAME).ok()?;
+        read_stored_index(&read_contents(disk).ok()?.into()).ok()?
+    }
+}
