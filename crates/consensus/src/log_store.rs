@@ -95,7 +95,10 @@ impl RaftLogReader<Types> for LogStore {
         &mut self,
         range: R,
     ) -> io::Result<Vec<Entry>> {
-        Ok(self.read_state(|state| state.entries.range(range).map(|(_, entry)| entry.clone()).collect()))
+        let log = lock_mutex(&self.log);
+        let entries =
+            log.state.entries.range(range).skip_while(|(index, _)| log.purged.is_some_and(|id| **index <= id.index));
+        Ok(entries.map(|(_, entry)| entry.clone()).collect())
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
@@ -119,7 +122,7 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         let log = lock_mutex(&self.log);
-        Ok(LogState { last_purged_log_id: log.purged, last_log_id: log.state.get_last_log_id() })
+        Ok(LogState { last_purged_log_id: log.purged, last_log_id: log.state.get_last_log_id().max(log.purged) })
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -155,6 +158,7 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     /// Frees memory only: the checkpoint that stored the snapshot has already removed these entries from the disk.
+    /// Entries after the stored snapshot are only hidden, because a checkpoint needs them until a newer one is stored.
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         let mut log = lock_mutex(&self.log);
         log.purged = Some(log_id);
@@ -162,5 +166,61 @@ impl RaftLogStorage<Types> for LogStore {
             log.state.entries = log.state.entries.split_off(&(log_id.index.min(snapshot_log_id.index) + 1));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::StorageError;
+    use openraft::testing::log::{StoreBuilder, Suite};
+
+    use super::*;
+    use crate::StateMachine;
+    use crate::state_machine::{Applier, StateMachineAdapter};
+    use crate::types::RaftId;
+
+    impl From<u64> for RaftId {
+        fn from(nonce: u64) -> Self {
+            Self { nonce, ..Self::default() }
+        }
+    }
+
+    struct CommandList(Vec<u8>);
+
+    impl StateMachine for CommandList {
+        fn apply(&mut self, _: u64, command: &[u8]) {
+            self.0.extend(command);
+        }
+
+        fn snapshot(&self) -> Vec<u8> {
+            self.0.clone()
+        }
+
+        fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
+            self.0 = snapshot.to_vec();
+            Ok(())
+        }
+    }
+
+    /// The suite never reopens a store, so writes are acknowledged without a disk.
+    struct MemoryStoreBuilder;
+
+    impl StoreBuilder<Types, LogStore, StateMachineAdapter> for MemoryStoreBuilder {
+        async fn build(&self) -> Result<((), LogStore, StateMachineAdapter), StorageError<Types>> {
+            let (writes, mut requests) = mpsc::channel::<WriteRequest>(1024);
+            tokio::spawn(async move {
+                while let Some((_, on_durable)) = requests.recv().await {
+                    on_durable();
+                }
+            });
+            let log_store = LogStore::new(DurableState::default(), writes);
+            let applier = Applier::new(Box::new(CommandList(Vec::new())), Arc::new(drop));
+            Ok(((), log_store.clone(), StateMachineAdapter::new(Arc::new(Mutex::new(applier)), log_store)))
+        }
+    }
+
+    #[tokio::test]
+    async fn passes_the_storage_suite_of_openraft() {
+        Suite::test_all(MemoryStoreBuilder).await.unwrap();
     }
 }
