@@ -14,18 +14,41 @@ pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::R
 pub struct StopSignals {
     interrupt: Signal,
     terminate: Signal,
+    received_signal: Option<&'static str>,
 }
 
 impl StopSignals {
     pub fn register() -> std::io::Result<Self> {
-        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+        Ok(Self {
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+            received_signal: None,
+        })
     }
 
     /// Returns the name of the next signal.
     pub async fn wait_for_signal(&mut self) -> &'static str {
-        tokio::select! {
+        let name = tokio::select! {
             _ = self.interrupt.recv() => "SIGINT",
             _ = self.terminate.recv() => "SIGTERM",
+        };
+        self.received_signal = Some(name);
+        name
+    }
+
+    /// Returns the name of the last signal that ended a wait.
+    pub fn get_received_signal(&self) -> Option<&'static str> {
+        self.received_signal
+    }
+
+    /// Returns the output of `future`, or `None` if a signal arrives first or has already ended a wait.
+    pub async fn run_until_signal<T>(&mut self, future: impl Future<Output = T>) -> Option<T> {
+        if self.received_signal.is_some() {
+            return None;
+        }
+        tokio::select! {
+            output = future => Some(output),
+            _ = self.wait_for_signal() => None,
         }
     }
 }

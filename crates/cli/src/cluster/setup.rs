@@ -29,6 +29,8 @@ use crate::scenario::{NodeProfile, Scenario, UniformLink};
 /// Below the ephemeral range, so that no outgoing socket takes a node's port between sessions.
 const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
 const MAX_NODE_COUNT: usize = 8192;
+/// More steps than a fast machine computes within the time limit of a demonstration, which spans three rotations.
+const DEMONSTRATION_STEP_COUNT: u64 = 2000;
 
 #[derive(clap::Args)]
 pub struct ClusterOptions {
@@ -292,6 +294,9 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
     let nodes: Vec<_> = list_free_ports(host, first_port).take(node_count).enumerate().map(create_record).collect();
     ensure!(nodes.len() == node_count, "{host} has {} free UDP ports, but {node_count} are needed", nodes.len());
     let is_demonstration = options.is_demonstration();
+    if is_demonstration {
+        config.training.steps = DEMONSTRATION_STEP_COUNT;
+    }
     let manifest = Manifest { format_version: FORMAT_VERSION, is_demonstration, seed: options.seed, host, nodes };
 
     let create_voter = |node_index| {

@@ -115,6 +115,13 @@ impl Supervisor {
         self.save_log.steps.iter().map(|record| record.interval_seconds).sum()
     }
 
+    /// Also reads the voters' histories, which show a save before the next status does.
+    pub fn has_saved_last_step(&mut self) -> bool {
+        self.show_new_steps();
+        let logged_step = self.save_log.get_saved_step();
+        self.get_run_status().is_some_and(|status| status.saved_step.max(logged_step) >= status.total_steps)
+    }
+
     /// Supervises until the last step is saved, and returns true, or until the training time reaches `time_limit`.
     pub async fn supervise_training(&mut self, time_limit: Option<Duration>) -> anyhow::Result<bool> {
         loop {

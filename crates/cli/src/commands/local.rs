@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
 use shapeshift_protocol::admission::FounderAction;
@@ -52,19 +52,26 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let mut signals = StopSignals::register()?;
         let mut supervisor = Supervisor::start(cluster)?;
-        tokio::select! {
-            result = run_training(&mut supervisor, &arguments) => result?,
-            signal = signals.wait_for_signal() => {
-                let message = format!("stopped by {signal} before the last step; the same command resumes the run");
-                // With --keep-running a signal is the regular way to stop.
-                if arguments.keep_running {
-                    supervisor.display.show_message(&message);
-                    return Ok(());
-                }
-                bail!(message);
-            }
+        let mut is_training = false;
+        let training = async {
+            prepare_run(&mut supervisor, &arguments).await?;
+            is_training = true;
+            run_training(&mut supervisor, &arguments).await
+        };
+        signals.run_until_signal(training).await.transpose()?;
+        if let Some(signal) =
+            signals.get_received_signal().filter(|_| !(is_training && supervisor.has_saved_last_step()))
+        {
+            let message = format!("stopped by {signal} before the last step; the same command resumes the run");
+            // With --keep-running a signal is the regular way to stop.
+            ensure!(arguments.keep_running, message);
+            supervisor.display.show_message(&message);
+            return Ok(());
         }
-        if arguments.keep_running {
+        finish_training(&mut supervisor, &arguments, &mut signals).await?;
+        if let Some(signal) = signals.get_received_signal() {
+            supervisor.display.show_message(&format!("Stopped by {signal} after the last step"));
+        } else if arguments.keep_running {
             supervisor.display.show_message("Rotating and serving until SIGINT or SIGTERM");
             supervisor.supervise_during(signals.wait_for_signal()).await?;
         }
@@ -72,7 +79,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
+async fn prepare_run(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
     supervisor.supervise_until(|status| status.is_initialized).await?;
     apply_changed_options(supervisor, &arguments.cluster).await?;
     if let Some(address) = arguments.cluster.http {
@@ -82,14 +89,22 @@ async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> any
             .display
             .show_message(&format!("Dashboard and API at http://{address}, with the key in {}", key_path.display()));
     }
+    Ok(())
+}
+
+async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
     let default_limit = supervisor.cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT);
-    if !supervisor.supervise_training(arguments.time_limit.or(default_limit)).await? {
+    let time_limit = arguments.time_limit.or(default_limit);
+    if let Some(limit) = time_limit {
+        supervisor.display.show_message(&format!("Training for at most {}", humantime::format_duration(limit)));
+    }
+    if !supervisor.supervise_training(time_limit).await? {
         supervisor.display.finish_bar();
         supervisor.display.show_message("Ending training at the time limit; a larger --steps continues it");
         execute_action(supervisor, FounderAction::EndTraining).await?;
         supervisor.supervise_training(None).await?;
     }
-    finish_training(supervisor, arguments).await
+    Ok(())
 }
 
 /// Has the founders sign a `--steps` or `--rotation-interval` that differs from the ledger's.
@@ -163,7 +178,12 @@ async fn generate_sample(directory: &Path) -> anyhow::Result<String> {
     Ok(escape_control_characters(&text) + if is_complete { "" } else { " [cut short]" })
 }
 
-async fn finish_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
+/// A signal skips the validation and the sample, but not the report.
+async fn finish_training(
+    supervisor: &mut Supervisor,
+    arguments: &Arguments,
+    signals: &mut StopSignals,
+) -> anyhow::Result<()> {
     let mut report = supervisor.build_report().await;
     supervisor.display.finish_bar();
     let directory = supervisor.cluster.directory.0.clone();
@@ -171,9 +191,10 @@ async fn finish_training(supervisor: &mut Supervisor, arguments: &Arguments) -> 
         let max_sequence_count = get_validation_sequence_count(&supervisor.cluster.genesis.config);
         let request = ControlRequest::Validate { max_sequence_count };
         // Training has succeeded, so the report is written even if faults keep a stage away.
-        match supervisor.supervise_during(request_scores(&directory, &request)).await? {
-            Ok(scores) => report.validation_loss = Some(scores.compute_loss()),
-            Err(error) => supervisor.display.show_message(&format!("warning: no validation loss: {error:#}")),
+        match supervisor.supervise_during(signals.run_until_signal(request_scores(&directory, &request))).await? {
+            Some(Ok(scores)) => report.validation_loss = Some(scores.compute_loss()),
+            Some(Err(error)) => supervisor.display.show_message(&format!("warning: no validation loss: {error:#}")),
+            None => {}
         }
     }
     supervisor.display.show_message(&report.format_summary());
@@ -182,9 +203,10 @@ async fn finish_training(supervisor: &mut Supervisor, arguments: &Arguments) -> 
         supervisor.display.show_message(&format!("warning: the faults {unfired_faults:?} have not fired"));
     }
     arguments.report.write_report(&report)?;
-    let sample = supervisor.supervise_during(generate_sample(&directory)).await?;
-    let message =
-        sample.map_or_else(|error| format!("warning: no sample: {error:#}"), |text| format!("Sample: {text}"));
-    supervisor.display.show_message(&message);
+    match supervisor.supervise_during(signals.run_until_signal(generate_sample(&directory))).await? {
+        Some(Ok(text)) => supervisor.display.show_message(&format!("Sample: {text}")),
+        Some(Err(error)) => supervisor.display.show_message(&format!("warning: no sample: {error:#}")),
+        None => {}
+    }
     Ok(())
 }

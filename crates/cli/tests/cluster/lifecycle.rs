@@ -46,3 +46,15 @@ fn killed_stage_stays_down_until_it_is_restarted_by_hand() {
         process.wait_for_exit();
     }
 }
+
+#[test]
+fn sigterm_directly_after_the_last_step_is_a_success_with_a_report() {
+    let workspace = Workspace::new();
+    // The validation and the sample take several round trips.
+    let mut local = workspace.spawn_local("--steps 2 --link 100mbit,300ms");
+    local.wait_for_step(2);
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_success();
+    assert!(!local.read_output().contains("before the last step"));
+    assert_eq!(workspace.read_json("report.json")["saved_step"], 2);
+}
