@@ -3,7 +3,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use iroh::{RelayUrl, TransportAddr};
+use iroh::RelayUrl;
 
 use crate::NetworkError;
 
@@ -69,12 +69,6 @@ pub(crate) async fn resolve_udp_addresses(addresses: &[String]) -> Vec<SocketAdd
         }
     }
     resolved
-}
-
-/// Converts `addresses` for dialing, and skips those that do not resolve.
-pub(crate) async fn resolve_transport_addresses(addresses: &[String]) -> Vec<TransportAddr> {
-    let relays = addresses.iter().filter_map(|url| parse_relay_url(url).ok()).map(TransportAddr::Relay);
-    resolve_udp_addresses(addresses).await.into_iter().map(TransportAddr::Ip).chain(relays).collect()
 }
 
 fn build_error(address: &str, reason: impl ToString) -> NetworkError {

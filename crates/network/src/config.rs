@@ -26,9 +26,9 @@ pub enum CongestionControl {
 pub struct NetworkConfig {
     /// The Ed25519 seed of this node's identity.
     pub secret_key: [u8; 32],
-    /// The UDP address to bind. Port 0 selects a free port.
+    /// The UDP address to bind. Port 0 selects a free port, and `[::]` both IPv4 and IPv6.
     pub listen: SocketAddr,
-    /// `HOST:PORT` addresses to publish instead of the detected ones.
+    /// `HOST:PORT` addresses to publish instead of the detected ones. A relay-only node publishes none.
     pub advertise: Vec<String>,
     /// The URL of this node's relay, `http://HOST:PORT`.
     pub relay: Option<String>,

@@ -10,7 +10,7 @@ use iroh::TransportAddr;
 use parking_lot::Mutex;
 use tokio::time;
 
-use crate::{PeerId, address, network::Shared};
+use crate::{PeerId, network::Shared};
 
 /// A peer counts as unreachable once a dial has taken this long.
 pub(crate) const EXPECTED_DIAL_DURATION: Duration = Duration::from_millis(800);
@@ -79,7 +79,7 @@ pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId, has_connected: bo
 }
 
 async fn attempt_connection(shared: &Arc<Shared>, id: PeerId, addresses: &[String], timeout: Duration) {
-    let addresses = address::resolve_transport_addresses(addresses).await;
+    let addresses = shared.dial_policy.resolve_addresses(addresses).await;
     let _guard = shared.dialed_addresses.insert(&addresses);
     match time::timeout(timeout, shared.endpoint.connect(id, &addresses)).await {
         Ok(Ok(connection)) => {

@@ -8,6 +8,7 @@ mod acceptor;
 mod address;
 mod config;
 mod congestion;
+mod dial_policy;
 mod dialer;
 mod emulator;
 mod endpoint;

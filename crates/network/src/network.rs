@@ -21,6 +21,7 @@ use crate::{
     Traffic, acceptor,
     address::{self, MAX_ADDRESS_COUNT},
     congestion::{self, UplinkEstimator},
+    dial_policy::DialPolicy,
     dialer::DialedAddresses,
     emulator::Emulator,
     endpoint::Endpoint,
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub emulator: Option<Arc<Emulator>>,
     pub hello: Hello,
     pub peers: PeerTable,
+    pub dial_policy: DialPolicy,
     pub dialed_addresses: DialedAddresses,
     pub scheduler: Scheduler,
     pub incoming: mpsc::Sender<Incoming>,
@@ -74,8 +76,11 @@ pub struct Network {
 
 impl Network {
     /// Starts listening on the current Tokio runtime, and returns the handle and the channel of incoming messages.
-    pub async fn bind(config: NetworkConfig) -> Result<(Self, mpsc::Receiver<Incoming>), NetworkError> {
+    pub async fn bind(mut config: NetworkConfig) -> Result<(Self, mpsc::Receiver<Incoming>), NetworkError> {
         config.validate()?;
+        if config.is_relay_only {
+            config.advertise.clear();
+        }
         let emulator = config.emulated_link.clone().map(|conditions| Emulator::bind(config.listen, conditions));
         let emulator = emulator.transpose().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
         let estimator = Arc::new(Mutex::new(UplinkEstimator::new(Instant::now())));
@@ -86,6 +91,7 @@ impl Network {
         let (incoming, receiver) = mpsc::channel(INCOMING_CHANNEL_CAPACITY);
         let shared = Arc::new(Shared {
             peers: PeerTable::new(endpoint.get_local_id()),
+            dial_policy: DialPolicy::new(&config),
             dialed_addresses: DialedAddresses::default(),
             endpoint,
             emulator,
@@ -129,7 +135,19 @@ impl Network {
         addresses
     }
 
-    /// Replaces the addresses at which `peer` is dialed. Malformed addresses are ignored.
+    /// Allows dials to the relays among `addresses`, and to loopback or link-local addresses if one of them is such.
+    /// Pass only what the node's configuration or the genesis names. `relay` and `listen` are trusted from the start.
+    pub fn trust_addresses(&self, addresses: impl IntoIterator<Item = String>) {
+        self.shared.dial_policy.trust_addresses(addresses);
+    }
+
+    /// Returns whether `address` is a relay that this node does not connect to.
+    pub fn is_untrusted_relay(&self, address: &str) -> bool {
+        self.shared.dial_policy.is_untrusted_relay(address)
+    }
+
+    /// Replaces the addresses at which `peer` is dialed. Those that are malformed, or that [`Self::trust_addresses`]
+    /// would have to allow, are ignored.
     pub fn set_peer_addresses(&self, peer: PeerId, mut addresses: Vec<String>) {
         addresses.retain(|address| address::validate_address(address).is_ok());
         addresses.truncate(MAX_ADDRESS_COUNT);

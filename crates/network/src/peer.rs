@@ -21,7 +21,7 @@ const MAX_PEER_COUNT: usize = 16_384;
 /// From this count on, inbound connections are refused.
 const MAX_CONNECTION_COUNT: usize = 4096;
 /// The same for peers without a known address, so that applicants cannot lock out members.
-const MAX_CONNECTION_COUNT_FOR_STRANGERS: usize = 2048;
+const MAX_CONNECTION_COUNT_FOR_UNKNOWN_PEERS: usize = 2048;
 const MAX_SESSIONS_PER_PEER: usize = 4;
 /// Without a responsive connection, queued messages and requests to connect expire after this long.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,6 +54,10 @@ impl Peer {
             && self.sessions.first().is_none_or(|session| session.get_unresponsive_since().is_some())
     }
 
+    fn is_superseded(&self) -> bool {
+        self.supersession_time.is_some_and(|time| time.elapsed() < SUPERSESSION_RETENTION)
+    }
+
     fn start_dialing(&mut self, shared: &Arc<Shared>, id: PeerId) {
         if !self.is_dialing && self.needs_connection() {
             self.is_dialing = true;
@@ -78,6 +82,9 @@ impl Peer {
         }
         let Some(current) = self.sessions.first() else { return };
         current.update_responsiveness(now);
+        // A process that was paused or cut off when its successor connected has not been told yet.
+        let superseded_sessions = self.sessions[1..].iter().filter(|other| current.supersedes_session(other));
+        superseded_sessions.for_each(|session| session.close_as_superseded());
         let Some(unresponsive_since) = current.get_unresponsive_since() else {
             if current.remote_start_time.get().is_some() {
                 self.unreachable_since = None;
@@ -95,7 +102,7 @@ impl Peer {
 #[derive(Default)]
 struct State {
     peers: HashMap<PeerId, Peer>,
-    /// The peers that `check_peers` visits: those with a session or a recent request.
+    /// The peers that `check_peers` visits: those with a session, a recent request or a recent supersession.
     active_peers: HashSet<PeerId>,
     connection_count: usize,
     /// The counters of closed connections, and the dropped messages.
@@ -203,7 +210,7 @@ impl PeerTable {
         let session = Session::new(connection);
         let mut state = self.state.lock();
         let is_known = state.peers.get(&session.peer).is_some_and(|peer| !peer.addresses.is_empty());
-        let max_count = if is_known { MAX_CONNECTION_COUNT } else { MAX_CONNECTION_COUNT_FOR_STRANGERS };
+        let max_count = if is_known { MAX_CONNECTION_COUNT } else { MAX_CONNECTION_COUNT_FOR_UNKNOWN_PEERS };
         // Outbound connections are exempt, so that inbound ones cannot isolate this node.
         if state.connection_count >= max_count && session.connection.side().is_server() {
             return session.close("too many connections");
@@ -231,7 +238,7 @@ impl PeerTable {
         let Some(index) = peer.sessions.iter().position(|other| Arc::ptr_eq(other, session)) else { return };
         peer.incompatibility = None;
         peer.unreachable_since = None;
-        // The process that started last wins. An older process that reconnects is not closed again.
+        // The process that started last wins. `check_sessions` closes an older process that reconnects.
         let is_superseded = |other: &Session| other.remote_start_time.get().is_some_and(|time| *time < start_time);
         peer.sessions.iter().filter(|other| is_superseded(other)).for_each(|other| other.close_as_superseded());
         let current = peer.sessions[0].clone();
@@ -303,7 +310,7 @@ impl PeerTable {
                 peer.unreachable_since = None;
                 peer.queues = Default::default();
             }
-            is_active
+            is_active || peer.is_superseded()
         });
     }
 
@@ -327,7 +334,7 @@ impl PeerTable {
                 unreachable_duration: peer.unreachable_since.map_or(Duration::ZERO, |time| time.elapsed()),
                 is_relayed: path_state.is_some_and(|(_, is_relayed)| is_relayed),
                 incompatibility: peer.incompatibility.clone(),
-                is_superseded: peer.supersession_time.is_some_and(|time| time.elapsed() < SUPERSESSION_RETENTION),
+                is_superseded: peer.is_superseded(),
             }
         };
         state.active_peers.iter().filter_map(|id| Some((*id, describe_link(state.peers.get(id)?)))).collect()

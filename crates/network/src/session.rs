@@ -44,6 +44,7 @@ pub(crate) struct Session {
     pub connection: Connection,
     /// The start time of the remote process, once its hello message has arrived.
     pub remote_start_time: OnceLock<u64>,
+    pub creation_time: Instant,
     wakeups: [Notify; 4],
     /// The unwritten part of the `Tensor` message that has left the queue.
     unwritten_tensor_bytes: AtomicUsize,
@@ -55,6 +56,8 @@ struct Activity {
     is_retained: bool,
     last_write_time: Option<Instant>,
     check_time: Instant,
+    /// A datagram has arrived after this time.
+    last_response_time: Instant,
     received_datagram_count: u64,
     sent_frame_count: u64,
     /// When sent frames were first observed without a later received datagram.
@@ -71,6 +74,7 @@ impl Session {
             is_retained: connection.side().is_server(),
             last_write_time: None,
             check_time: Instant::now(),
+            last_response_time: Instant::now(),
             received_datagram_count: 0,
             sent_frame_count: 0,
             unanswered_since: None,
@@ -81,6 +85,7 @@ impl Session {
             peer: connection.get_remote_id(),
             connection,
             remote_start_time: OnceLock::new(),
+            creation_time: Instant::now(),
             wakeups: Default::default(),
             unwritten_tensor_bytes: AtomicUsize::new(0),
             activity: Mutex::new(activity),
@@ -133,6 +138,14 @@ impl Session {
         now - activity.last_use_time > if activity.is_retained { UNUSED_TIMEOUT } else { TRANSIENT_UNUSED_TIMEOUT }
     }
 
+    /// Returns whether this session's process started after that of `other`, and has responded since `other` connected.
+    /// A start time alone proves nothing, because the clock may have been set back between a crash and a restart.
+    pub fn supersedes_session(&self, other: &Self) -> bool {
+        let start_times = self.remote_start_time.get().zip(other.remote_start_time.get());
+        start_times.is_some_and(|(own_time, other_time)| own_time > other_time)
+            && self.activity.lock().last_response_time > other.creation_time
+    }
+
     pub fn has_written(&self) -> bool {
         self.activity.lock().last_write_time.is_some()
     }
@@ -162,12 +175,13 @@ impl Session {
         if !is_due && activity.unanswered_since.is_none() {
             return;
         }
-        activity.check_time = now;
+        let previous_check_time = std::mem::replace(&mut activity.check_time, now);
         let statistics = self.connection.stats();
         // Loss probes are made of these frames too.
         let sent_frame_count =
             statistics.frame_tx.stream + statistics.frame_tx.ping + statistics.frame_tx.immediate_ack;
         if statistics.udp_rx.datagrams != activity.received_datagram_count {
+            activity.last_response_time = previous_check_time;
             activity.unanswered_since = None;
         } else if sent_frame_count != activity.sent_frame_count {
             activity.unanswered_since.get_or_insert(now);

@@ -84,10 +84,7 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
 /// before the backlog's end does, and parity would only lengthen the backlog.
 fn is_parity_useful(shared: &Shared, session: &Session, message: &Outgoing) -> bool {
     let is_short = |backlog| {
-        session
-            .connection
-            .get_path_state()
-            .is_some_and(|(round_trip, _)| backlog < round_trip.mul_f64(RETRANSMISSION_ROUND_TRIPS))
+        session.get_path_state().is_some_and(|(round_trip, _)| backlog < round_trip.mul_f64(RETRANSMISSION_ROUND_TRIPS))
     };
     message.bytes.len() >= MIN_PROTECTED_BYTES
         && shared.scheduler.get_lossy_send_duration(message.get_backlog_bytes()).is_some_and(is_short)

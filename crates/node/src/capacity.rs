@@ -5,7 +5,7 @@ use std::path::Path;
 use shapeshift_model::{Layout, ModelConfig};
 
 use crate::error::NodeError;
-use crate::resources::{get_available_disk_bytes, get_available_memory_bytes};
+use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get_cgroup_memory_limit};
 use crate::settings::Limits;
 
 /// Three versions of f32 weights and momentum, one snapshot in transit, packed weights and a gradient.
@@ -16,28 +16,53 @@ const DISK_BYTES_PER_PARAMETER: u64 = 32;
 const BASE_BYTES: u64 = 64 << 20;
 const MAX_TAPE_BYTES: u64 = 1 << 30;
 
-/// Checks the largest stage of `model`, because the stage is drawn only after the invitation is spent.
+/// Checks everything that a node needs before it first joins. It checks the largest stage of `model`, because the
+/// stage is drawn only after the invitation is spent.
 pub(crate) fn check_capacity(model: &ModelConfig, limits: &Limits, directory: &Path) -> Result<(), NodeError> {
-    let layouts = (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index));
-    let parameter_count = layouts.map(|layout| layout.get_value_count() as u64).max().unwrap_or(0);
-    let memory_bytes = BASE_BYTES + parameter_count * MEMORY_BYTES_PER_PARAMETER;
-    let disk_bytes = BASE_BYTES + parameter_count * DISK_BYTES_PER_PARAMETER;
-    for (resource, required_bytes, source_name, available_bytes) in [
-        ("memory", memory_bytes, "--max-memory", limits.memory_bytes),
-        ("memory", memory_bytes, "the available memory", get_available_memory_bytes()),
-        ("disk space", disk_bytes, "--max-disk", limits.disk_bytes),
-        ("disk space", disk_bytes, "the free space of --data-dir", get_available_disk_bytes(directory)),
-    ] {
-        if let Some(available_bytes) = available_bytes.filter(|available_bytes| *available_bytes < required_bytes) {
-            return Err(NodeError::InsufficientResource { resource, source_name, required_bytes, available_bytes });
-        }
-    }
-    Ok(())
+    let stage_index = (0..model.stage_count).max_by_key(|index| count_parameters(model, *index)).unwrap_or(0);
+    check_memory_limits(model, stage_index, limits)?;
+    let memory_bytes = estimate_memory_bytes(model, stage_index);
+    check_resource("memory", memory_bytes, "the available memory", get_available_memory_bytes())?;
+    let disk_bytes = BASE_BYTES + count_parameters(model, stage_index) * DISK_BYTES_PER_PARAMETER;
+    check_resource("disk space", disk_bytes, "--max-disk", limits.disk_bytes)?;
+    check_resource("disk space", disk_bytes, "the free space of --data-dir", get_available_disk_bytes(directory))
 }
 
-/// Returns the memory for forward results: an eighth of the limit, or 1 GiB without one.
+/// The check of every start. It omits free memory and disk space, because a temporary shortage must not keep a holder
+/// of the saved version from returning.
+pub(crate) fn check_memory_limits(model: &ModelConfig, stage_index: usize, limits: &Limits) -> Result<(), NodeError> {
+    let memory_bytes = estimate_memory_bytes(model, stage_index);
+    check_resource("memory", memory_bytes, "--max-memory", limits.memory_bytes)?;
+    check_resource("memory", memory_bytes, "the memory limit of this process's cgroup", get_cgroup_memory_limit())
+}
+
+fn count_parameters(model: &ModelConfig, stage_index: usize) -> u64 {
+    Layout::new(model, stage_index).get_value_count() as u64
+}
+
+fn estimate_memory_bytes(model: &ModelConfig, stage_index: usize) -> u64 {
+    BASE_BYTES + count_parameters(model, stage_index) * MEMORY_BYTES_PER_PARAMETER
+}
+
+fn check_resource(
+    resource: &'static str,
+    required_bytes: u64,
+    source_name: &'static str,
+    available_bytes: Option<u64>,
+) -> Result<(), NodeError> {
+    match available_bytes {
+        Some(available_bytes) if available_bytes < required_bytes => {
+            Err(NodeError::InsufficientResource { resource, source_name, required_bytes, available_bytes })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the memory for forward results: an eighth of `--max-memory`, or 1 GiB without it, and at most an eighth of
+/// the cgroup's limit.
 pub(crate) fn get_tape_byte_limit(limits: &Limits) -> usize {
-    limits.memory_bytes.map_or(MAX_TAPE_BYTES, |memory_bytes| memory_bytes / 8) as usize
+    let byte_limit = limits.memory_bytes.map_or(MAX_TAPE_BYTES, |memory_bytes| memory_bytes / 8);
+    byte_limit.min(get_cgroup_memory_limit().unwrap_or(u64::MAX) / 8) as usize
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
 
 use crate::breakpoint::Breakpoints;
-use crate::capacity::check_capacity;
+use crate::capacity::{check_capacity, check_memory_limits};
 use crate::compute::ComputePool;
 use crate::consensus;
 use crate::directory::NodeDirectory;
@@ -26,10 +26,11 @@ use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
 use crate::history::HistoryWriter;
 use crate::recording::Recorder;
 use crate::resources::get_peak_memory_bytes;
+use crate::run_log::{RunLog, log_event};
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
 use crate::stage_zero::StageZero;
-use crate::transport::Transport;
+use crate::transport::{Transport, list_addresses};
 
 /// Link statistics and addresses are sampled on the first tick after this interval.
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
@@ -62,6 +63,7 @@ pub(crate) struct DriverState {
     incompatibility: Option<String>,
     malformed_message_count: u64,
     link_sample_time: Option<Instant>,
+    run_log: RunLog,
 }
 
 impl Driver {
@@ -145,6 +147,7 @@ impl Driver {
             let links;
             (links, self.state.incompatibility) = self.transport.sample_links();
             self.handle_input(links);
+            self.state.run_log.handle_tick(&self.node, self.identity);
             let addresses = self.transport.network.get_local_addresses();
             if addresses != self.addresses {
                 tracing::info!(?addresses, "addresses changed");
@@ -166,7 +169,7 @@ impl Driver {
         self.recorder.iter_mut().for_each(|recorder| recorder.record_output(&output));
         match output {
             Output::Send { peer, message } => self.transport.send_protocol_message(peer, &message),
-            Output::SetAddresses { peer, addresses } => self.transport.network.set_peer_addresses(peer.0, addresses),
+            Output::SetAddresses { peer, addresses } => self.transport.set_peer_addresses(peer, addresses),
             Output::Connect(peer) => self.transport.network.connect(peer.0),
             Output::RunJob(job) => self.compute.submit_job(job).map_err(NodeError::Thread)?,
             Output::Free(buffers) => self.compute.add_garbage(buffers),
@@ -178,11 +181,13 @@ impl Driver {
             }
             Output::GenesisReceived(genesis) => {
                 check_capacity(&genesis.config.model, &self.settings.limits, &self.directory.0)?;
+                self.transport.network.trust_addresses(list_addresses(&genesis.voters));
             }
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,
             Output::Serving { request_id, response } => self.inference.deliver_response(request_id, response),
             Output::Event(event) => {
                 let hit = self.breakpoints.match_event(self.identity, &event);
+                log_event(&event);
                 self.history.append_event(event);
                 if let Some(hit) = hit {
                     self.breakpoints.wait_for_supervisor(hit).await;
@@ -195,6 +200,8 @@ impl Driver {
 
     fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
         tracing::info!(stage_index, "admitted");
+        check_memory_limits(&genesis.config.model, stage_index, &self.settings.limits)?;
+        self.transport.network.trust_addresses(list_addresses(&genesis.voters));
         self.history.set_owner(self.identity, stage_index);
         if !genesis.config.imported_digests.is_empty() {
             crate::import::start_import(self, genesis.clone(), stage_index);

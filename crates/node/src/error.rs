@@ -57,6 +57,17 @@ pub enum NodeError {
 }
 
 impl NodeError {
+    /// Returns the process's exit code. It is 1 unless a restart cannot help; `packaging/shapeshift.service` lists
+    /// those codes.
+    pub fn get_exit_code(&self) -> u8 {
+        match self {
+            Self::Exited(ExitReason::Fenced) => 10,
+            Self::Exited(ExitReason::Removed) => 11,
+            Self::Exited(ExitReason::Refused(_)) => 12,
+            _ => 1,
+        }
+    }
+
     /// Returns a function that adds the operation and the path to an I/O error.
     pub fn describe_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self + use<> {
         let path = path.to_owned();

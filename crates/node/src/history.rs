@@ -1,6 +1,7 @@
 //! The event history: one JSON object per line, in the order in which the node emitted the events.
 
 use std::io::{self, Write};
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -37,6 +38,9 @@ pub struct HistoryRecord {
     /// Present in the first record of an admitted process, and periodically after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<HistoryOwner>,
+    /// The number of events directly before this one that could not be written or read, as on a full disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_event_count: Option<NonZeroU64>,
     /// What happened.
     #[serde(flatten)]
     pub event: Event,
@@ -52,11 +56,18 @@ pub(crate) struct HistoryWriter {
     owner: Option<HistoryOwner>,
     /// The records that were written since the owner is known.
     record_count: u64,
+    /// The failed writes since the last record.
+    lost_event_count: u64,
 }
 
 impl HistoryWriter {
     pub fn open(path: &Path) -> io::Result<Self> {
-        RollingFile::open(path, MAX_HISTORY_BYTES).map(|file| Self { file, owner: None, record_count: 0 })
+        RollingFile::open(path, MAX_HISTORY_BYTES).map(|file| Self {
+            file,
+            owner: None,
+            record_count: 0,
+            lost_event_count: 0,
+        })
     }
 
     pub fn set_owner(&mut self, identity: PublicKey, stage_index: usize) {
@@ -64,28 +75,46 @@ impl HistoryWriter {
     }
 
     /// Writes without buffering, so that a killed process has recorded every event that preceded its last message.
-    /// A failure loses the event and nothing else.
+    /// A failure loses the event, and the next record says so.
     pub fn append_event(&mut self, event: Event) {
         let owner = self.owner.filter(|_| self.record_count.is_multiple_of(OWNER_PERIOD));
-        let record = HistoryRecord { format_version: FORMAT_VERSION, time: get_unix_seconds(), owner, event };
+        let lost_event_count = NonZeroU64::new(self.lost_event_count);
+        let record =
+            HistoryRecord { format_version: FORMAT_VERSION, time: get_unix_seconds(), owner, lost_event_count, event };
         if let Ok(mut line) = serde_json::to_vec(&record) {
             line.push(b'\n');
-            self.record_count += u64::from(self.file.write_all(&line).is_ok());
+            match self.file.write_all(&line) {
+                Ok(()) => (self.record_count, self.lost_event_count) = (self.record_count + 1, 0),
+                Err(_) => self.lost_event_count += 1,
+            }
         }
     }
 }
 
 /// Reads a node's history, also while the node writes it.
-pub struct HistoryReader(LineFollower);
+pub struct HistoryReader {
+    follower: LineFollower,
+    /// The unreadable lines since the last record.
+    skipped_line_count: u64,
+}
 
 impl HistoryReader {
     /// Starts at the oldest retained record of the history at `path`.
     pub fn new(path: &Path) -> Self {
-        Self(LineFollower::new(path))
+        Self { follower: LineFollower::new(path), skipped_line_count: 0 }
     }
 
-    /// Returns the records that were written since the last call. Lines that a crash tore are skipped.
+    /// Returns the records that were written since the last call. Incomplete lines count as lost events.
     pub fn read_new_records(&mut self) -> Vec<HistoryRecord> {
-        self.0.read_new_lines().iter().filter_map(|line| serde_json::from_slice(line).ok()).collect()
+        let mut records = Vec::new();
+        for line in self.follower.read_new_lines() {
+            let Ok(record) = serde_json::from_slice::<HistoryRecord>(&line) else {
+                self.skipped_line_count += 1;
+                continue;
+            };
+            let skipped_line_count = NonZeroU64::new(std::mem::take(&mut self.skipped_line_count));
+            records.push(HistoryRecord { lost_event_count: record.lost_event_count.max(skipped_line_count), ..record });
+        }
+        records
     }
 }

@@ -21,6 +21,7 @@ mod overview;
 mod recording;
 mod resources;
 mod rolling_file;
+mod run_log;
 mod serving;
 mod settings;
 mod stage_zero;

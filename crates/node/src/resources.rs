@@ -12,6 +12,21 @@ pub fn get_available_memory_bytes() -> Option<u64> {
     read_kibibyte_field("/proc/meminfo", "MemAvailable:")
 }
 
+/// Returns the lowest memory limit of this process's cgroup and its ancestors, in cgroup version 1 or 2.
+pub fn get_cgroup_memory_limit() -> Option<u64> {
+    let read_limit = |membership: &str| {
+        let (controllers, path) = membership.split_once(':')?.1.split_once(":/")?;
+        let (mount_point, file_name) = match controllers {
+            "" => ("/sys/fs/cgroup", "memory.max"),
+            "memory" => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+            _ => return None,
+        };
+        let paths = Path::new(path).ancestors().map(|group| Path::new(mount_point).join(group).join(file_name));
+        paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse::<u64>().ok()).min()
+    };
+    std::fs::read_to_string("/proc/self/cgroup").ok()?.lines().filter_map(read_limit).min()
+}
+
 /// Returns the free space, for an unprivileged user, of the file system that holds `directory`.
 pub fn get_available_disk_bytes(directory: &Path) -> Option<u64> {
     let statistics = rustix::fs::statvfs(directory).ok()?;

@@ -11,20 +11,32 @@ pub struct RollingFile {
     file: File,
     byte_count: u64,
     max_bytes: u64,
+    /// The last write failed or was made by another process, so it may have left an incomplete line.
+    needs_termination: bool,
 }
 
 impl RollingFile {
-    /// Opens `path` for appending. A last line that a crash left incomplete is terminated first.
+    /// Opens `path` for appending.
     pub fn open(path: &Path, max_bytes: u64) -> io::Result<Self> {
-        let mut file = OpenOptions::new().create(true).read(true).append(true).mode(0o600).open(path)?;
+        let file = OpenOptions::new().create(true).read(true).append(true).mode(0o600).open(path)?;
         let byte_count = file.metadata()?.len();
+        Ok(Self { path: path.to_owned(), file, byte_count, max_bytes, needs_termination: true })
+    }
+
+    /// Terminates a line that a crash or a full disk left incomplete, so that it does not corrupt the next one.
+    fn terminate_last_line(&mut self) -> io::Result<()> {
         let mut last_byte = [b'\n'];
-        file.read_at(&mut last_byte, byte_count.saturating_sub(1))?;
-        if last_byte != [b'\n'] {
-            // On a full disk only the next line is lost; that must not stop the node from starting.
-            let _ = file.write_all(b"\n");
+        self.file.read_at(&mut last_byte, self.file.metadata()?.len().saturating_sub(1))?;
+        if last_byte == [b'\n'] { Ok(()) } else { self.file.write_all(b"\n") }
+    }
+
+    fn roll_file(&mut self) -> io::Result<()> {
+        // On a full disk, an earlier call may have renamed the file and failed to create the next.
+        if self.path.exists() {
+            std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
         }
-        Ok(Self { path: path.to_owned(), file, byte_count, max_bytes })
+        *self = Self::open(&self.path, self.max_bytes)?;
+        Ok(())
     }
 }
 
@@ -32,10 +44,13 @@ impl RollingFile {
 impl Write for RollingFile {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
         if self.byte_count >= self.max_bytes {
-            std::fs::rename(&self.path, self.path.with_added_extension("1"))?;
-            *self = Self::open(&self.path, self.max_bytes)?;
+            self.roll_file()?;
+        }
+        if std::mem::replace(&mut self.needs_termination, true) {
+            self.terminate_last_line()?;
         }
         self.file.write_all(lines)?;
+        self.needs_termination = false;
         self.byte_count += lines.len() as u64;
         Ok(lines.len())
     }

@@ -26,6 +26,9 @@ pub struct NodeSettings {
     pub advertise: Vec<String>,
     /// The URL of the collective's relay.
     pub relay: Option<String>,
+    /// Relays, besides `relay` and those of the genesis, through which this node may dial peers.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_relays: Vec<String>,
     /// Whether all traffic passes through the relay.
     pub is_relay_only: bool,
     /// Where to serve the API and the dashboard.

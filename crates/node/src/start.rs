@@ -1,22 +1,22 @@
 //! Opens a node's directory and socket, and assembles its event loop.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shapeshift_backend_cpu::CpuBackend;
-use shapeshift_network::{Network, NetworkConfig, is_emulated_address};
+use shapeshift_network::{Network, NetworkConfig, is_emulated_address, is_relay_url};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::admission::InvitationToken;
-use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::io::NodeOptions;
 use shapeshift_protocol::message::PROTOCOL_VERSION;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 
-use crate::capacity::get_tape_byte_limit;
+use crate::capacity::{check_capacity, get_tape_byte_limit};
 use crate::compute::ComputePool;
 use crate::control::{Listener, serve_control};
 use crate::directory::NodeDirectory;
@@ -28,7 +28,7 @@ use crate::history::{HistoryWriter, get_unix_seconds};
 use crate::recording::Recorder;
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
-use crate::transport::Transport;
+use crate::transport::{Transport, list_addresses};
 
 const MESSAGE_QUEUE_CAPACITY: usize = 4096;
 
@@ -53,7 +53,11 @@ impl StartedNode {
     /// Opens the node's state and sockets. The current Tokio runtime becomes the network thread.
     pub async fn start(options: StartOptions) -> Result<Self, NodeError> {
         let network_config = options.build_network_config()?;
+        let contact_addresses = list_addresses(options.get_run_contacts()?.1);
         let StartOptions { directory, settings, secret_key, genesis, invitation } = options;
+        if let Some(genesis) = genesis.as_ref().filter(|_| !directory.get_state_path().exists()) {
+            check_capacity(&genesis.config.model, &settings.limits, &directory.0)?;
+        }
         let supervision = settings.supervision.clone().unwrap_or_default();
         let disk_emulator = DiskEmulator::new(DiskConditions {
             sync_latency: supervision.disk_sync_latency,
@@ -70,6 +74,7 @@ impl StartedNode {
         let listener = listener.map_err(NodeError::describe_io("create the control socket in", &directory.0))?;
 
         let (network, incoming) = Network::bind(network_config).await?;
+        network.trust_addresses(contact_addresses.into_iter().chain(settings.allowed_relays.clone()));
         let addresses = network.get_local_addresses();
         let transport = Transport { network, stage_zero_routes: Arc::default(), import_route: Arc::default() };
         let (message_sender, messages) = mpsc::channel(MESSAGE_QUEUE_CAPACITY);
@@ -141,23 +146,26 @@ impl StartOptions {
         Ok(self.build_network_config()?.validate()?)
     }
 
+    /// Returns the run ID, and the members that the genesis or else the invitation names.
+    fn get_run_contacts(&self) -> Result<([u8; 32], &[Contact]), NodeError> {
+        match (&self.genesis, &self.invitation) {
+            (Some(genesis), _) => Ok((genesis.get_run_id(), &genesis.voters)),
+            (None, Some(invitation)) => Ok((invitation.run_id, &invitation.contacts)),
+            (None, None) => Err(NodeError::NoRun(self.directory.0.clone())),
+        }
+    }
+
     /// Settings that the volunteer left open follow the contacts: their relay, their link emulation, and loopback if
     /// the whole run is on this machine.
     fn build_network_config(&self) -> Result<NetworkConfig, NodeError> {
-        let (run_id, contacts) = match (&self.genesis, &self.invitation) {
-            (Some(genesis), _) => (genesis.get_run_id(), &genesis.voters),
-            (None, Some(invitation)) => (invitation.run_id, &invitation.contacts),
-            (None, None) => return Err(NodeError::NoRun(self.directory.0.clone())),
-        };
-        let addresses: Vec<_> = contacts.iter().flat_map(|contact| &contact.addresses).collect();
-        let is_local = addresses.iter().all(|address| is_loopback_address(address));
-        let default_ip = if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        let default_relay = addresses.iter().find(|address| address.starts_with("http://"));
+        let (run_id, contacts) = self.get_run_contacts()?;
+        let addresses = list_addresses(contacts);
+        let default_relay = addresses.iter().find(|address| is_relay_url(address));
         let default_link = addresses.iter().any(|address| is_emulated_address(address)).then(Default::default);
         let settings = &self.settings;
         let link = settings.supervision.as_ref().and_then(|supervision| supervision.link.clone());
         Ok(NetworkConfig {
-            listen: settings.listen.unwrap_or((default_ip, 0).into()),
+            listen: settings.listen.unwrap_or((choose_default_ip(&addresses), 0).into()),
             advertise: settings.advertise.clone(),
             relay: settings.relay.clone().or(default_relay.map(ToString::to_string)),
             is_relay_only: settings.is_relay_only,
@@ -168,7 +176,21 @@ impl StartOptions {
     }
 }
 
-fn is_loopback_address(address: &str) -> bool {
-    let address = address.split_once("://").map_or(address, |(_, rest)| rest).trim_end_matches('/');
-    address.parse::<SocketAddr>().is_ok_and(|address| address.is_ipv4() && address.ip().is_loopback())
+/// Returns loopback if all `contact_addresses` are there, and otherwise `[::]`, which binds IPv4 and IPv6.
+fn choose_default_ip(contact_addresses: &[String]) -> IpAddr {
+    let parse_ip = |address: &String| {
+        let address = address.split_once("://").map_or(address.as_str(), |(_, rest)| rest).trim_end_matches('/');
+        address.parse::<SocketAddr>().ok().map(|address| address.ip())
+    };
+    let ips: Vec<_> = contact_addresses.iter().map(parse_ip).collect();
+    if ips.iter().all(|ip| matches!(ip, Some(IpAddr::V4(ip)) if ip.is_loopback())) {
+        Ipv4Addr::LOCALHOST.into()
+    } else if ips.iter().all(|ip| *ip == Some(Ipv6Addr::LOCALHOST.into())) {
+        Ipv6Addr::LOCALHOST.into()
+    } else if contact_addresses.iter().any(|address| is_emulated_address(address)) {
+        // The emulator's tunnel has one address family.
+        Ipv4Addr::UNSPECIFIED.into()
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    }
 }

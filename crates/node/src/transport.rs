@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use shapeshift_consensus::Consensus;
 use shapeshift_network::{Incoming, Network, Priority};
+use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{self, Input, LinkState};
 use shapeshift_protocol::message::Message;
@@ -17,6 +18,10 @@ use crate::file_transfer::FileMessage;
 const CONSENSUS_TAG: u8 = 0xc0;
 const DATASET_TAG: u8 = 0xc1;
 const IMPORT_TAG: u8 = 0xc2;
+
+pub(crate) fn list_addresses(contacts: &[Contact]) -> Vec<String> {
+    contacts.iter().flat_map(|contact| contact.addresses.clone()).collect()
+}
 
 /// The receivers of the messages that only members of stage 0 handle.
 pub(crate) struct StageZeroRoutes {
@@ -42,6 +47,14 @@ impl Transport {
             io::Priority::Bulk => Priority::Bulk,
         };
         self.network.send(peer.0, priority, message.encode());
+    }
+
+    pub fn set_peer_addresses(&self, peer: PublicKey, addresses: Vec<String>) {
+        if let Some(relay) = addresses.iter().find(|address| self.network.is_untrusted_relay(address)) {
+            let relay = format!("{relay:.100}");
+            tracing::warn!(%peer, relay, "ignoring a relay that is not in the genesis, --relay or --allow-relay");
+        }
+        self.network.set_peer_addresses(peer.0, addresses);
     }
 
     pub fn send_consensus_message(&self, peer: PublicKey, bytes: &[u8]) {

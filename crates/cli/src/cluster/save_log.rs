@@ -100,6 +100,7 @@ mod tests {
         });
         for (event, offset) in [(start, start_offset)].into_iter().chain(saves) {
             log.handle_record(HistoryRecord {
+                lost_event_count: None,
                 format_version: 1,
                 time: log.session_start_time + offset,
                 owner: None,

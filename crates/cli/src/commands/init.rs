@@ -64,7 +64,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         count_members(false)
     );
     if !genesis.voters.iter().flat_map(|voter| &voter.addresses).any(|address| is_relay_url(address)) {
-        eprintln!("warning: without --relay, each volunteer behind NAT must pass its own `node --relay URL`");
+        eprintln!(
+            "warning: without --relay, volunteers behind NAT are reachable only if all nodes pass one `node --relay URL`"
+        );
     }
     Ok(())
 }

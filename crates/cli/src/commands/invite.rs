@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use shapeshift_network::is_relay_url;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 
@@ -65,5 +66,11 @@ fn choose_contacts(arguments: &Arguments, genesis: &Genesis) -> Vec<Contact> {
     let ledger = arguments.founder.data_dir.as_deref().and_then(|directory| fetch_ledger(directory).ok());
     let mut voters = ledger.map_or_else(|| genesis.voters.clone(), |ledger| ledger.get_voter_contacts());
     voters.truncate(CONTACT_COUNT);
+    // The volunteer trusts the relays in its invitation, so a voter must not be able to add its own.
+    let genesis_addresses = genesis.voters.iter().flat_map(|voter| &voter.addresses);
+    let genesis_relays: Vec<_> = genesis_addresses.filter(|address| is_relay_url(address)).collect();
+    for voter in &mut voters {
+        voter.addresses.retain(|address| !is_relay_url(address) || genesis_relays.contains(&address));
+    }
     voters
 }

@@ -45,7 +45,7 @@ pub struct Arguments {
     /// The output of `import`. At least one first voter needs it, and sends each member only its own stage.
     #[arg(long, value_name = "DIR")]
     import: Option<PathBuf>,
-    /// The UDP address to bind. [default: a free port]
+    /// The UDP address to bind. [default: a free port on IPv4 and IPv6]
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     listen: Option<SocketAddr>,
     /// An address to publish instead of the detected ones. Repeatable.
@@ -54,6 +54,10 @@ pub struct Arguments {
     /// The collective's relay, such as http://relay.example.org:3340. [default: the invitation's, if it names one]
     #[arg(long, value_name = "URL", value_parser = parse_relay_url)]
     relay: Option<String>,
+    /// Another relay through which this node may dial the peers that use it. Its operator learns this machine's IP
+    /// address. Repeatable. [default: only --relay and the relays of the genesis]
+    #[arg(long, value_name = "URL", value_parser = parse_relay_url)]
+    allow_relay: Vec<String>,
     /// Send all traffic through the relay, which hides this machine's IP address from other nodes.
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     relay_only: Option<bool>,
@@ -91,6 +95,9 @@ impl Arguments {
         settings.http = self.http.or(settings.http);
         if !self.advertise.is_empty() {
             settings.advertise.clone_from(&self.advertise);
+        }
+        if !self.allow_relay.is_empty() {
+            settings.allowed_relays.clone_from(&self.allow_relay);
         }
         if let Some(path) = &self.dataset {
             shapeshift_data::DatasetManifest::read(path).context("invalid --dataset")?;

@@ -11,7 +11,7 @@ use crate::units::BitRate;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The address to bind, for TCP and UDP, such as 0.0.0.0:3340.
+    /// The address to bind, for TCP and UDP, such as 0.0.0.0:3340, or [::]:3340 for IPv4 and IPv6.
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     listen: SocketAddr,
     /// The rate at which each node may send through the relay, such as 20mbit. [default: unlimited]

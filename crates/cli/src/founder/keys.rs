@@ -2,7 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -43,18 +43,21 @@ fn format_key(key: &SecretKey) -> String {
 pub fn read_key(path: &Path) -> anyhow::Result<SecretKey> {
     let read_file = || {
         let file = File::open(path)?;
-        let (mode, mut bytes) = (file.metadata()?.permissions().mode() & 0o777, Vec::new());
+        let (metadata, mut bytes) = (file.metadata()?, Vec::new());
         file.take(MAX_KEY_FILE_BYTES).read_to_end(&mut bytes)?;
-        std::io::Result::Ok((mode, bytes))
+        std::io::Result::Ok((metadata, bytes))
     };
     let path = path.display();
-    let (mode, bytes) = read_file().with_context(|| format!("cannot read key file {path}"))?;
+    let (metadata, bytes) = read_file().with_context(|| format!("cannot read key file {path}"))?;
     let digits = bytes.trim_ascii().strip_prefix(KEY_PREFIX.as_bytes());
     let seed = digits.and_then(|digits| hex::FromHex::from_hex(digits).ok());
     let seed =
         seed.with_context(|| format!("{path} is not a key file: expected {KEY_PREFIX} and 64 hexadecimal digits"))?;
+    let mode = metadata.mode() & 0o777;
+    // A systemd credential belongs to root. Its group bits are the mask of the ACL that lets the service read it.
+    let is_credential = (mode, metadata.uid(), metadata.gid()) == (0o440, 0, 0);
     ensure!(
-        mode & 0o077 == 0,
+        mode & 0o077 == 0 || is_credential,
         "key file {path} has mode {mode:o}, so other users can access it; run `chmod 600 {path}`"
     );
     Ok(SecretKey::from_bytes(seed))

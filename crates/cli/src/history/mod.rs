@@ -1,7 +1,8 @@
 //! Holds the event histories of a cluster against the promises P1, P2, P3 and P5.
 //!
 //! Events of different nodes are ordered by ledger index and never by time, so the nodes' clocks may differ. A history
-//! may have lost its start to rolling and its end to a power loss, so only a contradiction counts as a violation.
+//! may have lost its start to rolling, its end to a power loss and any part to a full disk, so only a contradiction
+//! counts as a violation.
 
 mod confinement;
 mod consistency;
@@ -42,6 +43,8 @@ pub struct Violation {
 pub struct Coverage {
     pub history_count: usize,
     pub event_count: usize,
+    /// Events that a node could not write, as on a full disk.
+    pub lost_event_count: u64,
     pub saved_step_count: usize,
     pub rotation_count: usize,
     /// Saved versions of single stages.
@@ -72,6 +75,9 @@ pub fn check_histories(histories: &[History], rotation_timeout: Duration) -> Fin
     let mut findings = Findings::default();
     findings.coverage.history_count = histories.len();
     findings.coverage.event_count = histories.iter().map(|history| history.records.len()).sum();
+    let lost_counts =
+        histories.iter().flat_map(|history| &history.records).filter_map(|record| record.lost_event_count);
+    findings.coverage.lost_event_count = lost_counts.map(u64::from).fold(0, u64::saturating_add);
     let saves = durability::check_durability(histories, &mut findings);
     consistency::check_consistency(histories, &saves, &mut findings);
     confinement::check_confinement(histories, &mut findings);
@@ -100,6 +106,10 @@ impl fmt::Display for Coverage {
             self.rejected_message_count,
             self.confirmed_stage_version_count,
             self.stage_version_count,
-        )
+        )?;
+        if self.lost_event_count > 0 {
+            write!(formatter, " At least {} events were lost to failed writes.", self.lost_event_count)?;
+        }
+        Ok(())
     }
 }

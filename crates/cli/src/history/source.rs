@@ -28,10 +28,12 @@ impl History {
         self.records.iter().map(|record| &record.event)
     }
 
-    /// Splits the records where a new process begins.
+    /// Splits the records where a new process begins and where events were lost, so that each part is complete.
     pub fn list_processes(&self) -> impl Iterator<Item = &[HistoryRecord]> {
         let mut current = self.records.first().and_then(|record| record.owner);
-        self.records.chunk_by(move |_, next| next.owner.is_none_or(|owner| current.replace(owner) == Some(owner)))
+        self.records.chunk_by(move |_, next| {
+            next.owner.is_none_or(|owner| current.replace(owner) == Some(owner)) && next.lost_event_count.is_none()
+        })
     }
 }
 

@@ -43,7 +43,8 @@ fn build_history(node_index: usize) -> History {
     }
     let owner = HistoryOwner { identity: PublicKey([node_index as u8; 32]), stage_index, process_id: 1 };
     let time = 1e4 * node_index as f64;
-    let build_record = |event| HistoryRecord { format_version: 1, time, owner: Some(owner), event };
+    let build_record =
+        |event| HistoryRecord { format_version: 1, time, owner: Some(owner), lost_event_count: None, event };
     History::new(format!("node {node_index}"), events.into_iter().map(build_record).collect()).unwrap()
 }
 
@@ -84,6 +85,18 @@ fn accepts_valid_and_truncated_histories() {
         assert_eq!(list_violations(|records| drop(records.drain(..count))), []);
         assert_eq!(list_violations(|records| records.truncate(count)), []);
     }
+}
+
+#[test]
+fn accepts_a_missing_write_only_where_events_were_lost() {
+    let remove_write = |gap_index: usize| {
+        move |records: &mut Vec<HistoryRecord>| {
+            records.remove(5);
+            records[gap_index].lost_event_count = std::num::NonZeroU64::new(1);
+        }
+    };
+    assert_eq!(list_violations(remove_write(5)), []);
+    assert_caught(Promise::P1, "without having written it", remove_write(6));
 }
 
 #[test]

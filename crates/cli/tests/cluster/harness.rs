@@ -143,6 +143,14 @@ impl Workspace {
         self.spawn_command(self.build_command(arguments))
     }
 
+    /// Starts `shapeshift` through `wrapper`, a command that replaces itself with its remaining arguments.
+    pub fn spawn_wrapped_process(&self, wrapper: &[&str], arguments: &str) -> Process {
+        let (wrapped, mut command) = (self.build_command(arguments), Command::new(wrapper[0]));
+        command.args(&wrapper[1..]).arg(wrapped.get_program()).args(wrapped.get_args());
+        command.current_dir(self.0.path()).stdin(Stdio::null());
+        self.spawn_command(command)
+    }
+
     /// Starts `local` on the directory `cluster`, with the report in `report.json`.
     pub fn spawn_local(&self, options: &str) -> Process {
         self.spawn_process(&format!("local --data-dir cluster --config config.toml --report report.json {options}"))
@@ -172,7 +180,10 @@ impl Workspace {
     pub fn assert_failure(&self, arguments: &str, expected_text: &str) {
         let mut process = self.spawn_process(arguments);
         let (exit_status, output) = (process.wait_for_exit(), process.read_output());
-        assert!(matches!(exit_status.code(), Some(1 | 2)), "`{arguments}` ended with {exit_status}: {output}");
+        assert!(
+            matches!(exit_status.code(), Some(1 | 2 | 10..=13)),
+            "`{arguments}` ended with {exit_status}: {output}"
+        );
         assert!(output.contains(expected_text), "`{arguments}` does not mention {expected_text:?}: {output}");
     }
 

@@ -1,5 +1,6 @@
 //! Tests of the `shapeshift` binary, on real processes, sockets and disks.
 
+mod addresses;
 mod audit;
 mod disks;
 mod epoch_mismatch;
@@ -12,6 +13,7 @@ mod released_data;
 mod restarts;
 mod scenarios;
 mod secrets;
+mod service;
 mod test_peer;
 mod training;
 mod volunteer;

@@ -62,7 +62,11 @@ pub(crate) enum Handshake {
 impl Handshake {
     pub fn get_remote_address(&self) -> TransportAddr {
         match self {
-            Self::Direct(incoming) => TransportAddr::Ip(incoming.remote_address()),
+            Self::Direct(incoming) => {
+                // A dual-stack socket reports an IPv4 peer at a mapped address.
+                let address = incoming.remote_address();
+                TransportAddr::Ip((address.ip().to_canonical(), address.port()).into())
+            }
             Self::Traversing(incoming) => incoming.remote_addr().into(),
         }
     }

@@ -1,9 +1,11 @@
 //! QUIC with relays and hole punching: iroh, without public relays, fallback DNS servers, port mapping or discovery.
 
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
 use iroh::{
     Endpoint, RelayMode, SecretKey,
     dns::DnsResolver,
-    endpoint::{Builder, NetReportConfig, PortmapperConfig, QuicTransportConfig},
+    endpoint::{BindOpts, Builder, NetReportConfig, PortmapperConfig, QuicTransportConfig},
 };
 
 use super::{ALPN, ControllerFactory, apply_transport_settings, tls};
@@ -29,12 +31,23 @@ pub(super) async fn bind_endpoint(
         .transport_config(apply_transport_settings!(QuicTransportConfig::builder(), controller_factory).build())
         .clear_ip_transports()
         .relay_mode(RelayMode::Custom(relay.into_iter().collect()));
-    if !config.is_relay_only {
-        builder =
-            builder.bind_addr(config.listen).map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
+    for (address, is_required) in list_bind_addresses(config) {
+        let result = builder.bind_addr_with_opts(address, BindOpts::default().set_is_required(is_required));
+        builder = result.map_err(|error| NetworkError::from_bind_error(address, &error))?;
     }
     for socket_address in address::resolve_udp_addresses(&config.advertise).await {
         builder = builder.external_addr(socket_address);
     }
     builder.bind().await.map_err(|error| NetworkError::from_bind_error(config.listen, &error))
+}
+
+/// Returns each address with whether it is required. iroh's IPv6 sockets carry no IPv4, and a kernel may lack IPv6.
+fn list_bind_addresses(config: &NetworkConfig) -> Vec<(SocketAddr, bool)> {
+    match config.listen {
+        _ if config.is_relay_only => Vec::new(),
+        listen if listen.ip() == Ipv6Addr::UNSPECIFIED => {
+            vec![((Ipv4Addr::UNSPECIFIED, listen.port()).into(), true), (listen, false)]
+        }
+        listen => vec![(listen, true)],
+    }
 }

@@ -97,6 +97,22 @@ async fn replies_go_to_the_newest_process_of_a_key() {
 }
 
 #[tokio::test]
+async fn older_process_that_connects_after_its_successor_learns_that_it_is_superseded() {
+    let (mut server, old_process) = Node::start_pair(build_config(1), build_config(2)).await;
+    let mut new_process = Node::start(build_config(2)).await;
+    new_process.add_peer(&server);
+    new_process.deliver_text(&mut server, "new").await;
+    wait_until(|| {
+        old_process.send_text(server.id, "request");
+        server.send_text(old_process.id, "reply");
+        old_process.get_link(server.id).is_superseded
+    })
+    .await;
+    assert_eq!(new_process.receive_message().await.bytes, "reply");
+    assert!(!new_process.get_link(server.id).is_superseded);
+}
+
+#[tokio::test]
 async fn paused_peer_loses_no_messages() {
     let (sender, mut receiver) = Node::start_pair(build_config(1), build_config(2)).await;
     sender.deliver_text(&mut receiver, "before").await;

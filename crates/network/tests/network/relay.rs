@@ -17,9 +17,11 @@ async fn start_relay() -> Relay {
 #[tokio::test]
 async fn relay_only_node_exchanges_messages_with_a_node_without_a_relay() {
     let relay = start_relay().await;
-    let config = NetworkConfig { relay: Some(relay.get_url()), is_relay_only: true, ..build_config(1) };
+    let advertise = vec!["127.0.0.1:7000".to_owned()];
+    let config = NetworkConfig { relay: Some(relay.get_url()), is_relay_only: true, advertise, ..build_config(1) };
     let (mut hidden, mut public) = Node::start_pair(config, build_config(2)).await;
     assert_eq!(hidden.network.get_local_addresses(), [relay.get_url()]);
+    public.network.trust_addresses([relay.get_url()]);
     public.deliver_text(&mut hidden, "request").await;
     hidden.network.send(public.id, Priority::Bulk, vec![5; 4 << 20].into());
     assert!(public.receive_message().await.bytes == vec![5; 4 << 20]);
