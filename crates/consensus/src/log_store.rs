@@ -188,8 +188,9 @@ mod tests {
     struct CommandList(Vec<u8>);
 
     impl StateMachine for CommandList {
-        fn apply(&mut self, _: u64, command: &[u8]) {
+        fn apply(&mut self, _: u64, command: &[u8]) -> Result<(), String> {
             self.0.extend(command);
+            Ok(())
         }
 
         fn snapshot(&self) -> Vec<u8> {

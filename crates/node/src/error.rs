@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use shapeshift_protocol::StartError;
+use shapeshift_protocol::encoding::DecodeError;
 use shapeshift_protocol::io::ExitReason;
 
 /// A failure of the node as a whole.
@@ -43,7 +45,7 @@ pub enum NodeError {
     #[error(transparent)]
     Exited(#[from] ExitReason),
     #[error(transparent)]
-    Start(#[from] shapeshift_protocol::StartError),
+    Start(#[from] StartError),
     #[error(transparent)]
     Serving(#[from] shapeshift_protocol::serving::ServingError),
     #[error(transparent)]
@@ -64,6 +66,10 @@ impl NodeError {
             Self::Exited(ExitReason::Fenced) => 10,
             Self::Exited(ExitReason::Removed) => 11,
             Self::Exited(ExitReason::Refused(_)) => 12,
+            Self::Exited(ExitReason::Outdated(_)) => 13,
+            Self::Start(StartError::StoredLedger(
+                DecodeError::UnsupportedProtocolVersion(_) | DecodeError::UnsupportedVersion(_),
+            )) => 13,
             _ => 1,
         }
     }
