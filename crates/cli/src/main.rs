@@ -1,5 +1,6 @@
 //! The `shapeshift` command line.
 
+mod accounting;
 mod address;
 mod audit;
 mod cluster;

@@ -14,6 +14,8 @@ pub const PROTOCOL_VERSION: u32 = BASE_PROTOCOL_VERSION + Feature::VARIANTS.len(
 pub enum Feature {
     /// The coordinator compresses ledger entries.
     CompressedEntries,
+    /// Account names are sealed, shares are fixed when revenue accrues, and periods and payouts are recorded.
+    Accounting,
 }
 
 impl Feature {

@@ -59,6 +59,12 @@ impl SecretKey {
         PublicKey(self.0.verifying_key().to_bytes())
     }
 
+    /// Returns the X25519 secret that this key shares with `peer`, or `None` if `peer` is not a valid key.
+    pub(crate) fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
+        let peer = VerifyingKey::from_bytes(&peer.0).ok().filter(|peer| !peer.is_weak())?;
+        Some(peer.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    }
+
     /// Signs `value`. A signature made in one `domain` does not verify in another.
     pub fn sign<T: Serialize + ?Sized>(&self, domain: &str, value: &T) -> Signature {
         let signature = self.0.sign(&compute_digest(domain, value));

@@ -7,14 +7,14 @@ use anyhow::{Context, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
 use shapeshift_protocol::admission::FounderAction;
-use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand};
+use shapeshift_protocol::metering::AccountUpdate;
 use shapeshift_protocol::serving::Sampling;
 use tokio::time::Instant;
 
 use crate::address::check_http_address;
 use crate::cluster::{Cluster, ClusterOptions, Supervisor};
 use crate::corpus::get_validation_sequence_count;
-use crate::founder::submit_proposal;
+use crate::founder::{submit_action, wait_for_accounting};
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
@@ -140,9 +140,10 @@ async fn apply_changed_options(supervisor: &mut Supervisor, options: &ClusterOpt
 /// Has the founders sign `action`, and waits until the ledger has executed it.
 async fn execute_action(supervisor: &mut Supervisor, action: FounderAction) -> anyhow::Result<()> {
     let cluster = &supervisor.cluster;
-    let proposal = cluster.founders.create_proposal(&cluster.genesis, action, PROPOSAL_VALIDITY)?;
-    let directory = cluster.directory.0.clone();
-    supervisor.supervise_during(tokio::task::spawn_blocking(move || submit_proposal(&directory, &proposal))).await??
+    let (directory, genesis, founders) =
+        (cluster.directory.0.clone(), cluster.genesis.clone(), cluster.founders.clone());
+    let submit = move || submit_action(&directory, (&genesis, &founders), &action, None, PROPOSAL_VALIDITY);
+    supervisor.supervise_during(tokio::task::spawn_blocking(submit)).await??
 }
 
 /// Creates `DIR/api-key` and its account. The file appears only once the ledger accepts the key.
@@ -152,10 +153,16 @@ async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
         return Ok(());
     }
     let pending_path = path.with_extension("pending");
-    let _ = std::fs::remove_file(&pending_path);
-    let new_key = Some(ensure_api_key(&pending_path)?);
-    let update = AccountUpdate { member: "local".into(), new_key, deposit: LOCAL_DEPOSIT, ..AccountUpdate::default() };
-    execute_action(supervisor, FounderAction::Metering(MeteringCommand::UpdateAccount(update))).await?;
+    let key_hash = ensure_api_key(&pending_path)?;
+    let directory = supervisor.cluster.directory.0.clone();
+    let ledger = supervisor.supervise_during(wait_for_accounting(&directory)).await??;
+    // An interrupted start may have committed the key and its deposit.
+    if ledger.metering.get_member(&key_hash).is_err() {
+        let (cluster, new_key) = (&supervisor.cluster, Some(key_hash));
+        let update = AccountUpdate { member: "local".into(), new_key, deposit: LOCAL_DEPOSIT, ..Default::default() };
+        let action = cluster.founders.create_account_action(&cluster.genesis, Some(&ledger), &update)?;
+        execute_action(supervisor, action).await?;
+    }
     std::fs::rename(&pending_path, &path).with_context(|| format!("cannot write {}", path.display()))
 }
 

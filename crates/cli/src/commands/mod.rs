@@ -18,6 +18,7 @@ mod propose;
 mod reference;
 mod relay;
 mod sign;
+mod statement;
 mod status;
 mod submit;
 mod usage;
@@ -39,8 +40,10 @@ pub enum Command {
     Probe(probe::Arguments),
     /// Continue a prompt with the live cluster.
     Generate(generate::Arguments),
-    /// Show each member's usage and each volunteer's share of the revenue.
+    /// Show a volunteer its credit and revenue, or a founder all accounts and volunteers.
     Usage(usage::Arguments),
+    /// Show the deposits, charges, earnings and payouts of one accounting period.
+    Statement(statement::Arguments),
     /// Write a node's own saved stage as safetensors.
     ExportStage(export_stage::Arguments),
     /// Turn a corpus into hashed token shards.
@@ -81,6 +84,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Probe(arguments) => block_on(probe::run_command(arguments)),
         Command::Generate(arguments) => block_on(generate::run_command(arguments)),
         Command::Usage(arguments) => usage::run_command(arguments),
+        Command::Statement(arguments) => statement::run_command(arguments),
         Command::ExportStage(arguments) => export_stage::run_command(arguments),
         Command::Prepare(arguments) => prepare::run_command(arguments),
         Command::Import(arguments) => import::run_command(arguments),

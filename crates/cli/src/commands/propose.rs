@@ -1,14 +1,20 @@
 //! `shapeshift propose`.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use shapeshift_protocol::admission::{FounderAction, InvitationToken};
-use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices};
+use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::identity::{PublicKey, compute_digest};
+use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 
-use crate::founder::{DEFAULT_VALIDITY, FounderOptions, submit_proposal};
+use crate::founder::{DEFAULT_VALIDITY, FounderOptions, Founders, fetch_or_read_ledger, get_unix_time, submit_action};
 use crate::inference::ensure_api_key;
+
+/// Keeps a proposal well below the size limit of a ledger entry.
+const MAX_PAYOUT_COUNT: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,6 +23,10 @@ pub struct Arguments {
     /// How long the proposal can be submitted.
     #[arg(long, value_name = "DURATION", global = true, default_value = DEFAULT_VALIDITY, value_parser = humantime::parse_duration)]
     expires_in: Duration,
+    /// An idempotency key, such as a bank transfer's reference. Of all proposals with one ID, at most one takes effect.
+    /// [default: random]
+    #[arg(long, value_name = "TEXT", global = true, value_parser = parse_proposal_id)]
+    id: Option<[u8; 16]>,
     #[command(subcommand)]
     action: Action,
 }
@@ -53,6 +63,14 @@ enum Action {
     },
     /// Create or change a member's account for metered inference.
     Account(AccountOptions),
+    /// Record amounts that the collective has paid to volunteers. It moves no money.
+    Payout {
+        /// A volunteer and an amount of at most its unpaid revenue.
+        #[arg(value_name = "PUBLIC_KEY=AMOUNT", required = true, value_parser = parse_payout)]
+        payouts: Vec<(PublicKey, u64)>,
+    },
+    /// End the open accounting period, which fixes its `statement`, and open the next.
+    ClosePeriod,
     /// Set the prices per token, in the collective's smallest currency unit.
     Prices {
         /// The price of a prompt token.
@@ -75,7 +93,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct AccountOptions {
-    /// The account's name.
+    /// The account's name, which only founders can read. A new name needs --api-key-file, without --revoke-keys.
     member: String,
     /// Add the API key in FILE. If FILE does not exist, a new key is written to it. The proposal holds only its hash.
     #[arg(long, value_name = "FILE")]
@@ -95,14 +113,46 @@ struct AccountOptions {
 }
 
 impl AccountOptions {
-    fn create_command(self) -> anyhow::Result<MeteringCommand> {
+    fn create_action(
+        self,
+        genesis: &Genesis,
+        founders: &Founders,
+        directory: Option<&Path>,
+    ) -> anyhow::Result<FounderAction> {
         let Self { member, api_key_file, revoke_keys, deposit, quota, no_quota } = self;
+        validate_name(&member)?;
+        let ledger = directory.map(fetch_or_read_ledger).transpose()?;
         let token_quota = (no_quota || quota.is_some()).then_some(quota);
-        let update = AccountUpdate { member, revoke_keys, new_key: None, deposit, token_quota };
-        MeteringCommand::UpdateAccount(update.clone()).validate()?;
         let new_key = api_key_file.as_deref().map(ensure_api_key).transpose()?;
-        Ok(MeteringCommand::UpdateAccount(AccountUpdate { new_key, ..update }))
+        let update = AccountUpdate { member, revoke_keys, new_key, deposit, token_quota };
+        founders.create_account_action(genesis, ledger.as_ref(), &update)
     }
+}
+
+/// Accepts the 32 hexadecimal digits that messages print, and hashes any other text.
+fn parse_proposal_id(text: &str) -> anyhow::Result<[u8; 16]> {
+    ensure!(!text.trim().is_empty(), "expected a non-empty ID");
+    let digest = compute_digest("shapeshift proposal id v1", text);
+    Ok(hex::FromHex::from_hex(text).unwrap_or(std::array::from_fn(|index| digest[index])))
+}
+
+fn parse_payout(text: &str) -> anyhow::Result<(PublicKey, u64)> {
+    let (identity, amount) = text.split_once('=').context("expected PUBLIC_KEY=AMOUNT")?;
+    let amount = amount.parse().ok().filter(|amount| *amount > 0).context("expected a positive integer as AMOUNT")?;
+    Ok((identity.parse()?, amount))
+}
+
+fn create_payout_command(payouts: Vec<(PublicKey, u64)>) -> anyhow::Result<MeteringCommand> {
+    ensure!(
+        payouts.len() <= MAX_PAYOUT_COUNT,
+        "{} payouts exceed a proposal's limit of {MAX_PAYOUT_COUNT}",
+        payouts.len()
+    );
+    let mut amounts = BTreeMap::new();
+    for (identity, amount) in payouts {
+        ensure!(amounts.insert(identity, amount).is_none(), "identity {identity} is named more than once");
+    }
+    Ok(MeteringCommand::RecordPayouts(amounts))
 }
 
 fn parse_invitation_id(text: &str) -> anyhow::Result<PublicKey> {
@@ -119,15 +169,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::RotationInterval { interval } => FounderAction::SetRotationInterval(interval),
         Action::Revoke { invitation } => FounderAction::RevokeInvitation(invitation),
         Action::Remove { identity } => FounderAction::RemoveIdentity(identity),
-        Action::Account(options) => FounderAction::Metering(options.create_command()?),
+        Action::Account(options) => {
+            options.create_action(&genesis, &founders, arguments.founder.data_dir.as_deref())?
+        }
+        Action::Payout { payouts } => FounderAction::Metering(create_payout_command(payouts)?),
+        Action::ClosePeriod => FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: get_unix_time() }),
         Action::Prices { prompt, completion } => {
             FounderAction::Metering(MeteringCommand::SetPrices(Prices { prompt, completion }))
         }
         Action::Recover { voters, generation } => FounderAction::Recover { generation, voters },
     };
-    let proposal = founders.create_proposal(&genesis, action, arguments.expires_in)?;
+    let proposal = founders.create_proposal(&genesis, action.clone(), arguments.id, arguments.expires_in)?;
     match (proposal.verify_signatures(&genesis), &arguments.founder.data_dir) {
-        (Ok(()), Some(directory)) => return submit_proposal(directory, &proposal),
+        (Ok(()), Some(directory)) => {
+            return submit_action(directory, (&genesis, &founders), &action, arguments.id, arguments.expires_in);
+        }
         (Ok(()), None) => eprintln!("The proposal is fully signed. Pass it to `shapeshift submit`."),
         (Err(error), _) => eprintln!("The proposal has {error}. Pass it to another founder for `shapeshift sign`."),
     }

@@ -1,12 +1,12 @@
 //! `shapeshift sign`.
 
 use std::io::Write;
-use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use shapeshift_protocol::admission::{InvitationToken, Proposal, QuorumError, TextError};
+use shapeshift_protocol::metering::format_unix_time;
 
-use crate::founder::{FounderOptions, read_lines};
+use crate::founder::{FounderOptions, get_unix_time, read_lines};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -43,7 +43,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 if !arguments.dry_run {
                     founders.sign_proposal(&genesis, &mut proposal)?;
                 }
-                let subject = format!("proposal to {}", proposal.terms.action);
+                let subject = format!("proposal to {}", founders.describe_action(&genesis, &proposal.terms.action)?);
                 print_description(&subject, proposal.terms.expires_at, proposal.verify_signatures(&genesis));
                 Ok(proposal.to_string())
             }
@@ -57,10 +57,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn print_description(subject: &str, expires_at: u64, quorum: Result<(), QuorumError>) {
-    // RFC 3339 has no year after 9999.
-    const MAX_UNIX_TIME: u64 = 253_402_300_799;
-    let expiry =
-        humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(expires_at.min(MAX_UNIX_TIME)));
+    let (verb, expiry) =
+        (if get_unix_time() > expires_at { "expired" } else { "expires" }, format_unix_time(expires_at));
     let state = quorum.map_or_else(|error| error.to_string(), |()| "fully signed".to_owned());
-    eprintln!("{subject}, expires {expiry}: {state}");
+    eprintln!("{subject}, {verb} {expiry}: {state}");
 }

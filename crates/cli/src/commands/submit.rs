@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
-use crate::founder::{read_lines, submit_proposal};
+use crate::founder::{Execution, describe_replay, read_lines, seal_proposal, submit_proposal};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,10 +16,17 @@ pub struct Arguments {
     proposals: Vec<String>,
 }
 
+/// Skips the proposals that were already executed, so that a file can be submitted again after a failure.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let mut has_committed = false;
     for (index, line) in read_lines(arguments.proposals, "proposals")?.into_iter().enumerate() {
         let proposal = line.parse().with_context(|| format!("proposal {} is invalid", index + 1))?;
-        submit_proposal(&arguments.data_dir, &proposal)?;
+        let proposal = seal_proposal(&arguments.data_dir, proposal)?;
+        match submit_proposal(&arguments.data_dir, &proposal)? {
+            Execution::Committed | Execution::Confirmed => has_committed = true,
+            Execution::Replayed => eprintln!("Skipped proposal {}: {}.", index + 1, describe_replay(&proposal)),
+        }
     }
+    ensure!(has_committed, "every proposal was already executed");
     Ok(())
 }

@@ -1,8 +1,11 @@
 //! What founders do: create a run, invite volunteers and sign proposals. `local` uses the same functions.
 
+mod accounts;
 mod keys;
 mod ledger;
 mod options;
+mod pending;
+mod submission;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -14,14 +17,17 @@ use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::genesis::{Contact, Genesis, GenesisContents, MINIMUM_FOUNDER_COUNT};
 use shapeshift_protocol::identity::{PublicKey, SecretKey};
 
+pub use self::accounts::seal_proposal;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
-pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, submit_proposal};
+pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, wait_for_accounting};
 pub use self::options::{FounderOptions, parse_contact, read_lines};
+pub use self::submission::{Execution, describe_replay, submit_action, submit_proposal};
 
 /// How long an invitation or a proposal stays valid unless `--expires-in` is given.
 pub const DEFAULT_VALIDITY: &str = "7d";
 
 /// The founders' keys that are on this machine: one in a real collective, all of them in a local cluster.
+#[derive(Clone)]
 pub struct Founders {
     keys: Vec<SecretKey>,
 }
@@ -134,15 +140,17 @@ impl Founders {
         Ok(())
     }
 
-    /// Creates a proposal that expires after `validity`, signed by these founders.
+    /// Creates a proposal that expires after `validity`, signed by these founders. The default `id` is random.
     pub fn create_proposal(
         &self,
         genesis: &Genesis,
         action: FounderAction,
+        id: Option<[u8; 16]>,
         validity: Duration,
     ) -> anyhow::Result<Proposal> {
         let expires_at = get_unix_time().saturating_add(validity.as_secs());
-        let mut proposal = Proposal::new(genesis, ProposalTerms { id: generate_random_bytes()?, expires_at, action });
+        let id = id.map_or_else(generate_random_bytes, Ok)?;
+        let mut proposal = Proposal::new(genesis, ProposalTerms { id, expires_at, action });
         self.sign_proposal(genesis, &mut proposal)?;
         Ok(proposal)
     }

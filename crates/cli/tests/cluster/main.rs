@@ -2,6 +2,7 @@
 
 mod addresses;
 mod audit;
+mod billing;
 mod disks;
 mod epoch_mismatch;
 mod founders;

@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::harness::{Workspace, send_signal, wait_for};
 
 /// Also returns a lock for the voters' ports, which the fixture's genesis fixes.
-fn extract_fixture(name: &str) -> (File, Workspace) {
+pub fn extract_fixture(name: &str) -> (File, Workspace) {
     let lock = File::create(std::env::temp_dir().join(format!("shapeshift-fixture-{name}.lock"))).unwrap();
     lock.lock().unwrap();
     let workspace = Workspace::new();
@@ -22,14 +22,18 @@ fn extract_fixture(name: &str) -> (File, Workspace) {
     (lock, workspace)
 }
 
-fn request_completion(address: SocketAddr, api_key: &str) -> String {
+pub fn request_completion(address: SocketAddr, api_key: &str) -> String {
     let body = r#"{"prompt": "The ", "max_tokens": 8, "temperature": 0}"#;
-    let mut stream = TcpStream::connect(address).unwrap();
     let headers = format!(
         "Host: {address}\r\nAuthorization: Bearer {api_key}\r\nContent-Type: application/json\r\nContent-Length: {}",
         body.len()
     );
-    write!(stream, "POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
+    send_http_request(address, &format!("POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}"))
+}
+
+pub fn send_http_request(address: SocketAddr, request: &str) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(request.as_bytes()).unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     response

@@ -43,7 +43,7 @@ impl Ledger {
             FounderAction::SetRotationInterval(interval) => self.rotation_interval = *interval,
             FounderAction::RevokeInvitation(key) => self.revoke_invitation(*key)?,
             FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
-            FounderAction::Metering(command) => self.metering.apply_command(command)?,
+            FounderAction::Metering(command) => self.apply_metering_command(command)?,
             FounderAction::Recover { generation, voters } => self.begin_generation(proposal, *generation, voters)?,
         }
         self.admission.executed_proposals.insert(proposal.terms.id);

@@ -48,6 +48,21 @@ pub enum FounderAction {
     },
 }
 
+impl FounderAction {
+    /// Whether executing the action twice has twice the effect.
+    pub fn is_cumulative(&self) -> bool {
+        matches!(self, Self::Metering(command) if command.is_cumulative())
+    }
+
+    /// Whether the actions differ at most in who proposed them and when.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Metering(command), Self::Metering(other)) => command.is_equivalent(other),
+            _ => self == other,
+        }
+    }
+}
+
 /// An action with the founders' signatures collected so far. Its text form is one line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proposal {
@@ -61,7 +76,7 @@ pub struct Proposal {
 /// The signed part of a [`Proposal`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProposalTerms {
-    /// A random ID. The ledger executes each ID once.
+    /// The ledger executes each ID once.
     pub id: [u8; 16],
     /// Unix time in seconds after which the proposal cannot be submitted.
     pub expires_at: u64,
@@ -104,7 +119,7 @@ impl fmt::Display for FounderAction {
             }
             Self::RevokeInvitation(key) => write!(formatter, "revoke invitation {key}"),
             Self::RemoveIdentity(identity) => write!(formatter, "remove identity {identity}"),
-            Self::Metering(command) => command.fmt(formatter),
+            Self::Metering(command) => formatter.write_str(&command.describe_command(None)),
             Self::Recover { generation, voters } => {
                 let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();
                 write!(formatter, "recover as generation {generation} with the voters {}", voters.join(", "))

@@ -32,6 +32,7 @@ impl Ledger {
     /// Converts the state that arose without `feature`. It is not called in a run whose genesis has the feature.
     fn convert_state(&mut self, feature: Feature) {
         match feature {
+            Feature::Accounting => self.convert_accounts(self.history_digest),
             Feature::CompressedEntries => {}
         }
     }

@@ -143,6 +143,7 @@ impl LedgerFeed {
     ) -> Result<(), ExitReason> {
         (self.was_voter, self.endorsement) = (self.ledger.is_voter(self.member_id), endorsement);
         let mut has_voter_change = false;
+        let protocol_version = self.ledger.protocol_version;
         for entry in entries {
             let results = self.ledger.apply_entry(entry.index, &entry.bytes);
             let results = results.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
@@ -160,7 +161,8 @@ impl LedgerFeed {
         self.stored_entry_count += entries.len();
         if environment.get_storage_backlog() > MAX_STORAGE_BACKLOG {
             self.stored_entry_count = MAX_STORED_ENTRY_COUNT;
-        } else if self.stored_entry_count > MAX_STORED_ENTRY_COUNT {
+        } else if self.stored_entry_count > MAX_STORED_ENTRY_COUNT || self.ledger.protocol_version != protocol_version {
+            // A conversion removes data, such as plaintext account names, that must also leave the disk.
             self.store_snapshot(environment);
         } else {
             // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.

@@ -4,14 +4,20 @@
 //! ledger applies both in one order on every node, so concurrent requests at different gateways cannot exceed a quota.
 
 mod account;
+#[cfg(test)]
+mod accounting_tests;
 mod charge;
+mod command;
 mod credit;
+mod name;
+mod registry;
 mod report;
+mod revenue;
+mod statement;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -19,37 +25,20 @@ use thiserror::Error;
 
 pub use account::{Account, Idempotency, KeyHash, Prices, TokenCounts};
 pub use charge::{Reservation, ReservationRequest};
-pub use credit::{Credit, Credits};
+pub use command::{AccountUpdate, MeteringCommand, format_unix_time};
+pub use credit::Credit;
+pub use name::{NameSealer, SealedName, normalize_name, validate_name};
 pub use report::{MemberUsage, UsageReport, VolunteerShare};
+pub use statement::{MemberStatement, Statement, VolunteerStatement};
 
-const MAX_ACCOUNT_COUNT: usize = 4096;
-const MAX_KEY_COUNT: usize = 16_384;
-const MAX_MEMBER_NAME_LENGTH: usize = 64;
-
-/// A change that a majority of founders signs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum MeteringCommand {
-    /// Sets the prices of requests that are reserved from now on.
-    SetPrices(Prices),
-    /// Creates or changes an account.
-    UpdateAccount(AccountUpdate),
-}
-
-/// Changes to one account, applied together or not at all.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AccountUpdate {
-    /// The account's name.
-    pub member: String,
-    /// Revokes the member's existing API keys.
-    pub revoke_keys: bool,
-    /// An API key to add.
-    pub new_key: Option<KeyHash>,
-    /// An amount to add to the balance.
-    pub deposit: u64,
-    /// Replaces the token quota; the inner `None` removes the limit.
-    #[serde(with = "crate::encoding::nested_option")]
-    pub token_quota: Option<Option<u64>>,
-}
+use self::credit::Credits;
+use self::name::MAX_MEMBER_NAME_LENGTH;
+use self::registry::{MAX_ACCOUNT_COUNT, MAX_KEY_COUNT, replace_name};
+use self::revenue::RevenuePool;
+use self::statement::Closing;
+use crate::identity::{PublicKey, SecretKey, compute_digest};
+use crate::ledger::Ledger;
+use crate::version::Digest;
 
 /// Why the ledger refuses a command or a reservation.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
@@ -70,8 +59,35 @@ pub enum MeteringError {
     #[error("member={0:?} must have 1 to {MAX_MEMBER_NAME_LENGTH} bytes and no control characters")]
     InvalidMemberName(String),
     /// The key already belongs to an account.
-    #[error("the API key already belongs to member={0:?}")]
+    #[error("the API key already belongs to an account (ID {0})")]
     DuplicateKey(String),
+    /// The update neither names an account nor creates one.
+    #[error("no account has this name; an account is created by --api-key-file without --revoke-keys")]
+    UnknownAccount,
+    /// The name is probably a misspelling.
+    #[error("no account has this name, but another one's name differs from it only in case or spacing")]
+    SimilarName,
+    /// The name may belong to an account that an upgrade has converted.
+    #[error("this run has accounts from version 1, so `propose account` needs --data-dir to look up the name")]
+    UncheckedName,
+    /// Executing the proposal would reveal a name.
+    #[error("the proposal is from version 1 and holds the name in plaintext; create it again with `propose account`")]
+    PlaintextName,
+    /// The run's protocol version lacks the command.
+    #[error("the run has not activated this release's accounting yet; it does once its nodes run this release")]
+    UpgradePending,
+    /// The sum of all deposits would overflow.
+    #[error("deposit={deposit} exceeds {max_deposit}, the most that the ledger can still count")]
+    ExcessiveDeposit { deposit: u64, max_deposit: u64 },
+    /// The volunteer is not owed the amount.
+    #[error("amount={amount} exceeds the unpaid revenue of {unpaid_amount} of identity {identity}")]
+    ExcessivePayout { identity: PublicKey, amount: u64, unpaid_amount: u64 },
+    /// A later proposal has closed a period.
+    #[error("the proposal is from Unix time {unix_time}, but a period has been closed as of {previous_time}")]
+    OutdatedClosing { unix_time: u64, previous_time: u64 },
+    /// The period has not begun or is no longer retained.
+    #[error("period={period} is not available; the ledger holds periods {first_period} to {open_period}")]
+    UnknownPeriod { period: u64, first_period: u64, open_period: u64 },
     /// The ledger is full.
     #[error("the ledger holds at most {MAX_ACCOUNT_COUNT} accounts and {MAX_KEY_COUNT} API keys")]
     CapacityExceeded,
@@ -81,88 +97,44 @@ pub enum MeteringError {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Metering {
     /// Volunteers' attested work.
-    pub credits: Credits,
+    credits: Credits,
     prices: Prices,
+    /// By account ID, which reveals nothing about the name.
     accounts: BTreeMap<String, Account>,
     members_by_key: Arc<BTreeMap<KeyHash, String>>,
     receipt_count: usize,
+    /// By account ID.
+    #[serde(default)]
+    names: BTreeMap<String, SealedName>,
+    /// `None` until revenue is first allocated.
+    #[serde(default)]
+    revenue_pool: Option<RevenuePool>,
+    /// The most recent closings of accounting periods, oldest first.
+    #[serde(default)]
+    closings: Vec<Closing>,
 }
 
-impl MeteringCommand {
-    /// Checks what can be checked without the ledger.
-    pub fn validate(&self) -> Result<(), MeteringError> {
-        match self {
-            Self::UpdateAccount(AccountUpdate { member, .. })
-                if !(1..=MAX_MEMBER_NAME_LENGTH).contains(&member.len()) || member.contains(char::is_control) =>
-            {
-                Err(MeteringError::InvalidMemberName(member.clone()))
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
-/// The description that a founder reads before signing.
-impl fmt::Display for MeteringCommand {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let AccountUpdate { member, revoke_keys, new_key, deposit, token_quota } = match self {
-            Self::SetPrices(Prices { prompt, completion }) => {
-                return write!(
-                    formatter,
-                    "set the price of a prompt token to {prompt} and of a generated token to {completion}"
-                );
-            }
-            Self::UpdateAccount(update) => update,
-        };
-        let changes = [
-            revoke_keys.then(|| "revoke its API keys".to_owned()),
-            new_key.map(|key_hash| format!("add the API key with hash {}", hex::encode(key_hash.0))),
-            Some(format!("deposit {deposit}")),
-            token_quota.map(|quota| {
-                quota.map_or("remove its quota".to_owned(), |quota| format!("set its quota to {quota} tokens"))
-            }),
-        ];
-        write!(formatter, "update account {member:?}: {}", changes.into_iter().flatten().collect::<Vec<_>>().join(", "))
+impl Ledger {
+    /// Seals the names of a version 1 run, and fixes the shares of its revenue at the values that version 1 reported.
+    ///
+    /// Every node derives the same sealing key, from values that a member that joins later does not receive.
+    pub(crate) fn convert_accounts(&mut self, history_digest: Digest) {
+        let names: Vec<_> = self.metering.accounts.keys().collect();
+        let author = SecretKey::from_bytes(compute_digest("shapeshift name conversion v1", &(history_digest, names)));
+        let account_ids = self.metering.seal_names(&self.genesis, &author);
+        self.serving.get_reservations_mut().for_each(|reservation| replace_name(&mut reservation.member, &account_ids));
+        self.metering.allocate_revenue();
     }
 }
 
 impl Metering {
-    /// Applies a command whose founder signatures the caller has verified.
-    pub fn apply_command(&mut self, command: &MeteringCommand) -> Result<(), MeteringError> {
-        command.validate()?;
-        match command {
-            MeteringCommand::SetPrices(prices) => self.prices = *prices,
-            MeteringCommand::UpdateAccount(update) => self.update_account(update)?,
-        }
-        Ok(())
-    }
-
     /// Returns the owner of every valid key, without copying.
     pub fn get_keys(&self) -> Arc<BTreeMap<KeyHash, String>> {
         self.members_by_key.clone()
     }
 
-    /// Returns the name of the member who owns a key.
+    /// Returns the ID of the account that owns a key.
     pub fn get_member(&self, key_hash: &KeyHash) -> Result<&str, MeteringError> {
         self.members_by_key.get(key_hash).map(String::as_str).ok_or(MeteringError::UnknownKey)
-    }
-
-    fn update_account(&mut self, update: &AccountUpdate) -> Result<(), MeteringError> {
-        if let Some(owner) = update.new_key.and_then(|key_hash| self.members_by_key.get(&key_hash)) {
-            return Err(MeteringError::DuplicateKey(owner.clone()));
-        }
-        let exceeds_accounts = self.accounts.len() >= MAX_ACCOUNT_COUNT && !self.accounts.contains_key(&update.member);
-        if exceeds_accounts || (update.new_key.is_some() && self.members_by_key.len() >= MAX_KEY_COUNT) {
-            return Err(MeteringError::CapacityExceeded);
-        }
-        let members_by_key = Arc::make_mut(&mut self.members_by_key);
-        if update.revoke_keys {
-            members_by_key.retain(|_, member| *member != update.member);
-        }
-        members_by_key.extend(update.new_key.map(|key_hash| (key_hash, update.member.clone())));
-        let account = self.accounts.entry(update.member.clone()).or_default();
-        account.balance = account.balance.saturating_add(update.deposit);
-        account.token_quota = update.token_quota.unwrap_or(account.token_quota);
-        Ok(())
     }
 }

@@ -11,7 +11,9 @@ pub struct UsageReport {
     pub prices: Prices,
     /// The sum of all charges.
     pub revenue: u64,
-    /// Every account, by name.
+    /// The revenue less the volunteers' revenues: the sum of their fractions of a unit.
+    pub unallocated_revenue: u64,
+    /// Every account, by ID.
     pub members: Vec<MemberUsage>,
     /// Every identity with credit, by public key.
     pub volunteers: Vec<VolunteerShare>,
@@ -39,17 +41,20 @@ pub struct VolunteerShare {
     pub training_tokens: u64,
     /// Tokens of charged answers.
     pub served_tokens: u64,
-    /// The identity's fraction of all work.
+    /// The identity's fraction of all work, and so of the next charge.
     pub share: f64,
-    /// That fraction of the revenue, rounded down.
+    /// The sum of its shares of all charges, rounded down. It never decreases.
     pub revenue: u64,
+    /// The sum of its recorded payouts.
+    pub paid_amount: u64,
+    /// What the collective still owes it.
+    pub unpaid_amount: u64,
 }
 
 impl Metering {
-    /// Summarizes usage and divides the revenue in proportion to work.
+    /// Summarizes usage and earnings.
     pub fn create_report(&self) -> UsageReport {
-        let revenue = self.accounts.values().fold(0u64, |sum, account| sum.saturating_add(account.charged_amount));
-        let total_work = self.credits.0.values().map(|credit| credit.get_work()).sum::<u128>().max(1);
+        let (revenue, total_work) = (self.sum_revenue(), self.sum_work().max(1));
         let members = self.accounts.iter().map(|(member, account)| MemberUsage {
             member: member.clone(),
             request_count: account.request_count,
@@ -65,8 +70,13 @@ impl Metering {
             training_tokens: credit.training_tokens,
             served_tokens: credit.served_tokens,
             share: credit.get_work() as f64 / total_work as f64,
-            revenue: (u128::from(revenue).saturating_mul(credit.get_work()) / total_work) as u64,
+            revenue: self.compute_earnings(credit),
+            paid_amount: credit.paid_amount,
+            unpaid_amount: self.compute_unpaid_amount(credit),
         });
-        UsageReport { prices: self.prices, revenue, members: members.collect(), volunteers: volunteers.collect() }
+        let volunteers: Vec<_> = volunteers.collect();
+        let unallocated_revenue =
+            volunteers.iter().map(|volunteer| volunteer.revenue).fold(revenue, u64::saturating_sub);
+        UsageReport { prices: self.prices, revenue, unallocated_revenue, members: members.collect(), volunteers }
     }
 }

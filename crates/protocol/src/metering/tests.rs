@@ -9,7 +9,7 @@ fn add_account(metering: &mut Metering, member: &str, deposit: u64, token_quota:
     let new_key = Some(KeyHash::from_api_key(member));
     let update =
         AccountUpdate { member: member.into(), new_key, deposit, token_quota: Some(token_quota), revoke_keys: false };
-    metering.apply_command(&MeteringCommand::UpdateAccount(update)).unwrap();
+    metering.update_account(&update).unwrap();
 }
 
 fn create_metering(deposit: u64, token_quota: Option<u64>) -> Metering {
@@ -35,7 +35,7 @@ fn charge_request(metering: &mut Metering, request: &ReservationRequest, complet
 fn charge_actual_tokens_at_reserved_prices() {
     let mut metering = create_metering(1000, None);
     let reservation = metering.reserve_tokens(&create_request("alice", 10, 50, None)).unwrap();
-    metering.apply_command(&MeteringCommand::SetPrices(Prices { prompt: 100, completion: 100 })).unwrap();
+    metering.prices = Prices { prompt: 100, completion: 100 };
     metering.settle_reservation(reservation, Some(5));
     let usage = &metering.create_report().members[0];
     assert_eq!((usage.request_count, usage.prompt_tokens, usage.completion_tokens), (1, 10, 5));
@@ -94,7 +94,7 @@ fn revoke_keys_and_reject_invalid_updates() {
     let key_hash = KeyHash::from_api_key("alice");
     let mut apply = |member: &str, new_key, revoke_keys| {
         let update = AccountUpdate { member: member.into(), new_key, revoke_keys, ..Default::default() };
-        metering.apply_command(&MeteringCommand::UpdateAccount(update))
+        metering.update_account(&update)
     };
     assert_eq!(apply("bob", Some(key_hash), false), Err(MeteringError::DuplicateKey("alice".into())));
     assert_eq!(apply("a\nb", None, false), Err(MeteringError::InvalidMemberName("a\nb".into())));
@@ -106,8 +106,9 @@ fn revoke_keys_and_reject_invalid_updates() {
 fn divide_revenue_by_weighted_work() {
     let mut metering = create_metering(1000, None);
     charge_request(&mut metering, &create_request("alice", 20, 20, None), Some(20));
-    metering.credits.add_training_tokens(PublicKey([1; 32]), 10);
-    metering.credits.add_served_tokens(PublicKey([2; 32]), 10);
+    metering.add_training_tokens(PublicKey([1; 32]), 10);
+    metering.add_served_tokens(PublicKey([2; 32]), 10);
+    metering.allocate_revenue();
     let shares: Vec<_> = metering.create_report().volunteers.iter().map(|row| (row.share, row.revenue)).collect();
     assert_eq!(shares, [(0.75, 75), (0.25, 25)]);
 }

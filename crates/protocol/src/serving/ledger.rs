@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Refusal};
 use crate::metering::{Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
@@ -101,6 +102,10 @@ impl ServingLedger {
         self.versions.iter().filter_map(get_version)
     }
 
+    pub(crate) fn get_reservations_mut(&mut self) -> impl Iterator<Item = &mut Reservation> {
+        self.leases.values_mut().flat_map(|lease| lease.reservations.values_mut())
+    }
+
     pub(super) fn is_pinned_by(&self, gateway: MemberId, position: Position) -> bool {
         self.leases.get(&gateway).is_some_and(|lease| lease.pins.iter().any(|pin| pin.1 == position))
     }
@@ -138,6 +143,9 @@ impl Ledger {
             (lease.incarnation, lease.applied_number) = (update.incarnation, Some(*number));
             self.update_pins(&mut lease, update);
             self.update_reservations(&mut lease, update);
+            if self.is_active(Feature::Accounting) {
+                self.metering.allocate_revenue();
+            }
             let recorded_position = self.serving.validation.map(|validation| validation.position);
             if update.validation.is_some_and(|validation| Some(validation.position) >= recorded_position) {
                 self.serving.validation = update.validation;
@@ -173,7 +181,7 @@ impl Ledger {
             let token_count = self.metering.settle_reservation(reservation, *completion_tokens);
             for (stage_index, member_id) in route.iter().enumerate() {
                 if let Some(member) = self.members.get(member_id).filter(|member| member.stage_index == stage_index) {
-                    self.metering.credits.add_served_tokens(member.public_key, token_count);
+                    self.metering.add_served_tokens(member.public_key, token_count);
                 }
             }
         }

@@ -17,7 +17,7 @@ use crate::identity::SecretKey;
 use crate::io::{JobOutput, NodeOptions, Output, TICK_INTERVAL};
 use crate::ledger::{Ledger, MemberId, SavedStage, SavedVersion};
 use crate::message::Message;
-use crate::metering::{AccountUpdate, KeyHash, MeteringCommand};
+use crate::metering::{AccountUpdate, KeyHash};
 use crate::serving::{SampledToken, Sampling, Serving, ServingConfig, ServingMessage, ServingRequest, ServingResponse};
 use crate::version::{Digest, Position, Version};
 
@@ -146,7 +146,7 @@ impl Cluster {
         let (new_key, token_quota) = (Some(KeyHash::from_api_key(member)), Some(token_quota));
         let update =
             AccountUpdate { member: member.into(), new_key, deposit: 1 << 40, token_quota, revoke_keys: false };
-        self.ledger.metering.apply_command(&MeteringCommand::UpdateAccount(update)).unwrap();
+        self.ledger.metering.update_account(&update).unwrap();
     }
 
     /// Loses the node's caches and pinned versions, as a crash does.

@@ -1,0 +1,177 @@
+//! What `usage` and `statement` share: which rows the caller may see, and the output formats.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use serde_json::Value;
+use shapeshift_node::NodeDirectory;
+use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::metering::Metering;
+
+use crate::founder::{Founders, fetch_or_read_ledger, read_key};
+use crate::target::{TargetOptions, is_node_directory};
+
+#[derive(clap::Args)]
+pub struct ReportOptions {
+    #[command(flatten)]
+    target: TargetOptions,
+    /// A founder's key file, which shows all accounts and volunteers. A local cluster supplies one. Without it, only the
+    /// node's own credit is shown.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The output format.
+    #[arg(long, value_enum, default_value_t = Format::Table)]
+    format: Format,
+    /// The same as `--format json`.
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Table,
+    Json,
+    /// One row per member and per volunteer; the `kind` column tells them apart.
+    Csv,
+}
+
+/// The fields that tables and CSV show of a report's lists `members` and `volunteers`.
+pub struct Columns {
+    pub members: &'static [&'static str],
+    pub volunteers: &'static [&'static str],
+}
+
+/// Who reads a report.
+pub enum Viewer {
+    /// Holds the accounts' names, by account ID.
+    Founder(BTreeMap<String, String>),
+    /// Holds the identity in hexadecimal.
+    Volunteer(String),
+}
+
+impl Viewer {
+    /// Replaces the account IDs by names for a founder, and removes all rows for a volunteer.
+    pub fn filter_members<Row>(&self, rows: &mut Vec<Row>, get_member: impl Fn(&mut Row) -> &mut String) {
+        let Self::Founder(names) = self else { return rows.clear() };
+        let name_row = |mut row| {
+            let member = get_member(&mut row);
+            *member = names.get(member).unwrap_or(member).clone();
+            (member.clone(), row)
+        };
+        let mut named_rows: Vec<_> = rows.drain(..).map(name_row).collect();
+        named_rows.sort_by(|first, second| first.0.cmp(&second.0));
+        rows.extend(named_rows.into_iter().map(|(_, row)| row));
+    }
+
+    pub fn can_view_volunteer(&self, identity: &str) -> bool {
+        !matches!(self, Self::Volunteer(own_identity) if own_identity != identity)
+    }
+}
+
+impl ReportOptions {
+    /// Returns the run's metering state, and who may see which of its rows.
+    pub fn read_metering(&self) -> anyhow::Result<(Metering, Viewer)> {
+        let mut ledger = fetch_or_read_ledger(&self.target.data_dir)?;
+        let viewer = self.identify_viewer(&ledger)?;
+        // A version 1 ledger allocates its revenue only when it is upgraded.
+        ledger.metering.allocate_revenue();
+        Ok((ledger.metering, viewer))
+    }
+
+    fn identify_viewer(&self, ledger: &Ledger) -> anyhow::Result<Viewer> {
+        let directory = &self.target.data_dir;
+        let founders = match &self.key {
+            Some(path) => Founders::read(std::slice::from_ref(path))?,
+            None if is_node_directory(directory) => {
+                let key_path = NodeDirectory(directory.clone()).get_key_path();
+                let identity = read_key(&key_path)?.get_public_key();
+                if !ledger.genesis.founders.contains(&identity) {
+                    return Ok(Viewer::Volunteer(identity.to_string()));
+                }
+                Founders::read(&[key_path])?
+            }
+            None => Founders::open(directory)?,
+        };
+        Ok(Viewer::Founder(founders.decrypt_names(ledger)?))
+    }
+
+    /// Prints `report`. Only the table format has `heading`.
+    pub fn print_report(&self, heading: &str, report: &impl Serialize, columns: &Columns) -> anyhow::Result<()> {
+        let text = match if self.json { Format::Json } else { self.format } {
+            Format::Table => format!("{heading}\n{}", format_tables(&serde_json::to_value(report)?, columns)),
+            Format::Json => serde_json::to_string_pretty(report)? + "\n",
+            Format::Csv => format_csv(&serde_json::to_value(report)?, columns)?,
+        };
+        Ok(std::io::stdout().write_all(text.as_bytes())?)
+    }
+}
+
+/// Returns the given fields of each record as text. An absent field is empty.
+fn select_cells(records: &Value, columns: &[&str]) -> Vec<Vec<String>> {
+    let format_cell = |value: &Value| match value {
+        Value::Null => String::new(),
+        Value::String(text) => text.clone(),
+        Value::Number(number) if number.is_f64() => format!("{:.6}", number.as_f64().unwrap_or_default()),
+        other => other.to_string(),
+    };
+    let format_record = |record: &Value| columns.iter().map(|column| format_cell(&record[column])).collect();
+    records.as_array().into_iter().flatten().map(format_record).collect()
+}
+
+fn format_tables(report: &Value, columns: &Columns) -> String {
+    let mut text = String::new();
+    for (list_name, columns) in [("members", columns.members), ("volunteers", columns.volunteers)] {
+        let mut table = comfy_table::Table::new();
+        table
+            .load_preset(comfy_table::presets::NOTHING)
+            .set_header(columns)
+            .add_rows(select_cells(&report[list_name], columns));
+        table.column_iter_mut().skip(1).for_each(|column| column.set_cell_alignment(comfy_table::CellAlignment::Right));
+        if !table.is_empty() {
+            text += &format!("\n{}\n", table.trim_fmt());
+        }
+    }
+    text
+}
+
+fn format_csv(report: &Value, columns: &Columns) -> anyhow::Result<String> {
+    let columns = [columns.members, columns.volunteers].concat();
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record(["kind"].iter().chain(&columns))?;
+    for (kind, list_name) in [("member", "members"), ("volunteer", "volunteers")] {
+        for row in select_cells(&report[list_name], &columns) {
+            writer.write_record([kind.to_owned()].into_iter().chain(row.into_iter().map(escape_formula)))?;
+        }
+    }
+    Ok(String::from_utf8(writer.into_inner()?)?)
+}
+
+/// Prefixes a cell that a spreadsheet would evaluate.
+fn escape_formula(cell: String) -> String {
+    if cell.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn quote_cells_and_escape_formulas() {
+        let report = json!({
+            "members": [{"member": " =1+1", "token_quota": 7}, {"member": "Doe, \"J\"", "token_quota": null}],
+            "volunteers": [{"identity": "ab", "share": 1.0}],
+        });
+        let columns = Columns { members: &["member", "token_quota"], volunteers: &["identity", "share"] };
+        let expected = [
+            "kind,member,token_quota,identity,share",
+            "member,' =1+1,7,,",
+            "member,\"Doe, \"\"J\"\"\",,,",
+            "volunteer,,,ab,1.000000",
+        ];
+        assert_eq!(format_csv(&report, &columns).unwrap().lines().collect::<Vec<_>>(), expected);
+    }
+}

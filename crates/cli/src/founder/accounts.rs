@@ -1,0 +1,89 @@
+//! Translates between the account names that founders use and the sealed names in the ledger.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use shapeshift_protocol::admission::{AdmissionRefusal, FounderAction, Proposal, ProposalTerms};
+use shapeshift_protocol::feature::Feature;
+use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::identity::SecretKey;
+use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, MeteringError, NameSealer, normalize_name};
+
+use super::{Founders, wait_for_accounting};
+
+/// Replaces a version 1 proposal that holds a plaintext name by a sealed one with the same ID and expiry, if
+/// `directory` is a local cluster's and so holds the keys to sign it. Any other proposal is returned unchanged.
+pub fn seal_proposal(directory: &Path, proposal: Proposal) -> anyhow::Result<Proposal> {
+    let FounderAction::Metering(MeteringCommand::UpdateAccount(update)) = &proposal.terms.action else {
+        return Ok(proposal);
+    };
+    if crate::target::is_node_directory(directory) {
+        return Ok(proposal);
+    }
+    let (founders, ledger) = (Founders::open(directory)?, crate::runtime::block_on(wait_for_accounting(directory))?);
+    proposal.verify_signatures(&ledger.genesis).map_err(AdmissionRefusal::UnsignedProposal)?;
+    let action = founders.create_account_action(&ledger.genesis, Some(&ledger), update)?;
+    let mut sealed_proposal = Proposal::new(&ledger.genesis, ProposalTerms { action, ..proposal.terms });
+    founders.sign_proposal(&ledger.genesis, &mut sealed_proposal)?;
+    Ok(sealed_proposal)
+}
+
+impl Founders {
+    fn get_first_key(&self, genesis: &Genesis) -> anyhow::Result<&SecretKey> {
+        let public_key = self.keys[0].get_public_key();
+        ensure!(genesis.founders.contains(&public_key), "{public_key} is not a founder of this run");
+        Ok(&self.keys[0])
+    }
+
+    /// Returns the accounts' names, by account ID.
+    pub fn decrypt_names(&self, ledger: &Ledger) -> anyhow::Result<BTreeMap<String, String>> {
+        let key = self.get_first_key(&ledger.genesis)?;
+        let names = ledger.metering.get_sealed_names().iter();
+        Ok(names.filter_map(|(id, name)| Some((id.clone(), name.decrypt_name(&ledger.genesis, key)?))).collect())
+    }
+
+    /// Describes `action`, including the name of its account. It fails if that name cannot be verified.
+    pub fn describe_action(&self, genesis: &Genesis, action: &FounderAction) -> anyhow::Result<String> {
+        let FounderAction::Metering(command) = action else { return Ok(action.to_string()) };
+        let Some(sealed_name) = command.get_sealed_name() else { return Ok(action.to_string()) };
+        let name = sealed_name.decrypt_name(genesis, self.get_first_key(genesis)?);
+        Ok(command.describe_command(Some(&name.context("the account's name is altered or belongs to another run")?)))
+    }
+
+    /// Seals the name in `update`. With `ledger`, it also refuses a name that is probably a mistake.
+    pub fn create_account_action(
+        &self,
+        genesis: &Genesis,
+        ledger: Option<&Ledger>,
+        update: &AccountUpdate,
+    ) -> anyhow::Result<FounderAction> {
+        let mut sealed_name = NameSealer::new(genesis, self.get_first_key(genesis)?).seal_name(&update.member)?;
+        if let Some(ledger) = ledger
+            && let Some(account_id) = self.find_account(ledger, update)?
+        {
+            sealed_name.clone_from(&ledger.metering.get_sealed_names()[&account_id]);
+        }
+        let (update, has_checked_names) = (Box::new(update.replace_member(sealed_name)), ledger.is_some());
+        Ok(FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names }))
+    }
+
+    /// Returns the ID of the account that `update` changes, or `None` if it creates one.
+    fn find_account(&self, ledger: &Ledger, update: &AccountUpdate) -> anyhow::Result<Option<String>> {
+        ensure!(ledger.is_active(Feature::Accounting), MeteringError::UpgradePending);
+        let (member, names) = (&update.member, self.decrypt_names(ledger)?);
+        if let Some((account_id, _)) = names.iter().find(|(_, name)| *name == member) {
+            return Ok(Some(account_id.clone()));
+        }
+        let similar_names: Vec<_> =
+            names.values().filter(|name| normalize_name(name) == normalize_name(member)).collect();
+        ensure!(
+            similar_names.is_empty(),
+            "no account is named {member:?}, and names may not differ only in case or spacing; use {similar_names:?}"
+        );
+        ensure!(update.may_create_account(), "member={member:?}: {}", MeteringError::UnknownAccount);
+        eprintln!("No account is named {member:?}, so this proposal creates one.");
+        Ok(None)
+    }
+}

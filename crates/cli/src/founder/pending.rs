@@ -1,0 +1,86 @@
+//! Durable records of submitted proposals whose outcome has not been reported.
+//!
+//! A submitted proposal can commit at any later time. The ledger executes each proposal ID once, so a command that is
+//! repeated after a timeout, a signal or a crash takes the ID from the record.
+
+use std::fs::{File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use shapeshift_node::create_private_directory;
+use shapeshift_protocol::admission::Proposal;
+
+const RECORD_DIRECTORY_NAME: &str = "pending-proposals";
+const RECORD_EXTENSION: &str = "txt";
+
+/// One record. It stays locked while this value exists, so that concurrent commands are not taken for repetitions.
+pub struct PendingProposal {
+    pub proposal: Proposal,
+    pub path: PathBuf,
+    _locked_file: File,
+}
+
+fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+impl PendingProposal {
+    /// Records `proposal` in `data_directory`.
+    pub fn create(data_directory: &Path, proposal: &Proposal) -> anyhow::Result<Self> {
+        let directory = data_directory.join(RECORD_DIRECTORY_NAME);
+        create_private_directory(&directory)?;
+        let write_record = || {
+            let mut file = tempfile::Builder::new().prefix("proposal-").tempfile_in(&directory)?;
+            file.as_file().lock()?;
+            writeln!(file, "{proposal}")?;
+            file.as_file().sync_all()?;
+            let path = file.path().with_extension(RECORD_EXTENSION);
+            let locked_file = file.persist_noclobber(&path)?;
+            [&path, &directory].into_iter().try_for_each(|path| sync_parent_directory(path))?;
+            anyhow::Ok(Self { proposal: proposal.clone(), path, _locked_file: locked_file })
+        };
+        write_record().with_context(|| format!("cannot record the proposal in {}", directory.display()))
+    }
+
+    /// Returns a record that satisfies `is_match` and that no running command holds.
+    pub fn find(data_directory: &Path, is_match: impl Fn(&Proposal) -> bool) -> anyhow::Result<Option<Self>> {
+        let directory = data_directory.join(RECORD_DIRECTORY_NAME);
+        if !directory.exists() {
+            return Ok(None);
+        }
+        for entry in directory.read_dir().with_context(|| format!("cannot list {}", directory.display()))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == RECORD_EXTENSION)
+                && let Some(record) = Self::lock_record(&path, &is_match)
+                    .with_context(|| format!("cannot read the pending proposal {}", path.display()))?
+            {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    fn lock_record(path: &Path, is_match: impl Fn(&Proposal) -> bool) -> anyhow::Result<Option<Self>> {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let proposal = std::io::read_to_string(&file)?.parse()?;
+        if !is_match(&proposal) {
+            return Ok(None);
+        }
+        match file.try_lock() {
+            // The previous holder may have removed the record since it was opened.
+            Ok(()) => Ok(path.exists().then(|| Self { proposal, path: path.to_owned(), _locked_file: file })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    /// Deletes the record durably, after which an equal command is a new proposal.
+    pub fn remove(self) -> anyhow::Result<()> {
+        let result = std::fs::remove_file(&self.path).and_then(|()| sync_parent_directory(&self.path));
+        result.with_context(|| format!("the proposal is committed, but {} cannot be removed", self.path.display()))
+    }
+}

@@ -1,0 +1,243 @@
+//! Accounts, deposits, revenue shares, statements and payouts.
+
+use std::net::{SocketAddr, TcpListener};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Process, Workspace, send_signal, snapshot_directory, wait_for, wait_until};
+use crate::released_data::{extract_fixture, request_completion, send_http_request};
+
+fn spawn_serving_cluster(workspace: &Workspace, options: &str) -> (Process, SocketAddr) {
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let local = workspace.spawn_process(&format!("local --data-dir cluster --keep-running --http {address} {options}"));
+    wait_until("the API key", || workspace.get_path("cluster/api-key").exists());
+    workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    (local, address)
+}
+
+/// Returns once training has ended and `alice` has the key in `alice.key` and a balance of 100,000.
+fn start_cluster() -> (Workspace, Process, SocketAddr) {
+    let workspace = Workspace::new();
+    let (local, address) = spawn_serving_cluster(&workspace, "--config config.toml --steps 5");
+    workspace.wait_for_status("cluster", |status| status["saved_step"] == 5);
+    workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100000 --data-dir cluster");
+    (workspace, local, address)
+}
+
+fn query_report(workspace: &Workspace, command: &str) -> Value {
+    serde_json::from_str(&workspace.run_successfully(&format!("{command} --data-dir cluster --json"))).unwrap()
+}
+
+fn list_fields(rows: &Value, field: &str) -> Vec<Value> {
+    rows.as_array().unwrap().iter().map(|row| row[field].clone()).collect()
+}
+
+fn find_row(rows: &Value, field: &str, value: &str) -> Option<Value> {
+    rows.as_array().unwrap().iter().find(|row| row[field] == value).cloned()
+}
+
+fn get_balance(workspace: &Workspace, member: &str) -> Value {
+    find_row(&query_report(workspace, "usage")["members"], "member", member).unwrap()["balance"].clone()
+}
+
+fn read_api_key(workspace: &Workspace) -> String {
+    std::fs::read_to_string(workspace.get_path("alice.key")).unwrap().trim().to_owned()
+}
+
+/// Returns the usage report once `alice` has been charged for one more answer.
+fn purchase_answer(workspace: &Workspace, address: SocketAddr) -> Value {
+    let previous_revenue = query_report(workspace, "usage")["revenue"].clone();
+    let response = request_completion(address, &read_api_key(workspace));
+    assert!(response.contains(" 200 OK"), "{response}");
+    let is_settled =
+        |usage: &Value| usage["revenue"] != previous_revenue && usage["members"][0]["reserved_tokens"] == 0;
+    wait_for("the charge", || Some(query_report(workspace, "usage")).filter(is_settled))
+}
+
+/// Founders 1 and 2 propose and sign without a node. Returns the proposal and what the signer was shown.
+fn sign_offline(workspace: &Workspace, action: &str) -> (String, String) {
+    let options = "--genesis cluster/genesis.json --key cluster/founders/founder";
+    let proposal = workspace.run_successfully(&format!("propose {action} {options}-1.key"));
+    let output = workspace.run_command(&format!("sign {options}-2.key {proposal}"));
+    [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap()).into()
+}
+
+fn list_files_with_name(workspace: &Workspace, directory: &str) -> Vec<std::path::PathBuf> {
+    let files = snapshot_directory(&workspace.get_path(directory)).into_iter();
+    files.filter(|(_, bytes)| bytes.windows(5).any(|window| window == b"alice")).map(|(path, _)| path).collect()
+}
+
+#[test]
+fn repeated_deposit_counts_once_after_unknown_outcome_and_twice_after_success() {
+    let (workspace, _local, _) = start_cluster();
+    let coordinator_identity =
+        workspace.wait_for_status("cluster", |status| status["is_coordinator"] == true)["identity"].clone();
+    let (coordinators, followers): (Vec<_>, Vec<_>) =
+        workspace.read_stage_nodes(0).into_iter().partition(|node| node.identity == coordinator_identity);
+    let sign_submission = || {
+        format!(
+            "submit --data-dir {} {}",
+            coordinators[0].data_dir,
+            sign_offline(&workspace, "account alice --deposit 20").0
+        )
+    };
+    let [deposit, interrupted_deposit] =
+        [300, 1].map(|amount| format!("propose account alice --deposit {amount} --data-dir cluster"));
+    let expiring_deposit = "propose account alice --deposit 4000 --expires-in 20s --data-dir cluster".to_owned();
+    let commands = [deposit.clone(), sign_submission(), expiring_deposit, interrupted_deposit];
+
+    followers.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    let mut processes = commands.each_ref().map(|command| workspace.spawn_process(command));
+    wait_until("a submission of each deposit", || {
+        workspace.get_path("cluster/pending-proposals").read_dir().is_ok_and(|entries| entries.count() == 3)
+            || !processes[3].read_output().is_empty()
+    });
+    send_signal(processes[3].get_id(), Signal::KILL);
+    let exit_statuses = processes.each_mut().map(Process::wait_for_exit);
+    followers.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
+    assert!(exit_statuses.iter().all(|exit_status| !exit_status.success()));
+    workspace.run_successfully("propose prices --prompt 2 --completion 2 --data-dir cluster");
+    // Whether or not the coordinator's own copy survives, this one commits after the failure was reported.
+    workspace.run_command(&commands[1].replace(&coordinators[0].data_dir, &followers[0].data_dir));
+
+    let replacement = workspace.run_command(&sign_submission());
+    let repetitions = commands.each_ref().map(|command| workspace.run_command(command));
+    assert_eq!(get_balance(&workspace, "alice"), 104_321);
+    assert!(repetitions.iter().all(|output| output.status.success()), "{repetitions:?}");
+    assert!(String::from_utf8_lossy(&replacement.stderr).contains("both would count"), "{replacement:?}");
+    for process in &processes[..3] {
+        assert!(process.read_output().contains("is unknown"), "{}", process.read_output());
+    }
+    assert!(processes[2].read_output().contains("expired"));
+
+    workspace.run_successfully(&deposit);
+    [(); 2].map(|()| workspace.spawn_process(&deposit)).iter_mut().for_each(Process::wait_for_success);
+    workspace.run_successfully(&format!("{deposit} --id transfer-1"));
+    workspace.assert_failure(&format!("{deposit} --id transfer-1"), "already executed");
+    assert_eq!(get_balance(&workspace, "alice"), 104_321 + 4 * 300);
+}
+
+#[test]
+fn misspelled_name_neither_creates_nor_changes_account() {
+    let (workspace, _local, address) = start_cluster();
+    for options in ["Alice --revoke-keys", "ALICE --deposit 5", "Alice --api-key-file other.key"] {
+        workspace.assert_failure(&format!("propose account {options} --data-dir cluster"), "\"alice\"");
+        let (proposal, _) = sign_offline(&workspace, &format!("account {options}"));
+        workspace.assert_failure(&format!("submit --data-dir cluster {proposal}"), "only in case");
+    }
+    for options in ["", "--deposit 5", "--quota 5", "--revoke-keys", "--revoke-keys --api-key-file other.key"] {
+        workspace.assert_failure(&format!("propose account alcie {options} --data-dir cluster"), "no account");
+    }
+    assert_eq!(list_fields(&purchase_answer(&workspace, address)["members"], "member"), ["alice", "local"]);
+
+    let (proposal, description) = sign_offline(&workspace, "account alice --revoke-keys");
+    assert!(description.contains("account \"alice\": revoke its API keys"), "{description}");
+    workspace.run_successfully(&format!("submit --data-dir cluster {proposal}"));
+    wait_until("the revocation", || request_completion(address, &read_api_key(&workspace)).contains(" 401 "));
+}
+
+#[test]
+fn volunteer_sees_only_own_credit_and_no_customer_name() {
+    let (workspace, _local, address) = start_cluster();
+    let usage = purchase_answer(&workspace, address);
+    let has_credit = |identity: &str| find_row(&usage["volunteers"], "identity", identity).is_some();
+    let node = workspace.read_stage_nodes(1).into_iter().find(|node| has_credit(&node.identity)).unwrap();
+    for command in ["usage", "statement"] {
+        let report = workspace.query_json(command, &node.data_dir).unwrap();
+        assert_eq!(report["members"], json!([]));
+        assert_eq!(list_fields(&report["volunteers"], "identity"), [node.identity.as_str()]);
+    }
+    let command = format!("usage --data-dir {} --key", node.data_dir);
+    wait_until("the account", || {
+        workspace.run_successfully(&format!("{command} cluster/founders/founder-2.key")).contains("alice")
+    });
+    workspace.assert_failure(&format!("{command} {}/identity.key", node.data_dir), "is not a founder");
+
+    assert_eq!(list_files_with_name(&workspace, "cluster").first(), None);
+    assert!(!workspace.run_successfully("status --json --data-dir cluster").contains("alice"));
+    for path in ["/", "/overview.json", "/metrics"] {
+        let response = send_http_request(address, &format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n"));
+        assert!(response.contains(" 200 OK") && !response.contains("alice"), "{response}");
+    }
+}
+
+#[test]
+fn earned_revenue_is_fixed_and_statements_record_payouts() {
+    let (workspace, _local, address) = start_cluster();
+    workspace.run_successfully("propose prices --prompt 1000 --completion 1000 --data-dir cluster");
+    let first_usage = purchase_answer(&workspace, address);
+    let token = workspace.run_successfully("invite --data-dir cluster --count 1");
+    let _joiner = workspace.spawn_process(&format!("node --data-dir joiner --listen 127.0.0.1:0 --invite {token}"));
+    let joiner = workspace.wait_for_available_replica("joiner")["identity"].as_str().unwrap().to_owned();
+    workspace.run_successfully("propose extend --steps 1000000 --data-dir cluster");
+    wait_for("the joiner's credit", || find_row(&query_report(&workspace, "usage")["volunteers"], "identity", &joiner));
+    workspace.run_successfully("propose end-training --data-dir cluster");
+    let list_earnings = |report: &Value| -> Vec<(String, u64)> {
+        let parse_row = |row: &Value| (row["identity"].as_str().unwrap().to_owned(), row["revenue"].as_u64().unwrap());
+        report["volunteers"].as_array().unwrap().iter().map(parse_row).filter(|(_, revenue)| *revenue > 0).collect()
+    };
+    let earnings = list_earnings(&first_usage);
+    assert_eq!(list_earnings(&query_report(&workspace, "usage")), earnings);
+
+    workspace.run_successfully("propose close-period --data-dir cluster");
+    let first_statement = query_report(&workspace, "statement --period 1");
+    assert_eq!(list_earnings(&first_statement), earnings);
+    let (identity, amount) = &earnings[0];
+    workspace.run_successfully(&format!("propose payout {identity}={amount} --data-dir cluster"));
+    workspace.assert_failure(&format!("propose payout {identity}=1 --data-dir cluster"), "unpaid revenue of 0");
+    workspace.run_successfully("propose account alice --deposit 7 --data-dir cluster");
+    let usage = purchase_answer(&workspace, address);
+
+    assert_eq!(query_report(&workspace, "statement --period 1"), first_statement);
+    let statement = query_report(&workspace, "statement");
+    let get_amount = |report: &Value, field: &str| report[field].as_u64().unwrap();
+    let revenue = get_amount(&usage, "revenue") - get_amount(&first_usage, "revenue");
+    let account = &statement["members"][0];
+    assert_eq!(
+        ["deposited_amount", "charged_amount", "request_count"].map(|field| get_amount(account, field)),
+        [7, revenue, 1]
+    );
+    let row = find_row(&statement["volunteers"], "identity", identity).unwrap();
+    assert_eq!(["opening_unpaid_amount", "paid_amount"].map(|field| get_amount(&row, field)), [*amount; 2]);
+    assert_eq!(row["closing_unpaid_amount"], row["revenue"]);
+    let earned_amount: u64 = list_earnings(&statement).iter().map(|(_, amount)| amount).sum();
+    assert_eq!(
+        earned_amount + get_amount(&statement, "closing_unallocated_revenue"),
+        revenue + get_amount(&statement, "opening_unallocated_revenue")
+    );
+    workspace.assert_failure("statement --period 3 --data-dir cluster", "periods 1 to 2");
+}
+
+#[test]
+fn upgrade_keeps_earnings_and_removes_names_from_ledger() {
+    let (_lock, workspace) = extract_fixture("finished");
+    let expected = workspace.read_json("expected/usage.json");
+    let assert_unchanged_usage = || {
+        let usage = query_report(&workspace, "usage");
+        for (list, field) in [
+            ("members", "member"),
+            ("members", "balance"),
+            ("volunteers", "revenue"),
+            ("volunteers", "training_tokens"),
+        ] {
+            assert_eq!(list_fields(&usage[list], field), list_fields(&expected[list], field), "{field}");
+        }
+    };
+    assert_unchanged_usage();
+    let (mut local, address) = spawn_serving_cluster(&workspace, "");
+    wait_until("no ledger to hold a name", || {
+        !list_files_with_name(&workspace, "cluster").iter().any(|path| path.ends_with("ledger.log"))
+    });
+    assert_unchanged_usage();
+
+    let (proposal, _) = sign_offline(&workspace, "account alice --api-key-file other.key");
+    workspace.assert_failure(&format!("submit --data-dir cluster {proposal}"), "needs --data-dir");
+    let (proposal, description) = sign_offline(&workspace, "account alice --deposit 5 --data-dir cluster");
+    assert!(description.contains("\"alice\""), "{description}");
+    workspace.run_successfully(&format!("submit --data-dir cluster {proposal}"));
+    assert_eq!(get_balance(&workspace, "alice"), expected["members"][0]["balance"].as_u64().unwrap() + 5);
+    purchase_answer(&workspace, address);
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_exit();
+}

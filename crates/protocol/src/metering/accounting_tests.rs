@@ -1,0 +1,186 @@
+//! Sealed names, revenue shares, payouts and statements.
+
+use proptest::prelude::*;
+
+use super::statement::MAX_CLOSING_COUNT;
+use super::*;
+use crate::{Genesis, GenesisContents, RunConfig};
+
+const VOLUNTEERS: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicKey([3; 32])];
+
+/// Keys 0 to 2 are the founders'.
+fn create_key(index: u8) -> SecretKey {
+    SecretKey::from_bytes([index; 32])
+}
+
+fn create_ledger() -> Ledger {
+    let founders = (0..3).map(|index| create_key(index).get_public_key()).collect();
+    let (config, voters) = (RunConfig::default(), Vec::new());
+    Ledger::new(
+        Genesis::new(GenesisContents { config, founders, voters, dataset_digest: [0; 32], nonce: [0; 32] }).into(),
+    )
+}
+
+/// An update that adds `api_key`, if given, and deposits 100.
+fn create_update(name: &str, api_key: Option<&str>) -> AccountUpdate {
+    AccountUpdate {
+        member: name.into(),
+        new_key: api_key.map(KeyHash::from_api_key),
+        deposit: 100,
+        ..Default::default()
+    }
+}
+
+/// Applies `update` as proposed by a founder who has only the genesis.
+fn apply_update(ledger: &mut Ledger, founder_index: u8, update: &AccountUpdate) -> Result<(), MeteringError> {
+    let name = NameSealer::new(&ledger.genesis, &create_key(founder_index)).seal_name(&update.member)?;
+    let update = Box::new(update.replace_member(name));
+    ledger.apply_metering_command(&MeteringCommand::UpdateSealedAccount { update, has_checked_names: false })
+}
+
+fn list_balances(ledger: &Ledger, founder_index: u8) -> BTreeMap<String, u64> {
+    let decrypt_name = |name: &SealedName| name.decrypt_name(&ledger.genesis, &create_key(founder_index)).unwrap();
+    let Metering { accounts, names, .. } = &ledger.metering;
+    accounts.iter().map(|(account_id, account)| (decrypt_name(&names[account_id]), account.balance)).collect()
+}
+
+fn contains_text(ledger: &Ledger, text: &str) -> bool {
+    postcard::to_stdvec(&ledger.metering).unwrap().windows(text.len()).any(|bytes| bytes == text.as_bytes())
+}
+
+fn accrue_revenue(metering: &mut Metering, amount: u64) {
+    metering.accounts.entry("payer".into()).or_default().charged_amount += amount;
+    metering.allocate_revenue();
+}
+
+fn list_earnings(metering: &Metering) -> Vec<u64> {
+    metering.create_report().volunteers.iter().map(|volunteer| volunteer.revenue).collect()
+}
+
+#[test]
+fn any_founder_addresses_and_reads_account_of_any_other() {
+    for creator_index in 0..3 {
+        let mut ledger = create_ledger();
+        apply_update(&mut ledger, creator_index, &create_update("alice", Some("key"))).unwrap();
+        for founder_index in 0..3 {
+            apply_update(&mut ledger, founder_index, &create_update("alice", None)).unwrap();
+            ledger = Ledger::from_bytes(&ledger.to_bytes()).unwrap();
+            let expected_balance = 200 + 100 * u64::from(founder_index);
+            assert_eq!(list_balances(&ledger, founder_index), [("alice".into(), expected_balance)].into());
+        }
+        assert!(!contains_text(&ledger, "alice"));
+        let sealed_name = ledger.metering.names.values().next().unwrap();
+        let guess = NameSealer::new(&ledger.genesis, &create_key(3)).seal_name("alice").unwrap();
+        assert!(!sealed_name.is_same_name(&guess) && !sealed_name.is_similar_name(&guess));
+        assert_eq!(sealed_name.decrypt_name(&ledger.genesis, &create_key(3)), None);
+    }
+}
+
+#[test]
+fn signer_detects_any_altered_byte_of_sealed_name() {
+    let genesis = create_ledger().genesis;
+    let bytes = postcard::to_stdvec(&NameSealer::new(&genesis, &create_key(0)).seal_name("alice").unwrap()).unwrap();
+    for index in 0..bytes.len() {
+        let mut altered_bytes = bytes.clone();
+        altered_bytes[index] ^= 1;
+        let altered_name = postcard::from_bytes::<SealedName>(&altered_bytes).ok();
+        assert_eq!(altered_name.and_then(|name| name.decrypt_name(&genesis, &create_key(1))), None, "byte {index}");
+    }
+}
+
+#[test]
+fn refuse_unknown_and_similar_names_and_overflow_without_change() {
+    let mut ledger = create_ledger();
+    apply_update(&mut ledger, 0, &create_update("zo\u{eb}", Some("key"))).unwrap();
+    let expected = ledger.metering.clone();
+    let mut get_error = |update| apply_update(&mut ledger, 1, &update).unwrap_err();
+    for name in ["Zo\u{eb}", "ZO\u{cb}", " zo\u{eb} ", "zoe\u{308}", "\u{ff5a}o\u{eb}"] {
+        assert_eq!(get_error(create_update(name, Some("other"))), MeteringError::SimilarName);
+    }
+    assert_eq!(get_error(create_update("bob", None)), MeteringError::UnknownAccount);
+    let rotation = AccountUpdate { revoke_keys: true, ..create_update("bob", Some("other")) };
+    assert_eq!(get_error(rotation), MeteringError::UnknownAccount);
+    let error = get_error(AccountUpdate { deposit: u64::MAX, ..create_update("bob", Some("other")) });
+    assert_eq!(error, MeteringError::ExcessiveDeposit { deposit: u64::MAX, max_deposit: u64::MAX - 100 });
+    assert_eq!(ledger.metering, expected);
+}
+
+#[test]
+fn conversion_keeps_accounts_and_earnings_and_removes_names() {
+    let mut ledger = create_ledger();
+    for name in ["alice", "Alice"] {
+        ledger.metering.update_account(&create_update(name, Some(name))).unwrap();
+    }
+    ledger.metering.accounts.get_mut("alice").unwrap().charged_amount = 100;
+    ledger.metering.add_training_tokens(VOLUNTEERS[0], 7);
+    ledger.metering.add_served_tokens(VOLUNTEERS[1], 7);
+    ledger.convert_accounts(Digest([9; 32]));
+    assert!(!contains_text(&ledger, "lice"));
+    assert_eq!(list_earnings(&ledger.metering), [75, 25]);
+    assert_eq!(apply_update(&mut ledger, 0, &create_update("alice", Some("key"))), Err(MeteringError::UncheckedName));
+    let command = MeteringCommand::UpdateAccount(create_update("alice", None));
+    assert_eq!(ledger.apply_metering_command(&command), Err(MeteringError::PlaintextName));
+
+    let account_id = ledger.metering.get_member(&KeyHash::from_api_key("alice")).unwrap();
+    let update = Box::new(create_update("alice", None).replace_member(ledger.metering.names[account_id].clone()));
+    ledger.apply_metering_command(&MeteringCommand::UpdateSealedAccount { update, has_checked_names: true }).unwrap();
+    assert_eq!(list_balances(&ledger, 2), [("Alice".into(), 100), ("alice".into(), 200)].into());
+}
+
+#[test]
+fn statements_cover_one_period_and_their_number_is_bounded() {
+    let mut metering = Metering::default();
+    VOLUNTEERS.into_iter().for_each(|identity| metering.add_served_tokens(identity, 7));
+    for period in 1..=30 {
+        accrue_revenue(&mut metering, 30);
+        let excessive_payouts = [(VOLUNTEERS[0], 4), (VOLUNTEERS[1], 10 * period + 1)].into();
+        assert!(matches!(metering.record_payouts(&excessive_payouts), Err(MeteringError::ExcessivePayout { .. })));
+        metering.record_payouts(&[(VOLUNTEERS[0], 4)].into()).unwrap();
+        metering.close_period(period).unwrap();
+    }
+    for period in 7..=30 {
+        let statement = metering.create_statement(period).unwrap();
+        let row = &statement.volunteers[0];
+        assert_eq!((statement.revenue, row.revenue, row.paid_amount), (30, 10, 4));
+        assert_eq!((row.opening_unpaid_amount, row.closing_unpaid_amount), (6 * period - 6, 6 * period));
+    }
+    assert_eq!(metering.closings.len(), MAX_CLOSING_COUNT);
+    for period in [0, 6, 32] {
+        let expected = MeteringError::UnknownPeriod { period, first_period: 7, open_period: 31 };
+        assert_eq!(metering.create_statement(period), Err(expected));
+    }
+    assert_eq!(metering.close_period(29), Err(MeteringError::OutdatedClosing { unix_time: 29, previous_time: 30 }));
+
+    (0..5000).for_each(|index| metering.add_served_tokens(PublicKey(compute_digest("test", &index)), 1));
+    (31..34).for_each(|unix_time| metering.close_period(unix_time).unwrap());
+    assert_eq!(metering.closings.len(), 2);
+    assert_eq!(metering.create_statement(33).unwrap().volunteers.len(), 5003);
+}
+
+proptest! {
+    #[test]
+    fn earnings_never_shrink_and_match_shares_at_accrual(
+        operations in prop::collection::vec((0..3usize, 0..1000u64, 0..1000u64), 1..100),
+        work_scale in prop::sample::select(vec![1, 1 << 40]),
+        amount_scale in prop::sample::select(vec![1, 1 << 20, 1 << 47]),
+    ) {
+        let mut metering = Metering::default();
+        VOLUNTEERS.into_iter().for_each(|identity| metering.add_served_tokens(identity, 1));
+        let (mut previous_earnings, mut expected_earnings) = (vec![0; 3], [0.0; 3]);
+        for (index, token_count, amount) in operations {
+            metering.add_training_tokens(VOLUNTEERS[index], token_count * work_scale);
+            prop_assert_eq!(&list_earnings(&metering), &previous_earnings);
+            accrue_revenue(&mut metering, amount * amount_scale);
+            let report = metering.create_report();
+            for (index, volunteer) in report.volunteers.iter().enumerate() {
+                expected_earnings[index] += volunteer.share * (amount * amount_scale) as f64;
+                prop_assert!(volunteer.revenue >= previous_earnings[index]);
+                let tolerance = 1.05 + expected_earnings[index] * 1e-13;
+                prop_assert!((volunteer.revenue as f64 - expected_earnings[index]).abs() < tolerance);
+            }
+            previous_earnings = list_earnings(&metering);
+            prop_assert_eq!(previous_earnings.iter().sum::<u64>() + report.unallocated_revenue, report.revenue);
+            prop_assert!(report.unallocated_revenue < 3);
+        }
+    }
+}
