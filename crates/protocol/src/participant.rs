@@ -264,6 +264,7 @@ impl Participant {
             ControlMessage::Proposals(commands) => {
                 if let Some(coordinator) = &mut self.coordinator {
                     let unix_time = context.environment.get_unix_time().as_secs();
+                    crate::admission::send_expiry_notice(context, sender, &commands, unix_time);
                     let is_accepted = |command: &Command| command.accepts_proposer(context.ledger, sender, unix_time);
                     coordinator.queue_commands(commands.into_iter().filter(is_accepted));
                     self.advance_coordinator(environment);

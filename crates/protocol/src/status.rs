@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::admission::ExpiryNotice;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::serving::ServingStatus;
@@ -42,6 +43,9 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// This node's position among those that wait for admission, counted from 1.
     pub queue_position: Option<usize>,
+    /// Present for a few seconds after the coordinator has dropped an expired proposal that this node submitted.
+    #[serde(default)]
+    pub expiry_notice: Option<ExpiryNotice>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

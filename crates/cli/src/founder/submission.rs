@@ -128,6 +128,10 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
         ledger.check_proposal(proposal, get_unix_time())?;
         if [MIN_POLL_INTERVAL, MAX_POLL_INTERVAL].contains(&poll_interval) {
             let status = ControlClient::get_status(&node_directory).await?.status;
+            if let Some(notice) = status.expiry_notice.filter(|notice| notice.proposal_id == proposal.terms.id) {
+                let result = ledger.check_proposal(proposal, notice.unix_time);
+                result.context("the coordinator's clock is ahead of this machine's")?;
+            }
             if Instant::now() >= deadline {
                 let timeout = format!("no commit was seen within {SUBMISSION_TIMEOUT:?}");
                 bail!("{}", [vec![timeout], status.wait_reasons].concat().join("; "));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::certificate::{Assignment, Attestation, Certificate};
+use super::expiry::ExpiryNotice;
 use super::invitation::{InvitationError, Redemption};
 use super::proposal::Proposal;
 use crate::genesis::{Contact, Genesis};
@@ -53,6 +54,8 @@ pub enum AdmissionMessage {
     LedgerIndexRequest,
     LedgerIndex(u64),
     Voter(VoterMessage),
+    /// The coordinator's answer to an expired proposal.
+    ProposalExpired(ExpiryNotice),
 }
 
 /// A message between voters. Pledges also go to witnesses.

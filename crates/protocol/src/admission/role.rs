@@ -10,6 +10,7 @@ use super::certificate::{Attestation, Certificate, CertificateError};
 use super::command::AdmissionCommand;
 use super::config::MINIMUM_VOTER_COUNT;
 use super::draw_voter::DrawVoter;
+use super::expiry::ExpiryNoticeCache;
 use super::intake::Intake;
 use super::invitation::Redemption;
 use super::issuer::Issuer;
@@ -70,6 +71,7 @@ pub(crate) struct AdmissionRole {
     attestation_backoff: Backoff,
     access_request_time: Option<Instant>,
     intake: Intake,
+    expiry_notices: ExpiryNoticeCache,
     ledger_requests: LedgerRequests,
     voter: Option<Voter>,
     /// What voters have pledged to this member of another stage.
@@ -115,6 +117,7 @@ impl AdmissionRole {
             attestation_backoff: Backoff::new(MIN_ATTESTATION_TIMEOUT, MAX_ATTESTATION_TIMEOUT),
             access_request_time: None,
             intake: Intake::default(),
+            expiry_notices: ExpiryNoticeCache::default(),
             ledger_requests: LedgerRequests::default(),
             witness_records: voter.is_none().then(|| PledgeRecords::new(contents)),
             voter,
@@ -159,6 +162,9 @@ impl AdmissionRole {
             (AdmissionMessage::LedgerRequest, Some(sender)) => {
                 self.ledger_requests.record_request(context.now, sender);
                 return self.ledger_requests.take_recipient(context).map(AdmissionOutcome::SendSnapshot);
+            }
+            (AdmissionMessage::ProposalExpired(notice), Some(sender)) if context.ledger.is_voter(sender) => {
+                self.expiry_notices.set_notice(context.now, notice)
             }
             (AdmissionMessage::AttestationRequest, Some(sender)) => {
                 self.voter.iter_mut().for_each(|voter| voter.issuer.handle_request(sender));
@@ -325,6 +331,7 @@ impl AdmissionRole {
         status.wait_reasons.extend(self.survey.as_ref().and_then(|survey| survey.describe_wait(ledger, now)));
         let queue = &ledger.admission.queue;
         status.queue_position = queue.iter().position(|queued| *queued == member_id).map(|index| index + 1);
+        status.expiry_notice = self.expiry_notices.get_notice(now);
         status.activity = if let Some(position) = status.queue_position {
             let stage_limit = ledger.get_config().placement.get_newcomer_stage_limit(ledger.get_stage_count());
             format!(

@@ -6,9 +6,9 @@ use proptest::prelude::*;
 
 use super::cluster::TestCluster;
 use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
-use crate::Ledger;
-use crate::admission::{AdmissionRefusal, FounderAction, InvitationToken, Proposal};
+use crate::admission::{AdmissionRefusal, FounderAction, InvitationToken, Proposal, ProposalTerms};
 use crate::ledger::Refusal;
+use crate::{Input, Ledger};
 
 #[test]
 fn proposal_needs_a_majority_of_this_run_and_executes_once() {
@@ -38,6 +38,22 @@ fn proposal_needs_a_majority_of_this_run_and_executes_once() {
     ledger.execute_proposal(&run.create_proposal(FounderAction::Resume, 2), 0).unwrap();
     assert!(matches!(get_refusal(&ledger, &proposal, 0), AdmissionRefusal::ReplayedProposal(_)));
     assert!(!ledger.is_paused);
+}
+
+#[test]
+fn coordinator_tells_submitter_that_proposal_has_expired() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    cluster.run_for(Duration::from_secs(2));
+    let submitter = 5;
+    let terms = ProposalTerms { id: [7; 16], expires_at: cluster.elapsed.as_secs() - 1, action: FounderAction::Pause };
+    let mut proposal = Proposal::new(&cluster.run.genesis, terms);
+    cluster.run.founders.iter().for_each(|founder| proposal.sign(&cluster.run.genesis, founder).unwrap());
+    cluster.handle_input(submitter, Input::SubmitProposal(Box::new(proposal.clone())));
+    cluster.wait_until(|cluster| cluster.get_status(submitter).expiry_notice.is_some());
+    let notice = cluster.get_status(submitter).expiry_notice.unwrap();
+    assert!(notice.proposal_id == proposal.terms.id && notice.unix_time > proposal.terms.expires_at);
+    cluster.wait_until(|cluster| cluster.get_status(submitter).expiry_notice.is_none());
+    assert!(!cluster.ledger.is_paused);
 }
 
 #[test]

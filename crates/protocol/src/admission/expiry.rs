@@ -1,0 +1,47 @@
+//! Tells a submitter that its proposal has expired by the coordinator's clock, which may be ahead of its own.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::command::AdmissionCommand;
+use super::message::AdmissionMessage;
+use crate::context::Context;
+use crate::ledger::{Command, MemberId};
+
+/// A submitter that keeps submitting gets new notices, so an older one may be from a clock that has been corrected.
+const NOTICE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// The coordinator's reason for dropping a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExpiryNotice {
+    pub proposal_id: [u8; 16],
+    /// The coordinator's clock, in seconds.
+    pub unix_time: u64,
+}
+
+/// The last notice that this node has received.
+#[derive(Default)]
+pub(super) struct ExpiryNoticeCache(Option<(ExpiryNotice, Instant)>);
+
+impl ExpiryNoticeCache {
+    pub fn set_notice(&mut self, now: Instant, notice: ExpiryNotice) {
+        self.0 = Some((notice, now));
+    }
+
+    pub fn get_notice(&self, now: Instant) -> Option<ExpiryNotice> {
+        self.0.filter(|(_, time)| now - *time < NOTICE_LIFETIME).map(|(notice, _)| notice)
+    }
+}
+
+/// Answers the first expired proposal among the `commands` of `sender`.
+pub(crate) fn send_expiry_notice(context: &mut Context, sender: MemberId, commands: &[Command], unix_time: u64) {
+    for command in commands {
+        if let Command::Admission(AdmissionCommand::Execute { proposal, .. }) = command
+            && unix_time > proposal.terms.expires_at
+        {
+            let notice = ExpiryNotice { proposal_id: proposal.terms.id, unix_time };
+            return context.send(sender, AdmissionMessage::ProposalExpired(notice).into());
+        }
+    }
+}
