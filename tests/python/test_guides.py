@@ -221,11 +221,14 @@ def test_collective_follows_the_guides(tmp_path: Path) -> None:
 
         collective.execute_proposal(founder_guide.get_command("propose account"))
         collective.founders[0].send_file("alice.api-key", gateway)
-        gateway.wait_for_status(lambda _: "alice" in gateway.run_command(founder_guide.get_command("usage")))
+        usage_command = founder_guide.get_command("usage")
+        founder_usage_command = f"{usage_command} --key {collective.founders[2].home_directory / 'my.key'}"
+        gateway.wait_for_status(lambda _: "alice" in gateway.run_command(founder_usage_command))
+        assert "alice" not in gateway.run_command(usage_command)
         answer = json.loads(gateway.run_command(founder_guide.get_command("^curl")))
         assert answer.get("usage", {}).get("completion_tokens") == 20, answer
         assert answer["step"] >= 20 and answer["epoch"] >= 2
-        assert re.search(r"alice +1 +4 +20 ", gateway.run_command(founder_guide.get_command("usage")))
+        assert re.search(r"alice +1 +4 +20 ", gateway.run_command(founder_usage_command))
 
         volunteer.run_command(volunteer_guide.get_command("^mkdir"))
         volunteer.run_command(volunteer_guide.get_command("completions bash"))

@@ -72,7 +72,7 @@ fn list_files_with_name(workspace: &Workspace, directory: &str) -> Vec<std::path
 fn repeated_deposit_counts_once_after_unknown_outcome_and_twice_after_success() {
     let (workspace, _local, _) = start_cluster();
     let coordinator_identity =
-        workspace.wait_for_status("cluster", |status| status["is_coordinator"] == true)["identity"].clone();
+        workspace.wait_for_status("cluster", |status| status["coordinator"].is_string())["coordinator"].clone();
     let (coordinators, followers): (Vec<_>, Vec<_>) =
         workspace.read_stage_nodes(0).into_iter().partition(|node| node.identity == coordinator_identity);
     let sign_submission = || {

@@ -20,9 +20,9 @@ pub struct Credit {
     /// Tokens of charged answers.
     pub served_tokens: u64,
     /// The sum of recorded payouts.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub paid_amount: u64,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     revenue_offset: RevenueOffset,
 }
 

@@ -104,13 +104,13 @@ pub struct Metering {
     members_by_key: Arc<BTreeMap<KeyHash, String>>,
     receipt_count: usize,
     /// By account ID.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     names: BTreeMap<String, SealedName>,
     /// `None` until revenue is first allocated.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     revenue_pool: Option<RevenuePool>,
     /// The most recent closings of accounting periods, oldest first.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     closings: Vec<Closing>,
 }
 
