@@ -113,7 +113,7 @@ class Machine:
 
 
 class Collective:
-    """Three founders without a network, a relay, three public voters, and six volunteers behind NAT."""
+    """Three founders without a network, a relay, three public voters, and nine volunteers behind NAT."""
 
     def __init__(self, directory: Path, exit_stack: ExitStack) -> None:
         self.founder_guide, self.volunteer_guide = Guide("founder.md"), Guide("volunteer.md")
@@ -125,12 +125,12 @@ class Collective:
             Machine(create_public_host(internet, 101 + index), directory / f"voter-{index}", "node")
             for index in range(3)
         ]
-        nats = [Nat.PORT_PRESERVING, Nat.SYMMETRIC, Nat.UDP_BLOCKED] * 2
+        nats = [Nat.PORT_PRESERVING, Nat.SYMMETRIC, Nat.UDP_BLOCKED] * 3
         volunteers = [
             Machine(create_home(internet, 1 + index, nat).host, directory / f"volunteer-{index}")
             for index, nat in enumerate(nats)
         ]
-        self.vetted_volunteers, self.open_volunteers = volunteers[:3], volunteers[3:]
+        self.vetted_volunteers, self.open_volunteers = volunteers[:6], volunteers[6:]
         self.nodes = self.voters + volunteers
 
     def create_run(self) -> None:
@@ -145,7 +145,7 @@ class Collective:
         (founder.home_directory / "corpus.txt").write_text("The quick brown fox jumps over the lazy dog.\n" * 2000)
         founder.run_command(guide.get_command("prepare"))
         summary = founder.run_command(guide.get_command("shapeshift init", **placeholders))
-        assert "3 vetted volunteers and 3 other volunteers" in summary
+        assert "3 voters and 6 vetted volunteers" in summary
         founder.send_file("genesis.json", *self.founders[1:], *self.voters)
         founder.send_file("dataset", self.voters[0])
         self.voters[0].start_command(guide.get_command("shapeshift node .*--dataset"))
@@ -164,7 +164,7 @@ class Collective:
             volunteer.start_command(self.volunteer_guide.get_command("--key volunteer.key", TOKEN=token))
 
     def admit_open_volunteers(self) -> None:
-        """Two of the three can only use the relay, so their stage has no majority without it."""
+        """Two of the three can only use the relay."""
         self.founders[0].run_command(self.founder_guide.get_command("> open.txt"))
         tokens = self.founders[0].read_lines("open.txt")
         patterns = ["--relay-only", "--max-upload", "TOKEN --data-dir [^ ]*$"]
@@ -191,7 +191,7 @@ class Collective:
 
 
 def has_all_replicas(status: Any) -> bool:
-    return [stage["available_replica_count"] for stage in status["stages"]] == [3, 3, 3]
+    return [stage["available_replica_count"] for stage in status["stages"]] == [3, 6, 3]
 
 
 def test_collective_follows_the_guides(tmp_path: Path) -> None:

@@ -48,7 +48,8 @@ pub enum Event {
         position: Position,
         is_rotation: bool,
     },
-    /// The ledger has committed a version. `digest` and `holders` are those of this node's stage.
+    /// The ledger has committed a version. `digest` and `holders` are those of this node's stage, and
+    /// `replica_count` counts its quorum replicas.
     Saved {
         ledger_index: u64,
         position: Position,
@@ -56,6 +57,9 @@ pub enum Event {
         training_loss: Option<f32>,
         digest: Digest,
         holders: Vec<PublicKey>,
+        /// Those of `holders` that are open members, whose copies do not count.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        open_holders: Vec<PublicKey>,
         replica_count: usize,
     },
     RotationBegun {
@@ -146,6 +150,7 @@ impl Event {
         match command {
             Command::Save(save) => {
                 let stage = &save.stages[stage_index];
+                let open_holders = stage.holders.iter().filter(|holder| !ledger.is_quorum_member(**holder));
                 Some(Self::Saved {
                     ledger_index: ledger.index,
                     position: save.position,
@@ -153,7 +158,8 @@ impl Event {
                     training_loss: save.training_loss,
                     digest: stage.digest,
                     holders: stage.holders.iter().filter_map(get_key).collect(),
-                    replica_count: ledger.replicas[stage_index].len(),
+                    open_holders: open_holders.filter_map(get_key).collect(),
+                    replica_count: ledger.get_quorum_replicas(stage_index).count(),
                 })
             }
             &Command::BeginRotation { epoch, after_step } => Some(Self::RotationBegun { epoch, after_step }),

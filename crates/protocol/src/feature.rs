@@ -16,6 +16,8 @@ pub enum Feature {
     CompressedEntries,
     /// Account names are sealed, shares are fixed when revenue accrues, and periods and payouts are recorded.
     Accounting,
+    /// Open members count toward no quorum, and their number is bounded.
+    VettedQuorums,
 }
 
 impl Feature {

@@ -10,7 +10,7 @@ use shapeshift_model::compute::StateId;
 use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
 use crate::control::{BrokenLinks, CloneDetector, ControlMessage, Coordinator, DelayMonitor, StageGroup};
-use crate::control::{WitnessReport, WitnessSurvey, describe_outage};
+use crate::control::{WitnessReport, WitnessSurvey, describe_handover_wait, describe_outage};
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
@@ -24,7 +24,7 @@ use crate::serving::Serving;
 use crate::status::Status;
 use crate::version::Version;
 
-/// A leaving node exits after this long even if its stage cannot replace it.
+/// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a due rotation may take before `status` calls it overdue.
 const ROTATION_TOLERANCE: Duration = Duration::from_secs(30);
@@ -440,7 +440,9 @@ impl Participant {
         }
         let context = &mut self.process.get_context(environment);
         let is_replica = context.ledger.is_replica(context.member_id);
-        if self.leave_deadline.is_some_and(|deadline| !is_replica || context.now >= deadline) {
+        if self.leave_deadline.is_some_and(|deadline| !is_replica || context.now >= deadline)
+            && self.describe_handover_wait(context.now).is_none()
+        {
             return self.exit(environment, ExitReason::Left);
         }
         refresh_registration(context, &mut self.registration);
@@ -469,6 +471,11 @@ impl Participant {
             let has_waiting_members = self.process.feed.get_ledger().admission.get_waiting_count() > 0;
             coordinator.advance(&mut self.process.get_context(environment), held_step, has_waiting_members);
         }
+    }
+
+    fn describe_handover_wait(&self, now: Instant) -> Option<String> {
+        let is_ledger_current = self.is_registered && self.group.has_coordinator_contact(now);
+        describe_handover_wait(self.get_ledger(), self.process.member_id, is_ledger_current)
     }
 
     fn exit(&mut self, environment: &mut Environment, reason: ExitReason) {
@@ -501,6 +508,8 @@ impl Participant {
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);
+            status.handover_wait_reason = self.describe_handover_wait(environment.now);
+            status.wait_reasons.splice(..0, status.handover_wait_reason.clone());
         }
         status
     }

@@ -46,6 +46,9 @@ pub struct Status {
     /// Present for a few seconds after the coordinator has dropped an expired proposal that this node submitted.
     #[serde(default)]
     pub expiry_notice: Option<ExpiryNotice>,
+    /// Why this node, which is leaving, has not handed its stage over yet.
+    #[serde(default)]
+    pub handover_wait_reason: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +63,11 @@ pub struct StageStatus {
     pub stage_index: usize,
     pub replica_count: usize,
     pub available_replica_count: usize,
+    /// The replicas that count toward quorums, which excludes open members, and how many of them are available.
+    #[serde(default)]
+    pub quorum_replica_count: usize,
+    #[serde(default)]
+    pub available_quorum_replica_count: usize,
     pub guarded: bool,
     pub members: Vec<MemberStatus>,
 }
@@ -70,6 +78,8 @@ pub struct MemberStatus {
     /// False for a learner and for an evicted member.
     pub is_replica: bool,
     pub is_available: bool,
+    #[serde(default)]
+    pub is_vetted: bool,
     /// The member's part of the next step.
     pub microbatch_count: u32,
 }
@@ -106,37 +116,43 @@ fn get_stage_status(ledger: &Ledger, stage_index: usize) -> StageStatus {
         identity: member.public_key,
         is_replica: ledger.is_replica(*member_id),
         is_available: member.is_available,
+        is_vetted: ledger.admission.is_vetted(*member_id),
         microbatch_count: owners.iter().filter(|owner| *owner == member_id).count() as u32,
     });
     StageStatus {
         stage_index,
         replica_count: ledger.replicas[stage_index].len(),
         available_replica_count: ledger.get_available_replicas(stage_index).count(),
+        quorum_replica_count: ledger.get_quorum_replicas(stage_index).count(),
+        available_quorum_replica_count: ledger.count_available_quorum_replicas(stage_index),
         guarded: ledger.get_config().placement.is_guarded(stage_index, ledger.get_stage_count()),
         members: members.collect(),
     }
 }
 
 fn get_wait_reason(ledger: &Ledger, stage: &StageStatus) -> Option<String> {
-    let StageStatus { stage_index, replica_count, available_replica_count, .. } = *stage;
+    let (stage_index, replica_count) = (stage.stage_index, stage.quorum_replica_count);
+    let available_replica_count = stage.available_quorum_replica_count;
+    let has_uncounted_member = stage.replica_count > replica_count || (ledger.saved.is_none() && !stage.guarded);
+    let replicas = if has_uncounted_member { "vetted replicas" } else { "replicas" };
     let Some(saved) = ledger.get_saved_position() else {
         let required_count = ledger.get_config().placement.get_formation_size(stage_index);
         return (available_replica_count < required_count).then(|| {
             format!(
-                "stage {stage_index} has {available_replica_count} of the {required_count} replicas needed to start"
+                "stage {stage_index} has {available_replica_count} of the {required_count} {replicas} needed to start"
             )
         });
     };
     let quorum_size = ledger.get_quorum_size(stage_index);
     match available_replica_count {
-        0 => Some(format!(
+        0 if stage.available_replica_count == 0 => Some(format!(
             "stage {stage_index} has no reachable replica that holds step {} of epoch {}; the run is stopped until one \
              returns",
             saved.step, saved.epoch
         )),
         count if count < quorum_size => Some(format!(
-            "stage {stage_index} has {count} of {replica_count} replicas available; saves and rotation need a majority \
-             of {quorum_size}"
+            "stage {stage_index} has {count} of {replica_count} {replicas} available; saves and rotation need a \
+             majority of {quorum_size}"
         )),
         _ => None,
     }

@@ -94,6 +94,7 @@ mod tests {
                 training_loss: None,
                 digest,
                 holders: Vec::new(),
+                open_holders: Vec::new(),
                 replica_count: 3,
             };
             (event, offset)

@@ -76,9 +76,8 @@ pub struct Cluster {
     _locks: [File; 2],
 }
 
-fn count_nodes(config: &RunConfig, is_counted: impl Fn(usize) -> bool) -> usize {
-    let stage_indices = (0..config.model.stage_count).filter(|stage_index| is_counted(*stage_index));
-    stage_indices.map(|stage_index| config.placement.get_formation_size(stage_index)).sum()
+fn count_nodes(config: &RunConfig) -> usize {
+    (0..config.model.stage_count).map(|stage_index| config.placement.get_formation_size(stage_index)).sum()
 }
 
 impl ClusterOptions {
@@ -115,7 +114,7 @@ impl ClusterOptions {
         if self.run.replicas.is_none() {
             scenario.set_replica_counts(&mut config)?;
         }
-        let node_count = count_nodes(&config, |_| true);
+        let node_count = count_nodes(&config);
         ensure!(node_count <= MAX_NODE_COUNT, "stages and replicas give {node_count} nodes, above {MAX_NODE_COUNT}");
         scenario.validate(config.model.stage_count, node_count).context("invalid --scenario")?;
         Ok(config)
@@ -150,7 +149,7 @@ impl Cluster {
         }
         let genesis = read_genesis(&directory.get_genesis_path())?;
         Ok(Self {
-            profiles: scenario.assign_profiles(count_nodes(&genesis.config, |_| true)),
+            profiles: scenario.assign_profiles(count_nodes(&genesis.config)),
             manifest: directory.read_manifest()?,
             founders: Founders::open(&directory.0)?,
             http: options.http,
@@ -173,7 +172,7 @@ impl Cluster {
     /// Creates the identity that replaces a departed node, and returns its index.
     pub(super) fn add_replacement(&mut self, departed_index: usize) -> anyhow::Result<usize> {
         let departed = &mut self.manifest.nodes[departed_index];
-        let record = NodeRecord { has_departed: false, ..departed.clone() };
+        let record = NodeRecord { is_vetted: true, has_departed: false, ..departed.clone() };
         departed.has_departed = true;
         self.add_node(record)
     }
@@ -262,6 +261,8 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
     if let Some((trained_config, stages)) = options.trained_model.as_deref() {
         config = trained_config.clone();
         config.training.steps = 0;
+        // A coalition's identities could take turns, so the audit admits them all at once.
+        config.placement.max_open_members_per_stage = MAX_NODE_COUNT;
         config.imported_digests = write_stages(stages, &directory.get_import_path())?;
     } else if let Some(source) = &options.import {
         print_line(&format!("Importing {source}"));
@@ -281,12 +282,11 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
         );
     }
     let dataset = options.get_corpus(directory).prepare_for_run(&mut config, &directory.get_dataset_path())?;
-    let node_count = count_nodes(&config, |_| true);
-    let vetted_count = count_nodes(&config, |index| config.placement.is_guarded(index, config.model.stage_count));
+    let node_count = count_nodes(&config);
     let (host, first_port) = choose_loopback_address();
     let create_record = |(index, port)| NodeRecord {
         port,
-        is_vetted: index < vetted_count,
+        is_vetted: true,
         profile_index: index,
         has_departed: false,
         recording_byte_limit: None,

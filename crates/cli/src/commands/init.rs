@@ -48,20 +48,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;
     shapeshift_node::write_json(&output, &genesis)?;
     let (placement, stage_count) = (&genesis.config.placement, genesis.config.model.stage_count);
-    let count_members = |is_guarded| -> usize {
-        let stages = (0..stage_count).filter(|index| placement.is_guarded(*index, stage_count) == is_guarded);
-        stages
-            .map(|index| {
-                placement.get_formation_size(index).saturating_sub(if index == 0 { genesis.voters.len() } else { 0 })
-            })
-            .sum()
-    };
+    let count_volunteers =
+        |index| placement.get_formation_size(index).saturating_sub(if index == 0 { genesis.voters.len() } else { 0 });
     println!("Wrote {} for run {}.", output.display(), hex::encode(genesis.get_run_id()));
     println!(
-        "Training starts once the {} voters, {} vetted volunteers and {} other volunteers have joined.",
+        "Training starts once the {} voters and {} vetted volunteers have joined.",
         genesis.voters.len(),
-        count_members(true),
-        count_members(false)
+        (0..stage_count).map(count_volunteers).sum::<usize>()
     );
     if !genesis.voters.iter().flat_map(|voter| &voter.addresses).any(|address| is_relay_url(address)) {
         eprintln!(

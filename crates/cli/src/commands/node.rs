@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use shapeshift_node::{NodeDirectory, NodeSettings, StartOptions, StartedNode, write_json};
+use shapeshift_node::{NodeDirectory, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
 use shapeshift_protocol::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, Input, SecretKey};
 
@@ -23,6 +23,7 @@ use crate::units::{BitRate, ByteCount};
 
 /// How long a graceful leave may take before the process exits anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Every option is stored in the data directory, so a restart needs only --data-dir.
 #[derive(clap::Args)]
@@ -179,6 +180,14 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     Ok((options, lock))
 }
 
+/// Says why the stage of a leaving node may still need its copy. A node that has just left no longer answers.
+async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
+    match tokio::time::timeout(STATUS_TIMEOUT, handle.get_status()).await {
+        Ok(reply) => reply.ok()?.status.handover_wait_reason,
+        Err(_) => Some(format!("it did not report its state within {STATUS_TIMEOUT:?}")),
+    }
+}
+
 async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     tokio::spawn(crate::process_tuning::purge_large_heap());
     let mut signals = StopSignals::register()?;
@@ -200,6 +209,14 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
         outcome = leave_on_signal => (outcome, true),
         never = show_status_line(&handle), if has_status_line => match never {},
     };
+    if is_driver_running && let Some(reason) = find_handover_failure(&handle).await {
+        tracing::error!(reason, "stopped without a handover");
+        eprintln!(
+            "error: the node stopped before it had handed over: {reason}. Keep its --data-dir and start it again, \
+             because the run may need this copy."
+        );
+        std::process::exit(1);
+    }
     print_line(&format!("{outcome} Start the node with the same --data-dir to return."));
     if is_driver_running {
         // The driver's thread would panic on its next timer if the runtime shut down first.

@@ -103,13 +103,16 @@ fn print_status(status: &Status, is_node: bool) {
     status.wait_reasons.iter().for_each(|reason| print_line(&format!("Waits:  {reason}")));
     status.warnings.iter().for_each(|warning| print_line(&format!("Notice: {warning}")));
     if !status.stages.is_empty() {
-        print_line("\nStage  Replicas  Available  Others  Guarded");
+        print_line("\nStage  Replicas  Available  Others  Guarded  Vetted");
     }
     for stage in &status.stages {
         let other_count = stage.members.iter().filter(|member| !member.is_replica).count();
+        let vetted_count = stage.members.iter().filter(|member| member.is_replica && member.is_vetted).count();
         let guarded = if stage.guarded { "yes" } else { "no" };
         let (index, replica_count, available_count) =
             (stage.stage_index, stage.replica_count, stage.available_replica_count);
-        print_line(&format!("{index:>5}  {replica_count:>8}  {available_count:>9}  {other_count:>6}  {guarded:>7}"));
+        print_line(&format!(
+            "{index:>5}  {replica_count:>8}  {available_count:>9}  {other_count:>6}  {guarded:>7}  {vetted_count:>6}"
+        ));
     }
 }

@@ -1,4 +1,4 @@
-//! P1: a saved version is durable on a quorum of every stage, has one digest, and is never rolled back.
+//! P1: a saved version is durable on a vetted quorum of every stage, has one digest, and is never rolled back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,15 +26,18 @@ pub fn check_durability(histories: &[History], findings: &mut Findings) -> Saved
             if let &Event::VersionDurable { version } = event {
                 copies.entry((stage_index, version)).or_default().insert(history.owner.identity);
             }
-            let &Event::Saved { ledger_index, position, digest, ref holders, replica_count, .. } = event else {
+            let &Event::Saved { ledger_index, position, digest, ref holders, ref open_holders, replica_count, .. } =
+                event
+            else {
                 continue;
             };
             let mut report = |text: String| findings.report_violation(Promise::P1, text);
-            let (holder_count, required_count) =
-                (BTreeSet::from_iter(holders).len(), get_required_copy_count(replica_count));
+            let holders: BTreeSet<_> = holders.iter().copied().filter(|key| !open_holders.contains(key)).collect();
+            let (holder_count, required_count) = (holders.len(), get_required_copy_count(replica_count));
             if holder_count < required_count {
                 report(format!(
-                    "stage {stage_index} saved {position:?} with {holder_count} holders, expected {required_count}"
+                    "stage {stage_index} saved {position:?} with {holder_count} holders, expected {required_count} \
+                     vetted ones"
                 ));
             }
             let first_digest = *digests.entry(stage_index).or_default().entry(position).or_insert(digest);
@@ -45,7 +48,7 @@ pub fn check_durability(histories: &[History], findings: &mut Findings) -> Saved
             if first_position != position {
                 report(format!("ledger entry {ledger_index} saved both {first_position:?} and {position:?}"));
             }
-            required_counts.insert((stage_index, Version { position, digest }), required_count);
+            required_counts.insert((stage_index, Version { position, digest }), (holders, required_count));
         }
         check_own_votes(history, findings);
     }
@@ -56,7 +59,9 @@ pub fn check_durability(histories: &[History], findings: &mut Findings) -> Saved
         }
     }
     histories.iter().for_each(|history| check_resumptions(history, &positions, findings));
-    let is_confirmed = |(key, count): &(&_, &usize)| copies.get(*key).is_some_and(|holders| holders.len() >= **count);
+    let is_confirmed = |(key, (holders, count)): &(&_, &(BTreeSet<_>, usize))| {
+        copies.get(*key).is_some_and(|writers| writers.intersection(holders).count() >= *count)
+    };
     findings.coverage.confirmed_stage_version_count = required_counts.iter().filter(is_confirmed).count();
     findings.coverage.stage_version_count = required_counts.len();
     digests

@@ -37,6 +37,7 @@ fn build_history(node_index: usize) -> History {
             training_loss: None,
             digest: version.digest,
             holders: [0, 1].map(|offset| PublicKey([2 * stage_index as u8 + offset; 32])).into(),
+            open_holders: Vec::new(),
             replica_count: 3,
         };
         events.extend([Event::VersionComputed { record }, Event::VersionDurable { version }, saved]);
@@ -109,6 +110,10 @@ fn catches_lost_durability() {
         }
     };
     assert_caught(Promise::P1, "2 holders, expected 3", change_save(|_, _, replica_count| *replica_count = 4));
+    assert_caught(Promise::P1, "1 holders, expected 2 vetted", |records| {
+        let Event::Saved { holders, open_holders, .. } = &mut records[6].event else { panic!() };
+        open_holders.push(holders[0]);
+    });
     assert_caught(Promise::P1, "its stage has", change_save(|_, digest, _| *digest = Digest([9; 32])));
     assert_caught(Promise::P1, "saved both", change_save(|ledger_index, _, _| *ledger_index = 30));
     assert_caught(Promise::P1, "after entry 40", change_save(|ledger_index, _, _| *ledger_index = 50));

@@ -40,7 +40,7 @@ fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
     let options: String = founders.chain(voter_options).collect();
     let run_options = "--config config.toml --dataset dataset --replicas 2 --steps 1000000";
     let summary = workspace.run_successfully(&format!("init {run_options} {options}"));
-    assert!(summary.contains("2 vetted volunteers and 2 other volunteers"), "{summary}");
+    assert!(summary.contains("3 voters and 4 vetted volunteers"), "{summary}");
     workspace.assert_failure(&format!("init {run_options} {options}"), "genesis.json exists");
 
     let spawn_voter = |index: usize| {
@@ -57,7 +57,7 @@ fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
     }
     workspace
         .wait_for_status("open-0", |status| status["warnings"].to_string().contains("stage 2 needs vetted volunteers"));
-    nodes.extend(["vetted-0", "vetted-1"].map(|name| spawn_vetted_node(&workspace, name, "")));
+    nodes.extend(["vetted-0", "vetted-1", "vetted-2", "vetted-3"].map(|name| spawn_vetted_node(&workspace, name, "")));
     workspace.wait_for_status("open-0", |status| get_saved_step(status) >= 3);
 
     let pause = workspace.run_successfully("propose pause --genesis genesis.json --key founder-0.key");

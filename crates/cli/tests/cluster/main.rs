@@ -10,6 +10,7 @@ mod harness;
 mod lifecycle;
 mod options;
 mod outages;
+mod quorums;
 mod released_data;
 mod restarts;
 mod scenarios;

@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use super::backoff::Backoff;
 use super::invitation::{InvitationError, InvitationToken, Redemption};
 use super::message::AdmissionMessage;
+use super::stage_sizes::describe_vacancy_wait;
 use crate::context::Environment;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
@@ -44,6 +45,7 @@ pub(crate) fn store_invitation(environment: &mut Environment, invitation: &Invit
 enum Progress {
     Unanswered,
     Queued { position: Option<usize> },
+    NoVacancy { open_limit: usize },
     Fetching { sources: Vec<PublicKey>, request_count: usize },
     Refused { error: InvitationError, refusers: BTreeSet<PublicKey>, deadline: Instant },
     Exited,
@@ -183,6 +185,10 @@ impl Applicant {
             AdmissionMessage::Queued { position } => {
                 (self.progress, self.is_request_answered) = (Progress::Queued { position }, true);
             }
+            AdmissionMessage::NoVacancy { open_limit } => {
+                // The request counts as unanswered, so the next one goes to another voter.
+                self.progress = Progress::NoVacancy { open_limit };
+            }
             AdmissionMessage::Refused(error) => self.handle_refusal(environment, peer, error),
             AdmissionMessage::Assigned { mut sources } => {
                 sources.truncate(MAX_SOURCE_REQUEST_COUNT);
@@ -243,6 +249,7 @@ impl Applicant {
             Progress::Queued { position: Some(position) } => {
                 format!("joining: at position {position}, waiting for the voters to draw a stage")
             }
+            Progress::NoVacancy { open_limit } => format!("joining: {}", describe_vacancy_wait(*open_limit)),
             Progress::Fetching { .. } => "joining: assigned, copying the ledger".to_owned(),
             Progress::Refused { error, .. } => format!("joining: refused, asking another voter: {error}"),
             Progress::Exited => "not admitted".to_owned(),

@@ -12,17 +12,20 @@ pub struct PlacementConfig {
     /// The indices of the stages that open identities may receive. All others go only to vetted identities. `None` is
     /// stage 1 if there are at least three stages, which gave away the least in `journal/extraction-audit.md`.
     pub unguarded_stages: Option<Vec<usize>>,
-    /// A stage with fewer members receives the next eligible joiner and is exempt from pacing.
+    /// The most open members that one stage has at a time. Further open identities wait for a vacancy.
+    pub max_open_members_per_stage: usize,
+    /// A stage with fewer vetted members receives the next vetted joiner and is exempt from pacing.
     pub minimum_stage_size: usize,
     /// The draw favors stages with fewer members than this. `None` is the stage's formation size.
     pub target_stage_size: Option<usize>,
-    /// Replicas that each stage needs before training starts.
+    /// Vetted replicas that each stage needs before training starts.
     pub formation_size: usize,
     /// Formation size of each stage. If not empty, it has one entry per stage and overrides `formation_size`.
     pub formation_sizes: Vec<usize>,
     /// Largest fraction of the stages that newcomers receive in one epoch. At least one stage is always allowed.
     pub newcomer_stage_fraction: f64,
-    /// Turns off guarded stages, pacing and the random draw, so that a joiner receives the smallest stage.
+    /// Turns off guarded stages, the restrictions on open members, pacing and the random draw, so that a joiner
+    /// receives the smallest stage.
     ///
     /// It gives the extraction audit a control in which the coalition must succeed. It is off because any coalition
     /// can then collect the model. Turn it on only in that control; see `journal/placement.md`.
@@ -42,6 +45,7 @@ impl Default for PlacementConfig {
     fn default() -> Self {
         Self {
             unguarded_stages: None,
+            max_open_members_per_stage: 32,
             minimum_stage_size: 3,
             target_stage_size: None,
             formation_size: 3,
@@ -65,6 +69,9 @@ impl PlacementConfig {
             format!("each entry must be above 0 (the voters' stage) and below stage_count = {stage_count}");
         let is_in_range = unguarded.iter().all(|index| (1..stage_count).contains(index));
         require(is_in_range, "unguarded_stages", &unguarded, &index_range)?;
+        let open_limit = self.max_open_members_per_stage;
+        let positive_limit = "must be at least 1; to admit no open identity, set unguarded_stages = []";
+        require(open_limit >= 1, "max_open_members_per_stage", &open_limit, positive_limit)?;
         let two_holders = "must be at least 2, because a saved version needs two holders";
         require(self.minimum_stage_size >= 2, "minimum_stage_size", &self.minimum_stage_size, two_holders)?;
         require(self.formation_size >= 2, "formation_size", &self.formation_size, two_holders)?;

@@ -71,8 +71,14 @@ impl Ledger {
         {
             return;
         }
-        let (keeps_quorum, is_available) =
-            (substitute_count >= self.get_quorum_size(stage_index), self.is_available(sender));
+        // Open reporters can have work redone, but no number of them can evict a vetted replica.
+        if self.is_quorum_member(sender) && !self.is_quorum_member(reporter) {
+            return self.set_availability(sender, false);
+        }
+        let remaining_count =
+            self.get_quorum_replicas(stage_index).filter(|id| *id != sender && self.is_available(*id)).count();
+        let keeps_quorum = !self.is_quorum_member(sender) || remaining_count >= self.get_quorum_size(stage_index);
+        let is_available = self.is_available(sender);
         let containment = &mut self.admission.containment;
         let reports = containment.reports.entry(sender).or_default();
         if saved.step > reports.step + REPORT_RETENTION_STEPS {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::command::AdmissionRefusal;
 use super::invitation::InvitationTerms;
-use super::placement::draw_stage;
+use super::placement::{Eligibility, draw_stage};
 use super::signatures::get_majority_size;
 use super::state::{MemberRecord, Standing};
 use crate::genesis::Contact;
@@ -40,6 +40,9 @@ struct DrawInputs {
     candidate_count: usize,
     stage_sizes: Vec<usize>,
     is_forming: bool,
+    /// The part of `stage_sizes` that does not meet a stage's need for vetted members.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    open_sizes: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,13 +96,32 @@ impl Ledger {
 
     /// While a run forms, an absent member keeps its slot until every slot has been assigned once. Otherwise its
     /// return would leave one stage too large and another waiting for a volunteer that was never invited.
-    fn get_draw_sizes(&self) -> Vec<usize> {
-        let mut assigned_sizes = vec![0; self.get_stage_count()];
-        self.members.values().for_each(|member| assigned_sizes[member.stage_index] += 1);
+    fn get_vetted_draw_sizes(&self) -> Vec<usize> {
+        let assigned_sizes = self.count_stage_members(|member_id| self.fills_vetted_slot(member_id));
         let placement = &self.get_config().placement;
         let has_free_slot =
             assigned_sizes.iter().enumerate().any(|(index, size)| *size < placement.get_formation_size(index));
-        if self.saved.is_none() && has_free_slot { assigned_sizes } else { self.get_stage_sizes() }
+        if self.saved.is_none() && has_free_slot {
+            return assigned_sizes;
+        }
+        // After a restart most replicas are briefly unavailable. A stage that cannot save even with them goes first.
+        let present_sizes = self.count_stage_members(|id| self.is_present(id) && self.fills_vetted_slot(id));
+        let lacks_holders = |stage_index: usize| {
+            present_sizes[stage_index] < 2 && self.get_quorum_replicas(stage_index).all(|id| self.fills_vetted_slot(id))
+        };
+        if self.restricts_open_members() && (0..present_sizes.len()).any(lacks_holders) {
+            present_sizes
+        } else {
+            self.get_vetted_sizes()
+        }
+    }
+
+    fn get_draw_inputs(&self) -> DrawInputs {
+        let open_sizes = if self.restricts_open_members() { self.get_open_sizes() } else { Vec::new() };
+        let mut stage_sizes = self.get_vetted_draw_sizes();
+        stage_sizes.iter_mut().zip(&open_sizes).for_each(|(size, open_size)| *size += open_size);
+        let candidate_count = self.admission.candidates.len();
+        DrawInputs { candidate_count, stage_sizes, is_forming: self.saved.is_none(), open_sizes }
     }
 
     fn check_draw(&self, round: u64, is_expected: bool) -> Result<(), AdmissionRefusal> {
@@ -121,9 +143,7 @@ impl Ledger {
         self.check_draw(round, !draw.is_sealed() && !draw.excluded.contains(&voter) && candidate_count > 0)?;
         self.admission.draw.contributions.entry(voter).or_insert(contribution);
         if self.admission.draw.contributions.len() >= get_majority_size(self.admission.get_voters().len()) {
-            let inputs =
-                DrawInputs { candidate_count, stage_sizes: self.get_draw_sizes(), is_forming: self.saved.is_none() };
-            self.admission.draw.inputs = Some(inputs);
+            self.admission.draw.inputs = Some(self.get_draw_inputs());
         }
         Ok(())
     }
@@ -168,7 +188,9 @@ impl Ledger {
     }
 
     fn assign_candidates(&mut self, draw: Draw) {
-        let Some(DrawInputs { candidate_count, mut stage_sizes, is_forming }) = draw.inputs else { return };
+        let Some(DrawInputs { candidate_count, mut stage_sizes, is_forming, mut open_sizes }) = draw.inputs else {
+            return;
+        };
         let secrets: Vec<_> = draw.contributions.values().map(|contribution| contribution.secret).collect();
         let randomness = compute_digest("shapeshift draw v1", &secrets);
         // One voter's clock cannot lower the upper median below every other voter's.
@@ -176,6 +198,8 @@ impl Ledger {
         unix_times.sort_unstable();
         let unix_time = unix_times.get(unix_times.len() / 2).copied().unwrap_or(0);
         stage_sizes.resize(self.get_stage_count(), 0);
+        open_sizes.resize(self.get_stage_count(), 0);
+        let is_restricted = self.restricts_open_members();
 
         let candidate_count = candidate_count.min(self.admission.candidates.len());
         for Candidate { contact, terms } in self.admission.candidates.drain(..candidate_count).collect::<Vec<_>>() {
@@ -195,11 +219,19 @@ impl Ledger {
             let random_bytes = compute_digest("shapeshift stage v1", &(randomness, contact.public_key));
             let random_value = u64::from_le_bytes(std::array::from_fn(|index| random_bytes[index]));
             let placement = &self.get_config().placement;
-            let Some(stage_index) = draw_stage(placement, &stage_sizes, is_forming, terms.is_vetted, random_value)
-            else {
-                continue;
+            let stage_index = if terms.is_vetted {
+                let sizes: Vec<_> =
+                    stage_sizes.iter().zip(&open_sizes).map(|(size, open)| size.saturating_sub(*open)).collect();
+                let eligibility =
+                    if is_restricted && !is_forming { Eligibility::AllStages } else { Eligibility::GuardedStagesFirst };
+                draw_stage(placement, &sizes, is_forming, eligibility, |_| true, random_value)
+            } else {
+                let has_vacancy = |index: usize| open_sizes[index] < placement.max_open_members_per_stage;
+                draw_stage(placement, &stage_sizes, is_forming, Eligibility::UnguardedStages, has_vacancy, random_value)
             };
+            let Some(stage_index) = stage_index else { continue };
             stage_sizes[stage_index] += 1;
+            open_sizes[stage_index] += usize::from(is_restricted && !terms.is_vetted);
             let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
             let record = MemberRecord { invitation: Some(terms), standing: Standing::Inactive, exposure: Vec::new() };
             self.admission.records.insert(member_id, record);

@@ -79,6 +79,10 @@ impl Intake {
         if !terms.is_vetted && (is_fully_guarded || recorded_terms.is_some_and(|recorded| recorded.is_vetted)) {
             return Err(InvitationError::VettingRequired);
         }
+        if !terms.is_vetted && member_id.is_none() && !ledger.has_open_vacancy() {
+            let open_limit = ledger.get_config().placement.max_open_members_per_stage;
+            return Ok(AdmissionMessage::NoVacancy { open_limit });
+        }
         let is_proposed = self.proposal_times.contains_key(&identity);
         if !is_proposed && self.candidates.len() < MAX_CANDIDATE_COUNT && contact.has_bounded_addresses() {
             self.candidates.insert(identity, Candidate { contact, terms });

@@ -56,6 +56,12 @@ pub enum AdmissionMessage {
     Voter(VoterMessage),
     /// The coordinator's answer to an expired proposal.
     ProposalExpired(ExpiryNotice),
+    /// Every unguarded stage has `open_limit` open members. The applicant's invitation stays unspent.
+    NoVacancy {
+        open_limit: usize,
+    },
+    /// The answer to a voter's `CertificateRequest` from a vetted replica that has lost its certificate.
+    Vetting(Box<Redemption>),
 }
 
 /// A message between voters. Pledges also go to witnesses.

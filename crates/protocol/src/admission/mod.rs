@@ -29,6 +29,7 @@ mod recovery;
 mod role;
 mod signatures;
 mod signer;
+mod stage_sizes;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -8,17 +8,28 @@ const BASE_WEIGHT: usize = 100;
 /// by timing its request to a vacancy.
 const MAXIMUM_WEIGHT_RATIO: usize = 3;
 
+/// The stages that an identity can draw.
+#[derive(Clone, Copy, Debug)]
+pub enum Eligibility {
+    UnguardedStages,
+    AllStages,
+    /// The rule for a vetted identity while the run forms, or while open members count toward quorums.
+    GuardedStagesFirst,
+}
+
 /// Draws the stage of one identity. Returns `None` if the identity is not eligible for any stage.
 ///
-/// `stage_sizes` counts each stage's replicas, learners and assigned identities that wait for pacing.
+/// `stage_sizes` counts each stage's replicas, learners and assigned identities that wait for pacing. A stage for which
+/// `has_vacancy` is false is never drawn.
 pub fn draw_stage(
     config: &PlacementConfig,
     stage_sizes: &[usize],
     is_forming: bool,
-    is_vetted: bool,
+    eligibility: Eligibility,
+    has_vacancy: impl Fn(usize) -> bool,
     random_value: u64,
 ) -> Option<usize> {
-    let weights = compute_weights(config, stage_sizes, is_forming, is_vetted);
+    let weights = compute_weights(config, stage_sizes, is_forming, eligibility, has_vacancy);
     let total_weight: usize = weights.iter().map(|(_, weight)| weight).sum();
     let random_value = if config.disable_defenses { 0 } else { random_value };
     let mut remainder = random_value.checked_rem(total_weight as u64)? as usize;
@@ -36,26 +47,33 @@ fn compute_weights(
     config: &PlacementConfig,
     sizes: &[usize],
     is_forming: bool,
-    is_vetted: bool,
+    eligibility: Eligibility,
+    has_vacancy: impl Fn(usize) -> bool,
 ) -> Vec<(usize, usize)> {
     let is_guarded = |stage_index: &usize| config.is_guarded(*stage_index, sizes.len());
-    let (guarded, unguarded): (Vec<usize>, Vec<usize>) = (0..sizes.len()).partition(is_guarded);
-    let guarded = if is_vetted { guarded } else { Vec::new() };
+    let stages = (0..sizes.len()).filter(|stage_index| has_vacancy(*stage_index));
+    let (preferred, others): (Vec<usize>, Vec<usize>) = match eligibility {
+        Eligibility::UnguardedStages => (Vec::new(), stages.filter(|stage_index| !is_guarded(stage_index)).collect()),
+        Eligibility::AllStages => (Vec::new(), stages.collect()),
+        Eligibility::GuardedStagesFirst => stages.partition(is_guarded),
+    };
 
-    // Only vetted identities can fill a guarded stage, so they fill those first.
     let get_required_size =
         |index| if is_forming { config.get_formation_size(index) } else { config.get_minimum_size(index) };
-    for group in [&guarded, &unguarded] {
+    for group in [&preferred, &others] {
         let depleted: Vec<usize> =
             group.iter().copied().filter(|&index| sizes[index] < get_required_size(index)).collect();
         if !depleted.is_empty() {
-            return select_smallest(&depleted, sizes);
+            // Open members add copies to an unguarded stage, so an equally small guarded one is at greater risk.
+            let (guarded, unguarded): (Vec<_>, _) =
+                select_smallest(&depleted, sizes).into_iter().partition(|(stage_index, _)| is_guarded(stage_index));
+            return if guarded.is_empty() { unguarded } else { guarded };
         }
     }
 
-    let guarded_size: usize = guarded.iter().map(|&index| sizes[index]).sum();
-    let guarded_target: usize = guarded.iter().map(|&index| config.get_target_size(index)).sum();
-    let eligible = if guarded_size < guarded_target { guarded } else { [guarded, unguarded].concat() };
+    let preferred_size: usize = preferred.iter().map(|&index| sizes[index]).sum();
+    let preferred_target: usize = preferred.iter().map(|&index| config.get_target_size(index)).sum();
+    let eligible = if preferred_size < preferred_target { preferred } else { [preferred, others].concat() };
     if is_forming || config.disable_defenses {
         return select_smallest(&eligible, sizes);
     }
@@ -87,7 +105,7 @@ mod tests {
             sizes in prop::collection::vec(0_usize..6, 1..40), is_forming: bool, random_value: u64,
         ) {
             let config = PlacementConfig::default();
-            let stage_index = draw_stage(&config, &sizes, is_forming, false, random_value);
+            let stage_index = draw_stage(&config, &sizes, is_forming, Eligibility::UnguardedStages, |_| true, random_value);
             prop_assert_eq!(stage_index.is_some(), sizes.len() > 2);
             prop_assert!(stage_index.is_none_or(|index| !config.is_guarded(index, sizes.len())));
         }
@@ -96,7 +114,7 @@ mod tests {
         fn depleted_stages_are_favored_at_most_three_to_one(sizes in prop::collection::vec(3_usize..40, 32)) {
             let unguarded_stages = Some((8..31).collect());
             let config = PlacementConfig { formation_size: 20, unguarded_stages, ..PlacementConfig::default() };
-            let weights = compute_weights(&config, &sizes, false, false);
+            let weights = compute_weights(&config, &sizes, false, Eligibility::UnguardedStages, |_| true);
             prop_assert_eq!(weights.len(), 23);
             for (index, weight) in &weights {
                 for (other_index, other_weight) in &weights {
@@ -107,17 +125,14 @@ mod tests {
         }
 
         #[test]
-        fn formation_reaches_the_configured_sizes_in_any_arrival_order(
+        fn formation_reaches_the_configured_sizes_with_any_random_values(
             formation_sizes in prop::collection::vec(3_usize..7, 8),
             random_values in prop::collection::vec(any::<u64>(), 48),
         ) {
             let config = PlacementConfig { formation_sizes: formation_sizes.clone(), ..PlacementConfig::default() };
-            let vetted_flags = (0..8).flat_map(|index| vec![config.is_guarded(index, 8); formation_sizes[index]]);
-            let mut arrivals: Vec<(u64, bool)> = random_values.into_iter().zip(vetted_flags).collect();
-            arrivals.sort_unstable();
             let mut sizes = vec![0; 8];
-            for (random_value, is_vetted) in arrivals {
-                let stage_index = draw_stage(&config, &sizes, true, is_vetted, random_value).unwrap();
+            for random_value in random_values.into_iter().take(formation_sizes.iter().sum()) {
+                let stage_index = draw_stage(&config, &sizes, true, Eligibility::AllStages, |_| true, random_value).unwrap();
                 sizes[stage_index] += 1;
             }
             prop_assert_eq!(sizes, formation_sizes);
@@ -130,7 +145,10 @@ mod tests {
         sizes[17] = 2;
         for random_value in 0..100 {
             let config = PlacementConfig { unguarded_stages: Some((8..31).collect()), ..PlacementConfig::default() };
-            assert_eq!(draw_stage(&config, &sizes, false, false, random_value), Some(17));
+            assert_eq!(
+                draw_stage(&config, &sizes, false, Eligibility::UnguardedStages, |_| true, random_value),
+                Some(17)
+            );
         }
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! A *strict quorum* of voters shares two voters with every majority. A bare majority of an odd number of voters may
 //! share only the lying one with another, so it also needs a majority of the other stages' replicas as witnesses.
-//! A majority of every stage always suffices.
+//! So does a majority of a set that has recently shrunk. A majority of every stage always suffices.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use super::invitation::Redemption;
 use super::signatures::get_majority_size;
 use crate::context::Context;
 use crate::identity::PublicKey;
@@ -34,8 +36,12 @@ pub(super) struct PledgeQuorum {
     newest_set: (Option<u64>, usize),
     voter_count: PeakSize,
     witness_count: PeakSize,
+    /// A majority of the newest verified voter set.
+    majority_size: usize,
     /// A ledger index, with its number of available witnesses.
     available_witness_count: Option<(u64, usize)>,
+    /// Members without a certificate that have shown their vetted invitation.
+    vetted_identities: BTreeSet<PublicKey>,
 }
 
 /// Returns the size of the smallest set of voters that shares two voters with every majority, or all if there are two.
@@ -43,15 +49,23 @@ fn get_strict_quorum_size(voter_count: usize) -> usize {
     (voter_count.div_ceil(2) + 1).min(voter_count)
 }
 
-/// Returns the replicas of all stages but the first.
+/// Returns the quorum replicas of all stages but the first.
 pub(super) fn list_witnesses(ledger: &Ledger) -> impl Iterator<Item = MemberId> + '_ {
-    ledger.replicas.iter().skip(1).flatten().copied()
+    (1..ledger.get_stage_count()).flat_map(|stage_index| ledger.get_quorum_replicas(stage_index))
 }
 
 impl PledgeQuorum {
     pub fn new(now: Instant) -> Self {
         let [voter_count, witness_count] = [(); 2].map(|()| PeakSize { size: 0, observation_time: now });
-        Self { start_time: now, newest_set: (None, 0), voter_count, witness_count, available_witness_count: None }
+        Self {
+            start_time: now,
+            newest_set: (None, 0),
+            voter_count,
+            witness_count,
+            majority_size: usize::MAX,
+            available_witness_count: None,
+            vetted_identities: BTreeSet::new(),
+        }
     }
 
     /// Returns whether the ledger's voter set is the end of a valid chain, and no older than one that this process has
@@ -65,12 +79,13 @@ impl PledgeQuorum {
             return false;
         }
         if std::mem::replace(&mut self.newest_set, position).0 != position.0 {
-            // The founders have named these voters.
-            self.voter_count.size = 0;
+            // The founders have named these voters, and declared the absent members lost.
+            (self.voter_count.size, self.witness_count.size) = (0, 0);
         }
         let cached = self.available_witness_count.filter(|(index, _)| *index == ledger.index);
         let count_available = || (ledger.index, list_witnesses(ledger).filter(|id| ledger.is_available(*id)).count());
         let (_, witness_count) = *self.available_witness_count.insert(cached.unwrap_or_else(count_available));
+        self.majority_size = get_majority_size(voter_set.voters.len());
         self.voter_count.observe_size(now, voter_set.voters.len());
         self.witness_count.observe_size(now, witness_count);
         true
@@ -78,10 +93,10 @@ impl PledgeQuorum {
 
     /// Whether `reply_count` voters are a majority, but not a strict quorum.
     pub fn requires_witnesses(&self, reply_count: usize) -> bool {
-        (get_majority_size(self.voter_count.size)..get_strict_quorum_size(self.voter_count.size)).contains(&reply_count)
+        (self.majority_size..get_strict_quorum_size(self.voter_count.size)).contains(&reply_count)
     }
 
-    /// Whether `reply_count` voters and `witnesses` are a quorum. A witness counts once its certificate is verified.
+    /// Whether `reply_count` voters and `witnesses` are a quorum.
     pub fn is_reached<'a>(
         &self,
         context: &Context,
@@ -94,14 +109,46 @@ impl PledgeQuorum {
         if self.witness_count.size == 0 {
             return context.now - self.start_time > SHRINK_DELAY;
         }
-        let is_certified = |witness: &&PublicKey| {
-            context
-                .environment
-                .gate
-                .get_certified_stage(context.ledger, witness)
-                .is_some_and(|stage_index| stage_index > 0)
+        self.count_witnesses(context, witnesses) >= get_majority_size(self.witness_count.size)
+    }
+
+    /// Says what `reply_count` voters and `witnesses`, which are no quorum, lack.
+    pub fn describe_shortfall<'a>(
+        &self,
+        context: &Context,
+        reply_count: usize,
+        witnesses: impl Iterator<Item = &'a PublicKey>,
+    ) -> String {
+        if !self.requires_witnesses(reply_count) {
+            return format!("{reply_count} of the {} required voters have answered", self.majority_size);
+        }
+        format!(
+            "with {reply_count} of {} voters it needs {} vetted replicas of other stages as witnesses, and {} have \
+             answered; departed members stop counting after {} s",
+            self.voter_count.size,
+            get_majority_size(self.witness_count.size),
+            self.count_witnesses(context, witnesses),
+            SHRINK_DELAY.as_secs()
+        )
+    }
+
+    pub fn accept_vetting(&mut self, ledger: &Ledger, identity: PublicKey, redemption: &Redemption) {
+        if redemption.terms.is_vetted
+            && redemption.verify(&ledger.genesis.founders, ledger.get_run_id(), identity).is_ok()
+        {
+            self.vetted_identities.insert(identity);
+        }
+    }
+
+    /// A forged ledger can invent members, so a witness counts only with a verified certificate or vetted invitation.
+    fn count_witnesses<'a>(&self, context: &Context, witnesses: impl Iterator<Item = &'a PublicKey>) -> usize {
+        let (ledger, gate) = (context.ledger, &context.environment.gate);
+        let is_counted = |witness: &&PublicKey| {
+            let certified_stage = gate.get_certified_stage(ledger, witness);
+            certified_stage.map_or_else(|| self.vetted_identities.contains(witness), |stage_index| stage_index > 0)
+                && ledger.find_member_id(witness).is_some_and(|member_id| ledger.is_quorum_member(member_id))
         };
-        witnesses.filter(is_certified).count() >= get_majority_size(self.witness_count.size)
+        witnesses.filter(is_counted).count()
     }
 }
 

@@ -1,4 +1,4 @@
-//! The founders' recovery after stage 0 has lost its majority for good.
+//! The founders' recovery after stage 0, and possibly other stages, have lost their majorities for good.
 //!
 //! The first voter that the proposal names surveys the members, which are the witnesses of every commit record, and
 //! adopts the newest ledger. It then starts a new generation from that ledger. The new generation's index exceeds all
@@ -27,6 +27,8 @@ const GENERATION_SPAN: u64 = 1 << 40;
 const SKIPPED_NUMBER_COUNT: u64 = 100;
 /// With answers from only a majority of some stage, the survey waits this long for the rest.
 const SURVEY_DURATION: Duration = Duration::from_secs(5);
+/// With answers from only a minority of some stage, it waits this long, which covers a redial of every connection.
+const MINORITY_SURVEY_DURATION: Duration = Duration::from_secs(12);
 /// A survey that cannot finish is dropped. `submit` starts it again.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A witness that does not supply the ledger that it claims within this time counts as not having answered.
@@ -147,6 +149,17 @@ impl Survey {
         })
     }
 
+    /// Continues with `proposal` if it corrects the present one, which may name a voter that never answers.
+    pub fn replace_proposal(&mut self, context: &Context, proposal: Proposal) {
+        let (terms, present_terms) = (&proposal.terms, &self.proposal.terms);
+        if terms.id != present_terms.id
+            && terms.expires_at >= present_terms.expires_at
+            && let Some(survey) = Self::start(context, proposal)
+        {
+            self.proposal = survey.proposal;
+        }
+    }
+
     pub fn is_expired(&self, now: Instant) -> bool {
         now - self.start_time > SURVEY_TIMEOUT
     }
@@ -169,9 +182,10 @@ impl Survey {
         self.ledger_indices.retain(|member_id, index| *index <= ledger.index || !is_overdue(member_id));
         let mut newer_witnesses: Vec<_> =
             self.ledger_indices.keys().copied().filter(|member_id| self.is_newer_witness(ledger, *member_id)).collect();
-        let replicas = ledger.replicas.iter().flatten().copied();
+        let members =
+            ledger.members.keys().copied().filter(|id| ledger.is_replica(*id) || ledger.admission.is_active(*id));
         if take_timeout(&mut self.request_time, now, REQUEST_INTERVAL) {
-            for member_id in replicas.filter(|member_id| !self.ledger_indices.contains_key(member_id)) {
+            for member_id in members.filter(|member_id| !self.ledger_indices.contains_key(member_id)) {
                 context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
             }
             newer_witnesses
@@ -188,7 +202,28 @@ impl Survey {
         }
         let mut recovered = ledger.clone();
         recovered.execute_proposal(&self.proposal, context.environment.get_unix_time().as_secs()).ok()?;
+        self.deactivate_lost_replicas(&mut recovered);
         Some(recovered)
+    }
+
+    /// Counts the quorum replicas that have answered, or the vetted learners if `ledger` names no replica yet.
+    fn count_answers(&self, ledger: &Ledger, stage_index: usize) -> usize {
+        let replicas = &ledger.replicas[stage_index];
+        let members = self.ledger_indices.keys().filter(|id| ledger.get_member_stage(**id) == Some(stage_index));
+        ledger.count_quorum_members(members.filter(|member_id| replicas.is_empty() || replicas.contains(member_id)))
+    }
+
+    /// Spares each stage without a quorum the eviction timeout. Its silent replicas stay in the replica set until the
+    /// coordinator sees that the others hold the saved version, and they can return.
+    fn deactivate_lost_replicas(&self, ledger: &mut Ledger) {
+        let stages = (1..ledger.get_stage_count())
+            .filter(|stage_index| self.count_answers(ledger, *stage_index) < ledger.get_quorum_size(*stage_index));
+        let replicas = stages.flat_map(|stage_index| ledger.get_quorum_replicas(stage_index));
+        let lost: Vec<_> = replicas.filter(|member_id| !self.ledger_indices.contains_key(member_id)).collect();
+        for member_id in lost {
+            ledger.set_availability(member_id, false);
+            ledger.deactivate_member(member_id, Standing::Inactive);
+        }
     }
 
     /// Says whose answers the survey still needs.
@@ -198,10 +233,15 @@ impl Survey {
         if let Some(voter) = voters.find(|voter| !ledger.find_member_id(voter).is_some_and(|id| has_answered(&id))) {
             return Some(format!("the recovery waits for its voter {voter}"));
         }
-        ledger.replicas.iter().enumerate().skip(1).find_map(|(stage_index, replicas)| {
-            let majority_size = get_majority_size(replicas.len()).min(replicas.len());
-            let required_count = if now - self.start_time < SURVEY_DURATION { replicas.len() } else { majority_size };
-            let answer_count = replicas.iter().filter(|member_id| has_answered(member_id)).count();
+        (1..ledger.get_stage_count()).find_map(|stage_index| {
+            let replica_count = ledger.get_quorum_replicas(stage_index).count();
+            // Without any answer the stage could not continue, and this node's ledger may be arbitrarily old.
+            let required_count = match now - self.start_time {
+                elapsed if elapsed < SURVEY_DURATION => replica_count.max(1),
+                elapsed if elapsed < MINORITY_SURVEY_DURATION => get_majority_size(replica_count),
+                _ => 1,
+            };
+            let answer_count = self.count_answers(ledger, stage_index);
             (answer_count < required_count).then(|| {
                 format!(
                     "the recovery has {answer_count} of the {required_count} witnesses it needs in stage {stage_index}"

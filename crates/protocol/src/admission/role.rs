@@ -20,6 +20,7 @@ use super::pledge_records::PledgeRecords;
 use super::proposal::Proposal;
 use super::recovery::Survey;
 use super::signer::Signer;
+use super::stage_sizes::describe_vacancy_wait;
 use super::state::Standing;
 use super::voter_chain::VOTER_SET_DOMAIN;
 use crate::context::Context;
@@ -175,6 +176,12 @@ impl AdmissionRole {
             (AdmissionMessage::CertificateRequest, Some(sender)) => {
                 self.certificate_requesters.insert(sender);
                 self.send_certificates(context);
+                self.send_vetting(context, sender);
+            }
+            (AdmissionMessage::Vetting(redemption), Some(_)) => {
+                self.voter
+                    .iter_mut()
+                    .for_each(|voter| voter.signer.quorum.accept_vetting(context.ledger, peer, &redemption));
             }
             (AdmissionMessage::Certificate(certificate), Some(sender)) => {
                 let result = context.accept_certificate(sender, &certificate);
@@ -191,9 +198,10 @@ impl AdmissionRole {
                     _ => {}
                 }
             }
-            (AdmissionMessage::Recover(proposal), Some(_)) if self.survey.is_none() => {
-                self.survey = Survey::start(context, *proposal)
-            }
+            (AdmissionMessage::Recover(proposal), Some(_)) => match &mut self.survey {
+                Some(survey) => survey.replace_proposal(context, *proposal),
+                None => self.survey = Survey::start(context, *proposal),
+            },
             (AdmissionMessage::LedgerIndexRequest, Some(sender)) => {
                 context.send(sender, AdmissionMessage::LedgerIndex(context.ledger.index).into());
             }
@@ -255,6 +263,15 @@ impl AdmissionRole {
         }
     }
 
+    /// The voters may need this replica as a witness before they can replace its own lost certificate.
+    fn send_vetting(&self, context: &mut Context, requester: MemberId) {
+        let is_needed = self.certificate.is_none() && context.ledger.is_voter(requester);
+        if let Some(redemption) = self.redemption.as_ref().filter(|redemption| is_needed && redemption.terms.is_vetted)
+        {
+            context.send(requester, AdmissionMessage::Vetting(Box::new(redemption.clone())).into());
+        }
+    }
+
     /// Whether this node may receive its stage, and can prove that to its peers.
     pub fn has_access(&self, ledger: &Ledger, member_id: MemberId) -> bool {
         ledger.admission.is_active(member_id) && !self.lacks_certificate(ledger, member_id)
@@ -280,6 +297,7 @@ impl AdmissionRole {
             && !is_leaving
             && context.is_registered()
             && take_timeout(&mut self.access_request_time, now, RETRY_INTERVAL)
+            && !ledger.lacks_vacancy(context.member_id)
         {
             context.propose(AdmissionCommand::RequestAccess(context.member_id).into());
         }
@@ -329,6 +347,7 @@ impl AdmissionRole {
     /// Replaces the activity of a node that may not receive its stage yet.
     pub fn describe_activity(&self, ledger: &Ledger, member_id: MemberId, now: Instant, status: &mut Status) {
         status.wait_reasons.extend(self.survey.as_ref().and_then(|survey| survey.describe_wait(ledger, now)));
+        status.wait_reasons.extend(self.voter.as_ref().and_then(|voter| voter.signer.describe_wait(now)));
         let queue = &ledger.admission.queue;
         status.queue_position = queue.iter().position(|queued| *queued == member_id).map(|index| index + 1);
         status.expiry_notice = self.expiry_notices.get_notice(now);
@@ -342,6 +361,8 @@ impl AdmissionRole {
             )
         } else if let Some(epoch) = ledger.get_suspension_end(member_id) {
             format!("suspended until epoch {epoch}: peers repeatedly refused this node's tensors; check its hardware")
+        } else if !ledger.admission.is_active(member_id) && ledger.lacks_vacancy(member_id) {
+            describe_vacancy_wait(ledger.get_config().placement.max_open_members_per_stage)
         } else if !ledger.admission.is_active(member_id) {
             "rejoining the same stage after an absence".to_owned()
         } else if !self.lacks_certificate(ledger, member_id) {

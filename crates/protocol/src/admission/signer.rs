@@ -23,6 +23,8 @@ pub(super) const MAX_BATCH_SIZE: usize = 2048;
 /// After this long, a pledge no longer waits for every voter.
 const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(1);
 const PLEDGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long `status` reports a failed pledge. A member without a certificate causes the next one sooner.
+const FAILURE_RETENTION: Duration = Duration::from_secs(20);
 /// Voters that pass their records to a new voter. With two, one of them is honest if a single voter lies.
 const HANDOVER_SENDER_COUNT: usize = 2;
 
@@ -66,6 +68,10 @@ pub(super) struct Signer {
     /// Identities whose assignment another voter contradicts.
     disputed_identities: BTreeSet<PublicKey>,
     known_voters: Vec<PublicKey>,
+    /// For each voter, the assignments that were confirmed without its reply since the voter set last changed.
+    missed_assignments: BTreeMap<PublicKey, Vec<Assignment>>,
+    /// When and why the last pledge failed.
+    pledge_failure: Option<(Instant, String)>,
 }
 
 impl Signer {
@@ -78,7 +84,15 @@ impl Signer {
             confirmed_assignments: BTreeMap::new(),
             disputed_identities: BTreeSet::new(),
             known_voters: context.ledger.admission.get_voters().to_vec(),
+            missed_assignments: BTreeMap::new(),
+            pledge_failure: None,
         }
+    }
+
+    /// Says why this voter cannot sign the certificates that members have asked for.
+    pub fn describe_wait(&self, now: Instant) -> Option<String> {
+        let (_, reason) = self.pledge_failure.as_ref().filter(|(time, _)| now - *time < FAILURE_RETENTION)?;
+        Some(format!("a joiner's certificate is delayed: {reason}"))
     }
 
     /// Whether this voter has evidence against `assignment`.
@@ -199,8 +213,16 @@ impl Signer {
         {
             let assignments = pledge.assignments.iter();
             self.confirmed_assignments.extend(assignments.map(|assignment| (assignment.terms.key, *assignment)));
-            self.pledge = None;
+            for voter in voters.iter().filter(|voter| !pledge.repliers.contains(voter)) {
+                self.missed_assignments.entry(*voter).or_default().extend(&pledge.assignments);
+            }
+            (self.pledge, self.pledge_failure) = (None, None);
         } else if elapsed >= PLEDGE_TIMEOUT {
+            let reason = match pledge.storage_request_id {
+                Some(_) => "this voter has not written the assignment to its disk".to_owned(),
+                None => self.quorum.describe_shortfall(context, reply_count, pledge.witnesses.iter().flatten()),
+            };
+            self.pledge_failure = Some((context.now, reason));
             // Requesters repeat their requests.
             (self.pledge, self.requests) = (None, BTreeMap::new());
         }
@@ -213,17 +235,24 @@ impl Signer {
             return;
         }
         let previous_voters = std::mem::replace(&mut self.known_voters, voter_set.voters.clone());
+        // A majority of the new set may lack every voter that recorded an earlier pledge.
+        let missed_assignments = std::mem::take(&mut self.missed_assignments);
+        for (voter, assignments) in missed_assignments.iter().filter(|(voter, _)| voter_set.contains(voter)) {
+            send_records(context, *voter, assignments);
+        }
         let mut senders = previous_voters.iter().filter(|voter| voter_set.contains(voter)).take(HANDOVER_SENDER_COUNT);
         if !senders.any(|sender| *sender == context.environment.public_key) {
             return;
         }
         let assignments = self.records.get_assignments();
         for voter in voter_set.voters.iter().filter(|voter| !previous_voters.contains(voter)) {
-            for chunk in assignments.chunks(MAX_BATCH_SIZE) {
-                context
-                    .environment
-                    .send_to_peer(*voter, VoterMessage::Pledge { round: 0, assignments: chunk.to_vec() }.into());
-            }
+            send_records(context, *voter, &assignments);
         }
+    }
+}
+
+fn send_records(context: &mut Context, voter: PublicKey, assignments: &[Assignment]) {
+    for chunk in assignments.chunks(MAX_BATCH_SIZE) {
+        context.environment.send_to_peer(voter, VoterMessage::Pledge { round: 0, assignments: chunk.to_vec() }.into());
     }
 }

@@ -89,6 +89,9 @@ pub struct AdmissionState {
     pub(super) proposed_voters: Option<(BTreeSet<MemberId>, BTreeSet<MemberId>)>,
     /// The identities that the next change toggles, and the signatures collected for it.
     pub(super) pending_change: (Vec<PublicKey>, SignatureSet),
+    /// Open members of an upgraded run that count toward quorums until their stage has enough vetted replicas.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(crate) provisional_members: BTreeSet<MemberId>,
 }
 
 impl AdmissionState {
@@ -115,6 +118,7 @@ impl AdmissionState {
             voter_set_changes: Vec::new(),
             proposed_voters: None,
             pending_change: Default::default(),
+            provisional_members: BTreeSet::new(),
         }
     }
 
@@ -126,6 +130,11 @@ impl AdmissionState {
     /// Whether `member_id` may receive its stage and become a replica.
     pub fn is_active(&self, member_id: MemberId) -> bool {
         self.get_standing(member_id) == Some(Standing::Active)
+    }
+
+    /// Whether `member_id` is a genesis voter or has a vetted invitation.
+    pub fn is_vetted(&self, member_id: MemberId) -> bool {
+        self.get_invitation(member_id).is_none_or(|terms| terms.is_vetted)
     }
 
     /// Whether the founders have removed `member_id`.
@@ -174,7 +183,7 @@ impl Ledger {
             Some(Exposure {
                 identity: member.public_key,
                 stage_index: member.stage_index,
-                is_vetted: record.invitation.is_none_or(|terms| terms.is_vetted),
+                is_vetted: self.admission.is_vetted(*member_id),
                 standing: record.standing,
                 intervals: record.exposure.clone(),
             })
@@ -207,21 +216,9 @@ impl Ledger {
         Some(Assignment { identity: member.public_key, stage_index: member.stage_index, terms })
     }
 
-    /// Counts each stage's waiting and active members. Once the run has formed, unavailable replicas do not count.
-    pub(super) fn get_stage_sizes(&self) -> Vec<usize> {
-        let mut sizes = vec![0; self.get_stage_count()];
-        for (member_id, member) in &self.members {
-            let is_absent = self.saved.is_some() && !member.is_available && self.is_replica(*member_id);
-            let is_present =
-                matches!(self.admission.get_standing(*member_id), Some(Standing::Waiting | Standing::Active));
-            sizes[member.stage_index] += usize::from(is_present && !is_absent);
-        }
-        sizes
-    }
-
-    /// Queues an inactive member unless it is suspended.
+    /// Queues an inactive member unless it is suspended or its stage has no vacancy for it.
     pub(super) fn enqueue_member(&mut self, member_id: MemberId) {
-        if self.get_suspension_end(member_id).is_some() {
+        if self.get_suspension_end(member_id).is_some() || self.lacks_vacancy(member_id) {
             return;
         }
         let record = self.admission.records.get_mut(&member_id);
@@ -270,22 +267,7 @@ impl Ledger {
     fn is_exempt_from_pacing(&self, stage_index: usize) -> bool {
         let minimum_size = self.get_config().placement.get_minimum_size(stage_index);
         self.saved.is_none()
-            || self.get_available_replicas(stage_index).count() < minimum_size.max(self.get_quorum_size(stage_index))
-    }
-
-    /// Returns a warning for each guarded stage that only vetted volunteers can bring back to its minimum size.
-    pub(crate) fn get_admission_warnings(&self) -> Vec<String> {
-        let placement = &self.get_config().placement;
-        let get_warning = |(stage_index, size): (usize, usize)| {
-            let required_size = match self.saved {
-                Some(_) => placement.get_minimum_size(stage_index).max(placement.get_target_size(stage_index) / 2),
-                None => placement.get_formation_size(stage_index),
-            };
-            (placement.is_guarded(stage_index, self.get_stage_count()) && size < required_size).then(|| {
-                format!("guarded stage {stage_index} needs vetted volunteers: it has {size} of {required_size} members")
-            })
-        };
-        self.get_stage_sizes().into_iter().enumerate().filter_map(get_warning).collect()
+            || self.count_available_quorum_replicas(stage_index) < minimum_size.max(self.get_quorum_size(stage_index))
     }
 }
 

@@ -62,7 +62,7 @@ impl CertificatePool {
             });
             let (record, holders) = candidates.find_map(|votes| {
                 let signers = votes.signers.iter().filter(|(member_id, incarnation)| {
-                    ledger.is_replica(**member_id) && ledger.members[member_id].incarnation == **incarnation
+                    ledger.is_quorum_replica(**member_id) && ledger.members[member_id].incarnation == **incarnation
                 });
                 let holders: BTreeSet<_> = signers.map(|(member_id, _)| *member_id).collect();
                 (holders.len() >= ledger.get_quorum_size(stage_index)).then_some((&votes.record, holders))

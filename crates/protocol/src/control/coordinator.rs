@@ -73,13 +73,17 @@ impl Coordinator {
     pub fn handle_report(&mut self, context: &Context, lead_id: MemberId, mut report: StageReport) {
         let (ledger, time) = (context.ledger, context.now);
         let stage_index = ledger.members[&lead_id].stage_index;
-        self.lead_report_times.insert(lead_id, time);
         for registration in std::mem::take(&mut report.registrations) {
             let is_queued = self.registrations.get(&registration.member_id).is_some_and(|next| next.is_next(ledger));
             if !is_queued && registration.verify(ledger) {
                 self.registrations.insert(registration.member_id, registration);
             }
         }
+        // Registrations are signed by their members. The rest of a report is trusted only from a member that may lead.
+        if !ledger.is_quorum_member(lead_id) {
+            return;
+        }
+        self.lead_report_times.insert(lead_id, time);
         for certificate in std::mem::take(&mut report.certificates) {
             self.certificates.add_certificate(ledger, stage_index, certificate);
         }

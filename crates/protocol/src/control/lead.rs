@@ -143,7 +143,7 @@ fn summarize_stage(context: &mut Context, view: &StageView) -> StageReport {
         let (health, performance) = (report.health, report.performance.clone());
         summary.members.push(MemberSummary { member_id, health, holds_saved_version, performance });
         summary.broken_links.extend(report.unreachable_members.iter().map(|peer| (member_id, *peer)));
-        if ledger.is_replica(member_id) {
+        if ledger.is_quorum_replica(member_id) {
             replica_reports.push((member_id, report));
         }
     }

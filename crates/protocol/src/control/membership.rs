@@ -174,7 +174,7 @@ impl Membership {
         let reported_holders = members.iter().filter(|member| is_same_position && member.holds_saved_version);
         let mut holders: BTreeSet<_> = reported_holders.map(|member| member.member_id).collect();
         holders.extend(ledger.saved.iter().flat_map(|saved| &saved.stages[stage_index].holders));
-        let has_majority = |replicas: &BTreeSet<_>| replicas.intersection(&holders).count() > replicas.len() / 2;
+        let has_majority = |replicas: &BTreeSet<_>| contains_majority(ledger, &holders, replicas);
 
         // A learner fetches each update after its save, so with short steps it is never reported as a holder in time.
         // It is promoted once it keeps up, as long as the holders remain a majority.
@@ -197,20 +197,33 @@ impl Membership {
         let stays = |id: &MemberId| {
             !is_leaving(id) && ledger.admission.is_active(*id) && (!can_expire || self.contact_times.contains_key(id))
         };
-        let reduced: BTreeSet<_> = extended.iter().copied().filter(stays).collect();
+        let retain_replicas = |is_retained: &dyn Fn(&MemberId) -> bool| {
+            add_trailing(extended.iter().copied().filter(is_retained).collect())
+        };
 
+        // The ledger's holders may have crashed, so only those that the lead hears can take over from a leaver.
+        let working = members.iter().filter(|member| !member.health.is_leaving && !member.health.has_storage_failed);
+        let successors: BTreeSet<_> =
+            working.map(|member| member.member_id).filter(|id| holders.contains(id)).collect();
         // A smaller set could not save either, and would only forget who holds the stage.
         let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
-        let candidates =
-            [Some(add_trailing(reduced)).filter(|reduced| reduced.len() >= min_size), Some(add_trailing(extended))];
+        let reduced = Some(retain_replicas(&stays)).filter(|reduced| {
+            ledger.count_quorum_members(reduced) >= min_size && contains_majority(ledger, &successors, reduced)
+        });
         let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(stage_index, replicas).is_ok();
-        let replicas = candidates
+        let replicas = reduced
             .into_iter()
-            .flatten()
+            .chain(std::iter::once_with(|| retain_replicas(&|id| stays(id) || ledger.is_quorum_member(*id))))
             .filter(is_admissible)
-            .find(has_majority)
-            .filter(|replicas| replicas != current)?;
-        Some((replicas, holders))
+            .find(has_majority)?;
+
+        // A leaver that must stay in the set exits once the ledger names a quorum of other holders.
+        let has_unrecorded_successor = ledger
+            .saved
+            .as_ref()
+            .is_some_and(|saved| !(&successors & current).is_subset(&saved.stages[stage_index].holders));
+        (replicas != *current || (has_unrecorded_successor && current.iter().any(is_leaving)))
+            .then_some((replicas, holders))
     }
 
     /// Returns the replicas that are a whole step behind on their jobs while their peers are not.
@@ -250,13 +263,20 @@ impl Membership {
             available.filter(is_working).count() > 1
         };
         let candidates = counts.into_iter().filter(|(member_id, _)| has_substitute(member_id));
-        let (member_id, (outgoing_count, incoming_count)) = candidates.max_by_key(|(_, counts)| counts.0 + counts.1)?;
+        // Open members go first, so that no number of them can take a vetted replica out of the plan.
+        let (member_id, (outgoing_count, incoming_count)) =
+            candidates.max_by_key(|(member_id, counts)| (!ledger.is_quorum_member(*member_id), counts.0 + counts.1))?;
         let is_reporter = outgoing_count > incoming_count;
         Some((
             member_id,
             if is_reporter { QuarantineCause::UnreachablePeers } else { QuarantineCause::UnreachableMember },
         ))
     }
+}
+
+/// Whether `member_ids` contains a majority of the quorum members in `replicas`.
+fn contains_majority(ledger: &Ledger, member_ids: &BTreeSet<MemberId>, replicas: &BTreeSet<MemberId>) -> bool {
+    ledger.count_quorum_members(replicas.intersection(member_ids)) > ledger.count_quorum_members(replicas) / 2
 }
 
 fn set_availability(ledger: &Ledger, member_id: MemberId, is_available: bool) -> Command {

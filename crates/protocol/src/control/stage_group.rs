@@ -2,7 +2,7 @@
 //!
 //! A member heartbeats its lead, and a lead heartbeats its stage. A replica that hears nobody of better rank acts as
 //! lead, so after a failure the first few replicas broadcast and all follow the best. Two leads at once are harmless: a
-//! lead only relays.
+//! lead only relays. An open member never leads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -43,6 +43,8 @@ pub(crate) struct StageGroup {
     peers: BTreeMap<MemberId, Peer>,
     lead_id: Option<MemberId>,
     lead: Option<Lead>,
+    /// An open member without a lead reports itself to the voters, because its ledger may name no present replica.
+    own_reporter: Option<Lead>,
     demotion_count: u32,
     lead_monitor: LeadMonitor,
     pub hints: HintTracker,
@@ -58,6 +60,7 @@ impl StageGroup {
             peers: BTreeMap::new(),
             lead_id: None,
             lead: None,
+            own_reporter: None,
             demotion_count: 0,
             lead_monitor: LeadMonitor::default(),
             hints: HintTracker::default(),
@@ -80,7 +83,9 @@ impl StageGroup {
     /// Whether this node's reports reach the coordinator, directly or through its lead.
     pub fn has_coordinator_contact(&self, now: Instant) -> bool {
         let lead = self.lead_id.and_then(|lead_id| self.peers.get(&lead_id));
-        self.is_established_lead(now) || lead.is_some_and(|peer| peer.heartbeat.is_established_lead)
+        self.is_established_lead(now)
+            || lead.is_some_and(|peer| peer.heartbeat.is_established_lead)
+            || self.own_reporter.as_ref().is_some_and(|reporter| reporter.has_coordinator_contact(now))
     }
 
     /// The members to which this node relays ledger entries.
@@ -122,7 +127,7 @@ impl StageGroup {
         is_accepted: bool,
     ) {
         self.hints.answer_version(context, sender, hint_version);
-        if let Some(lead) = self.lead.as_mut().filter(|_| is_accepted) {
+        if let Some(lead) = self.lead.as_mut().or(self.own_reporter.as_mut()).filter(|_| is_accepted) {
             lead.record_coordinator_contact(context.now);
         }
     }
@@ -168,6 +173,20 @@ impl StageGroup {
             lead.advance(context, &view, &self.hints);
             self.lead = Some(lead);
         }
+        self.report_without_lead(context);
+    }
+
+    fn report_without_lead(&mut self, context: &mut Context) {
+        if self.lead_id.is_some() {
+            self.own_reporter = None;
+            return;
+        }
+        let reporter = self.own_reporter.get_or_insert_with(|| Lead::new(context.now));
+        if reporter.get_age(context.now) > TAKEOVER_GRACE {
+            let view =
+                StageView { reports: [(context.member_id, &self.own_report)].into(), silent_members: Vec::new() };
+            reporter.advance(context, &view, &self.hints);
+        }
     }
 
     fn may_report(&self, context: &Context, lead: &Lead) -> bool {
@@ -181,6 +200,7 @@ impl StageGroup {
             member.stage_index == context.stage_index
                 && (member.is_available || (is_starting && ledger.admission.is_active(**member_id)))
                 && !self.peers.contains_key(member_id)
+                && ledger.is_quorum_member(**member_id)
         });
         age >= DELAY_PER_UNHEARD_MEMBER * unheard_members.skip(FIRST_LEAD_CANDIDATE_COUNT).count() as u32
     }
@@ -188,6 +208,7 @@ impl StageGroup {
     fn choose_lead(&mut self, context: &mut Context) {
         let ranks = self.get_live_peers(context).map(|(member_id, peer)| (peer.heartbeat.demotion_count, member_id));
         let ranks = ranks.chain([(self.demotion_count, context.member_id)]);
+        let ranks = ranks.filter(|(_, member_id)| context.ledger.is_quorum_member(*member_id));
         // Before a stage has replicas, its members lead, so that they can register.
         let lead_id = ranks
             .min_by_key(|rank| (self.lead_monitor.is_suspected(rank.1), !context.ledger.is_replica(rank.1), *rank))
@@ -217,10 +238,15 @@ impl StageGroup {
             Some(lead_id) if !self.is_lead() => [lead_id].into(),
             // A better replica broadcasts first, so this one need not connect to its whole stage.
             Some(_) if !may_report && context.ledger.is_replica(context.member_id) => {
-                let candidates = context.ledger.get_available_replicas(context.stage_index);
+                let candidates = context.ledger.get_quorum_replicas(context.stage_index);
+                let candidates = candidates.filter(|member_id| context.ledger.is_available(*member_id));
                 candidates.take(FIRST_LEAD_CANDIDATE_COUNT).chain(self.peers.keys().copied()).collect()
             }
-            _ => find_lead_candidates(context).into_iter().chain(self.get_followers(context)).collect(),
+            Some(_) => {
+                let replicas = context.ledger.replicas[context.stage_index].iter().copied();
+                replicas.chain(find_lead_candidates(context)).chain(self.get_followers(context)).collect()
+            }
+            None => find_lead_candidates(context),
         };
         // The other members may still follow a suspected lead, which then needs this node's acknowledgements.
         recipients.extend(self.lead_monitor.get_suspected_members());
@@ -250,14 +276,16 @@ impl StageGroup {
     }
 }
 
-/// The stage's replicas, or before it has any, its first members.
+/// The stage's quorum replicas, or before it has any, its first members that may lead.
 fn find_lead_candidates(context: &Context) -> BTreeSet<MemberId> {
-    let replicas = &context.ledger.replicas[context.stage_index];
+    let ledger = context.ledger;
+    let replicas: BTreeSet<_> = ledger.get_quorum_replicas(context.stage_index).collect();
     if !replicas.is_empty() {
-        return replicas.clone();
+        return replicas;
     }
-    let members = context.ledger.members.iter().filter(|(_, member)| member.stage_index == context.stage_index);
-    members.map(|(member_id, _)| *member_id).take(FIRST_LEAD_CANDIDATE_COUNT).collect()
+    let members = ledger.members.iter().filter(|(_, member)| member.stage_index == context.stage_index);
+    let member_ids = members.map(|(member_id, _)| *member_id).filter(|member_id| ledger.is_quorum_member(*member_id));
+    member_ids.take(FIRST_LEAD_CANDIDATE_COUNT).collect()
 }
 
 /// Whether `current` says something that the coordinator may be waiting for.

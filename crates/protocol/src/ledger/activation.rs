@@ -33,6 +33,7 @@ impl Ledger {
     fn convert_state(&mut self, feature: Feature) {
         match feature {
             Feature::Accounting => self.convert_accounts(self.history_digest),
+            Feature::VettedQuorums => self.record_provisional_members(),
             Feature::CompressedEntries => {}
         }
     }

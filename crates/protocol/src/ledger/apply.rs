@@ -27,6 +27,7 @@ impl Ledger {
             (command, result)
         };
         let results = commands.into_iter().map(apply).collect();
+        self.expire_provisional_members();
         self.release_waiting_members();
         Ok(results)
     }
@@ -123,7 +124,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Checks that `required_count` of `holders` are in `replicas` and have not restarted since `ledger_index`.
+    /// Checks that `required_count` of `holders` are quorum members in `replicas` that have not restarted since
+    /// `ledger_index`.
     fn check_holders(
         &self,
         stage_index: usize,
@@ -134,8 +136,9 @@ impl Ledger {
     ) -> Result<BTreeSet<MemberId>, Refusal> {
         let is_same_process = |member_id: &&MemberId| self.members[member_id].incarnation_index <= ledger_index;
         let holders: BTreeSet<_> = replicas.intersection(holders).filter(is_same_process).copied().collect();
-        if holders.len() < required_count {
-            return Err(Refusal::TooFewHolders { stage_index, holder_count: holders.len(), required_count });
+        let holder_count = self.count_quorum_members(&holders);
+        if holder_count < required_count {
+            return Err(Refusal::TooFewHolders { stage_index, holder_count, required_count });
         }
         Ok(holders)
     }
@@ -155,7 +158,8 @@ impl Ledger {
         if position != self.get_saved_position() {
             return Err(Refusal::WrongPosition { expected: self.get_saved_position(), received: position });
         }
-        let holders = self.check_holders(stage_index, replicas, holders, ledger_index, replicas.len() / 2 + 1)?;
+        let majority_size = self.count_quorum_members(replicas) / 2 + 1;
+        let holders = self.check_holders(stage_index, replicas, holders, ledger_index, majority_size)?;
         if stage_index == 0 && !self.authorize_voters(replicas) {
             return Ok(());
         }

@@ -12,6 +12,7 @@ mod endorsement;
 mod entry_format;
 mod feed;
 mod plan;
+mod quorum;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ pub use self::endorsement::{Endorsement, EntryBatch, Snapshot};
 pub(crate) use self::feed::{EndorsedLedger, LedgerFeed};
 pub use self::feed::{Entry, FeedMessage};
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
+pub use self::quorum::get_quorum_size;
 pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use crate::admission::AdmissionState;
@@ -146,11 +148,6 @@ fn get_base_protocol_version() -> u32 {
     BASE_PROTOCOL_VERSION
 }
 
-/// The number of durable copies that a save needs: a majority of `replica_count`, and at least two.
-pub fn get_quorum_size(replica_count: usize) -> usize {
-    (replica_count / 2 + 1).max(2)
-}
-
 impl Ledger {
     /// The state before the first entry: the genesis voters are the replicas of stage 0.
     pub fn new(genesis: Arc<Genesis>) -> Self {
@@ -246,21 +243,6 @@ impl Ledger {
 
     pub fn get_available_replicas(&self, stage_index: usize) -> impl Iterator<Item = MemberId> + '_ {
         self.replicas[stage_index].iter().copied().filter(|member_id| self.is_available(*member_id))
-    }
-
-    pub fn get_quorum_size(&self, stage_index: usize) -> usize {
-        get_quorum_size(self.replicas[stage_index].len())
-    }
-
-    pub fn has_available_quorum(&self, stage_index: usize) -> bool {
-        self.get_available_replicas(stage_index).count() >= self.get_quorum_size(stage_index)
-    }
-
-    /// Whether every stage has the replicas that the run needs to start.
-    pub fn is_formed(&self) -> bool {
-        let placement = &self.get_config().placement;
-        (0..self.get_stage_count())
-            .all(|index| self.get_available_replicas(index).count() >= placement.get_formation_size(index))
     }
 
     pub fn get_saved_position(&self) -> Option<Position> {

@@ -13,7 +13,8 @@ fn get_later_settings() -> Value {
             "training": {},
             "rotation": {},
             "membership": {},
-            "placement": {},
+            // The limit applies only once `Feature::VettedQuorums` is active.
+            "placement": { "max_open_members_per_stage": 32 },
             "serving": {},
             "containment": {},
         },

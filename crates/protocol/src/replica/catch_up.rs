@@ -213,14 +213,14 @@ impl CatchUp {
         }
     }
 
-    /// Keeps the present sources, which hold this learner's pins, and adds others, available ones first.
+    /// Keeps the present sources, which hold this learner's pins, and adds others, available and vetted ones first.
     fn send_requests(&mut self, context: &mut Context, version: Version, request: TransferMessage) {
         let ledger = context.ledger;
         self.sources.retain(|source| ledger.is_available(*source));
         let others = ledger.replicas[context.stage_index].iter().copied();
         let mut others: Vec<_> = others.filter(|id| *id != context.member_id && !self.sources.contains(id)).collect();
         others.shuffle(&mut context.environment.rng);
-        others.sort_by_key(|member_id| !ledger.is_available(*member_id));
+        others.sort_by_key(|member_id| (!ledger.is_available(*member_id), !ledger.is_quorum_member(*member_id)));
         self.sources.extend(others.into_iter().take(MAX_SOURCE_COUNT - self.sources.len()));
         self.round = Some(Round { version, time: context.now, refusals: BTreeSet::new() });
         let is_serving =

@@ -126,10 +126,9 @@ impl SeedExchange {
         };
         let missing_boundaries: Vec<_> = ledger.get_seed_boundaries(context.stage_index).filter(is_missing).collect();
         let Some(fold) = self.fold.as_mut().filter(|_| context.is_registered()) else { return };
-        let replicas = &ledger.replicas[context.stage_index];
+        let proposers = ledger.get_quorum_replicas(context.stage_index);
         let turn = ((now - fold.start_time).as_millis() / PROPOSER_TIMEOUT.as_millis()) as usize;
-        let is_backup =
-            turn > 0 && replicas.iter().cycle().nth(turn % replicas.len().max(1)) == Some(&context.member_id);
+        let is_backup = turn > 0 && proposers.clone().nth(turn % proposers.count().max(1)) == Some(context.member_id);
         let must_propose = (is_lead || is_backup) && get_agreed_commitment(ledger, context.stage_index).is_none();
         fold.missing_since = (!missing_boundaries.is_empty()).then(|| fold.missing_since.unwrap_or(now));
         let is_due = fold.resend_time.is_none_or(|time| now - time >= RESEND_INTERVAL);

@@ -100,8 +100,8 @@ impl TestCluster {
     }
 
     pub fn complete_formation(&mut self) {
-        for is_vetted in self.run.list_formation_vetting() {
-            self.invite_node(is_vetted);
+        for _ in 0..self.run.count_formation_volunteers() {
+            self.invite_node(true);
         }
         self.wait_for_steps(1);
     }

@@ -19,9 +19,6 @@ fn formation_gives_each_stage_its_configured_size_without_rejections() {
     assert_eq!(cluster.ledger.replicas.iter().map(BTreeSet::len).collect::<Vec<_>>(), [5, 2, 6, 3, 4]);
     cluster.wait_until(|cluster| cluster.ledger.admission.get_voters().len() == 5);
     assert!(cluster.nodes.iter().all(|node| node.rejections.is_empty()));
-    for exposure in cluster.ledger.get_exposure_record() {
-        assert_eq!(exposure.is_vetted, [0, 1, 4].contains(&exposure.stage_index));
-    }
 }
 
 #[test]

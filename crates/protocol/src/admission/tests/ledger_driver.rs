@@ -26,7 +26,7 @@ impl LedgerDriver {
     pub fn form(config: RunConfig, seed: u64) -> Self {
         let run = TestRun::new(config, seed);
         let mut driver = Self { ledger: Ledger::new(run.genesis.clone()), run };
-        driver.admit_identities(&driver.run.list_formation_vetting());
+        driver.admit_identities(&vec![true; driver.run.count_formation_volunteers()]);
         driver.update_replicas(&BTreeSet::new());
         driver.commit_rotation();
         driver
@@ -38,7 +38,7 @@ impl LedgerDriver {
         }
     }
 
-    /// Enqueues one new identity for each entry of `vetted_flags`, and draws their stages.
+    /// Enqueues one new identity for each entry of `vetted_flags`, and returns those that receive a stage.
     pub fn admit_identities(&mut self, vetted_flags: &[bool]) -> Vec<MemberId> {
         let identities: Vec<_> = vetted_flags.iter().map(|_| PublicKey(self.run.rng.random())).collect();
         let candidates = identities.iter().zip(vetted_flags).map(|(&key, &is_vetted)| Candidate {
@@ -48,7 +48,7 @@ impl LedgerDriver {
         if !identities.is_empty() {
             self.draw_candidates(candidates.collect(), [0, 0]);
         }
-        identities.iter().map(|identity| self.ledger.find_member_id(identity).unwrap()).collect()
+        identities.iter().filter_map(|identity| self.ledger.find_member_id(identity)).collect()
     }
 
     /// Runs a draw in which two voters contribute, with clocks that show `unix_times`.

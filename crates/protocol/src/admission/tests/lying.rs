@@ -105,9 +105,11 @@ fn certificate_needs_a_voter_majority_an_invitation_and_vetting_for_a_guarded_st
 #[test]
 fn replayed_expired_revoked_and_undersigned_invitations_are_refused() {
     let mut cluster = TestCluster::form(create_config(3, 3));
+    let open_member = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(open_member));
     let member_count = cluster.ledger.members.len();
     let key = cluster.run.create_key();
-    let spent = cluster.nodes[cluster.list_replicas(1)[0]].invitation.clone().unwrap();
+    let spent = cluster.nodes[open_member].invitation.clone().unwrap();
     let expired = cluster.run.create_invitation(None, 1, 1);
     let revoked = cluster.run.create_invitation(None, DEFAULT_EXPIRY, 1);
     cluster.execute_action(4, FounderAction::RevokeInvitation(revoked.get_terms().key));

@@ -8,6 +8,7 @@ mod founders;
 mod joining;
 mod ledger_driver;
 mod lying;
+mod open_members;
 mod relaying;
 mod resources;
 mod run;

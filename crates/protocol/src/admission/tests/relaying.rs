@@ -215,7 +215,7 @@ fn joiner_accepts_the_endorsement_of_a_voter_that_the_chain_lacks_during_formati
     let mut config = create_config(3, 3);
     config.placement.formation_sizes = vec![4, 3, 3];
     let mut cluster = TestCluster::start(config);
-    let members = [true, true, true, true, false].map(|is_vetted| cluster.invite_node(is_vetted));
+    let members = [(); 5].map(|()| cluster.invite_node(true));
     cluster.wait_until(|cluster| members.iter().all(|index| cluster.is_serving(*index)));
     let coordinator = cluster.list_replicas(0)[3];
     assert!(!cluster.ledger.admission.voter_set.contains(&cluster.nodes[coordinator].identity));
@@ -269,8 +269,6 @@ fn recovery_ignores_a_lying_witness_and_ends_the_authority_of_the_lost_voters() 
     assert!(cluster.nodes[survivor].rejections.iter().any(|reason| reason.contains("not a voter")));
 
     cluster.interceptor = Box::new(|_, _, _| true);
-    // Until the restarted replicas are available, the draw counts their stage as depleted too.
-    cluster.wait_until(|cluster| cluster.ledger.get_available_replicas(2).count() == 3);
     let successors = [(); 2].map(|()| cluster.invite_node(true));
     cluster.wait_until(|cluster| successors.iter().all(|index| cluster.is_serving(*index)));
     assert_eq!(successors.map(|index| cluster.nodes[index].stage_index), [Some(0); 2]);

@@ -66,11 +66,10 @@ impl TestRun {
         SecretKey::from_bytes(self.rng.random())
     }
 
-    /// For each identity that the run needs besides the first voters, whether it must be vetted.
-    pub fn list_formation_vetting(&self) -> Vec<bool> {
+    /// The number of vetted identities that the run needs besides the first voters.
+    pub fn count_formation_volunteers(&self) -> usize {
         let (placement, stage_count) = (&self.genesis.config.placement, self.genesis.config.model.stage_count);
-        let list_stage = |index| vec![placement.is_guarded(index, stage_count); placement.get_formation_size(index)];
-        (0..stage_count).flat_map(list_stage).skip(self.voters.len()).collect()
+        (0..stage_count).map(|index| placement.get_formation_size(index)).sum::<usize>() - self.voters.len()
     }
 
     /// Issues a vetted invitation for `invitee`, or else an open one, signed by the first `signer_count` founders.

@@ -33,7 +33,7 @@ fn record_messages(
 }
 
 fn invite_all_nodes(cluster: &mut TestCluster) -> usize {
-    cluster.run.list_formation_vetting().into_iter().map(|is_vetted| cluster.invite_node(is_vetted)).count()
+    (0..cluster.run.count_formation_volunteers()).map(|_| cluster.invite_node(true)).count()
 }
 
 #[test]
