@@ -18,7 +18,7 @@ use shapeshift_protocol::{Input, Ledger};
 use crate::checkers::Promise;
 use crate::machine::MachineIndex;
 use crate::scenario::{VOTER_COUNT, draw_milliseconds};
-use crate::voter::Voter;
+use crate::voter::{Voter, VoterDisk};
 use crate::world::World;
 
 /// A voter that is further behind than this receives a snapshot.
@@ -72,7 +72,17 @@ impl Consensus {
 }
 
 impl World {
+    /// Continues from the first `ledger` of a founders' recovery. No process takes part until it has that generation.
+    pub(crate) fn begin_generation(&mut self, ledger: Ledger, voters: BTreeSet<MachineIndex>) {
+        let last_entry = LogPosition { term: ledger.index, index: ledger.index };
+        let log = LogSummary { term: last_entry.term, last_entry, committed: last_entry, voter_sets: Vec::new() };
+        self.machines.iter_mut().for_each(|machine| machine.voter_disk = VoterDisk { nonce: 0, log: log.clone() });
+        let voter_ids = voters.iter().map(|index| self.get_raft_id(*index)).collect();
+        self.consensus = Consensus { voters, voter_ids, last_entry, term: ledger.index, ..Consensus::new(ledger) };
+    }
+
     pub(crate) fn handle_consensus_request(&mut self, index: MachineIndex, request: ConsensusRequest) {
+        self.follow_recovery(index);
         let Some(voter) = self.consensus.members.get_mut(&index) else { return };
         let is_current = voter.delivered.1 == self.consensus.term;
         match request {

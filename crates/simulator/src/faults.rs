@@ -6,9 +6,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use shapeshift_protocol::admission::FounderAction;
-use shapeshift_protocol::{Event, Input, SecretKey};
+use shapeshift_protocol::{Event, Input};
 use shapeshift_storage::MemoryFileSystem;
 
+use crate::lost_majorities::MajorityLoss;
 use crate::machine::MachineIndex;
 use crate::scenario::draw_milliseconds;
 use crate::voter::VoterDisk;
@@ -32,11 +33,14 @@ pub(crate) enum Fault {
     FullDisk,
     Leave,
     Join,
+    OpenJoin,
+    /// Open members are alone in their stage for a while, and then lose their disks.
+    VettedOutage,
     /// The founders pause, resume or extend the run, which invalidates unsaved work.
     ScheduleChange,
 }
 
-const FAULT_WEIGHTS: [(Fault, u32); 14] = [
+const FAULT_WEIGHTS: [(Fault, u32); 16] = [
     (Fault::Kill, 4),
     (Fault::PowerLoss, 6),
     (Fault::StagePowerLoss, 2),
@@ -50,6 +54,8 @@ const FAULT_WEIGHTS: [(Fault, u32); 14] = [
     (Fault::FullDisk, 2),
     (Fault::Leave, 1),
     (Fault::Join, 3),
+    (Fault::OpenJoin, 2),
+    (Fault::VettedOutage, 2),
     (Fault::ScheduleChange, 2),
 ];
 
@@ -57,6 +63,8 @@ pub(crate) enum Repair {
     /// Restarts or resumes the machine's process, and frees its disk.
     Machine(MachineIndex),
     Network,
+    /// Ends a `VettedOutage` by wiping every open member.
+    OpenMembers,
 }
 
 #[derive(Default)]
@@ -65,7 +73,10 @@ pub(crate) struct Faults {
     /// When the fault phase ends. Its clock starts once the initial weights are saved.
     end_time: Option<Duration>,
     is_over: bool,
-    /// The minority that stays dead, once the liveness phase has begun.
+    /// The processes that were asked to leave, by machine and generation.
+    leaving_processes: Vec<(MachineIndex, u64)>,
+    pub majority_loss: Option<MajorityLoss>,
+    /// The machines that stay dead, once the liveness phase has begun.
     pub dead_machines: Option<BTreeSet<MachineIndex>>,
 }
 
@@ -121,11 +132,7 @@ impl World {
                 victims = all_machines.filter(is_hit).collect();
                 victims.iter().for_each(|victim| self.stop_process(*victim, true));
             }
-            Fault::Pause => {
-                if let Some(process) = &mut self.machines[index].process {
-                    process.paused_inputs.get_or_insert_default();
-                }
-            }
+            Fault::Pause => self.pause_process(index),
             Fault::Partition | Fault::BrokenLink => {
                 if matches!(fault, Fault::Partition) {
                     let fraction = self.rng.random_range(0.0..0.5);
@@ -143,12 +150,15 @@ impl World {
                 let disk = &self.machines[index].disk;
                 disk.set_capacity(Some(disk.get_byte_count() + self.rng.random_range(0..2000)));
             }
-            Fault::Leave => self.handle_input(index, Input::Leave),
-            Fault::Join if self.machines.len() < MAX_MACHINE_COUNT => {
-                let secret_key = SecretKey::from_bytes(self.rng.random());
-                self.add_machine(secret_key);
+            Fault::Leave => {
+                self.faults.leaving_processes.push((index, self.machines[index].generation));
+                self.handle_input(index, Input::Leave);
             }
-            Fault::Join => {}
+            Fault::Join | Fault::OpenJoin if self.machines.len() < MAX_MACHINE_COUNT => {
+                self.add_joiner(matches!(fault, Fault::Join));
+            }
+            Fault::Join | Fault::OpenJoin => {}
+            Fault::VettedOutage => return self.isolate_open_members(),
             Fault::ScheduleChange => {
                 let ledger = &self.consensus.ledger;
                 let action = match (ledger.is_paused, self.rng.random()) {
@@ -166,7 +176,13 @@ impl World {
         }
     }
 
-    fn submit_proposal(&mut self, index: MachineIndex, action: FounderAction) {
+    pub(crate) fn pause_process(&mut self, index: MachineIndex) {
+        if let Some(process) = &mut self.machines[index].process {
+            process.paused_inputs.get_or_insert_default();
+        }
+    }
+
+    pub(crate) fn submit_proposal(&mut self, index: MachineIndex, action: FounderAction) {
         let proposal = self.scenario.sign_proposal(action, self.rng.random());
         self.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
     }
@@ -198,6 +214,7 @@ impl World {
     pub(crate) fn repair_fault(&mut self, repair: Repair) {
         let index = match repair {
             Repair::Network => return self.network.heal(),
+            Repair::OpenMembers => return self.wipe_open_members(),
             Repair::Machine(index) if self.faults.dead_machines.iter().any(|dead| dead.contains(&index)) => return,
             Repair::Machine(index)
                 if self.rollback.iter().any(|rollback| rollback.absent_machines.contains(&index)) =>
@@ -220,46 +237,61 @@ impl World {
             self.trace(0, format_args!("the fault phase is over"));
             self.network.heal();
             self.network.loss_probability = 0.0;
+            // A holder that has found no successor gets its second signal.
+            for (index, generation) in std::mem::take(&mut self.faults.leaving_processes) {
+                if self.machines[index].generation == generation {
+                    self.stop_process(index, false);
+                }
+            }
             self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
         }
         // P5 covers running majorities. A restarted bare majority of every stage cannot rule out old disks.
         let is_running = self.consensus.voters.iter().all(|index| self.is_current_voter(*index));
-        let has_damaged_disk = self.machines.iter().any(|machine| machine.has_damaged_disk);
+        let has_damaged_disk =
+            (0..self.machines.len()).any(|index| self.machines[index].has_damaged_disk && self.is_vetted(index));
         if self.faults.dead_machines.is_none()
             && self.consensus.ledger.saved.is_some()
             && !has_damaged_disk
             && is_running
         {
-            self.kill_minorities();
+            self.kill_machines();
         }
         // An identity that was evicted during formation is replaced, which can leave another stage short.
         if self.consensus.ledger.saved.is_none() && self.now >= self.faults.next_fault_time {
             self.faults.next_fault_time = self.now + FORMATION_JOIN_INTERVAL;
-            let secret_key = SecretKey::from_bytes(self.rng.random());
-            self.add_machine(secret_key);
+            self.add_joiner(true);
         }
         if let Some(leader) =
             self.consensus.leader.filter(|_| self.consensus.ledger.is_paused && self.rng.random_bool(0.02))
         {
             self.submit_proposal(leader, FounderAction::Resume);
         }
-        self.revive_excess_machines();
+        if self.scenario.loses_majorities {
+            self.advance_recovery()
+        } else {
+            self.revive_excess_machines()
+        }
         (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));
     }
 
-    pub(crate) fn get_replica_machines(&self, stage_index: usize) -> Vec<MachineIndex> {
-        let ledger = &self.consensus.ledger;
-        ledger.replicas[stage_index]
-            .iter()
-            .map(|replica| self.machine_indices[&ledger.members[replica].public_key])
-            .collect()
+    fn kill_machines(&mut self) {
+        let selected =
+            if self.scenario.loses_majorities { self.select_lost_majorities() } else { Some(self.select_minorities()) };
+        let Some(mut dead_machines) = selected else { return };
+        if self.rng.random() {
+            dead_machines.extend(self.list_open_machines());
+        }
+        self.trace(0, format_args!("machines {dead_machines:?} stay dead"));
+        dead_machines.iter().for_each(|index| self.stop_process(*index, true));
+        self.faults.dead_machines = Some(dead_machines);
+        self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
     }
 
     /// Prefers the coordinator and the holders of the saved version.
-    fn kill_minorities(&mut self) {
+    fn select_minorities(&mut self) -> BTreeSet<MachineIndex> {
         let mut dead_machines = BTreeSet::new();
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
-            let mut replicas = self.get_replica_machines(stage_index);
+            let mut replicas = self.list_vetted_replicas(stage_index);
             replicas.shuffle(&mut self.rng);
             let ledger = &self.consensus.ledger;
             replicas.sort_by_key(|index| {
@@ -273,16 +305,13 @@ impl World {
             });
             dead_machines.extend(&replicas[..(replicas.len() - 1) / 2]);
         }
-        self.trace(0, format_args!("machines {dead_machines:?} stay dead"));
-        dead_machines.iter().for_each(|index| self.stop_process(*index, true));
-        self.faults.dead_machines = Some(dead_machines);
-        self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
+        dead_machines
     }
 
     /// An eviction that was already under way can turn the dead machines into half of a set, which P5 does not cover.
     fn revive_excess_machines(&mut self) {
         let stages =
-            (0..self.consensus.ledger.get_stage_count()).map(|stage_index| self.get_replica_machines(stage_index));
+            (0..self.consensus.ledger.get_stage_count()).map(|stage_index| self.list_vetted_replicas(stage_index));
         let sets: Vec<_> = stages.chain([self.consensus.voters.iter().copied().collect()]).collect();
         let Some(dead_machines) = &mut self.faults.dead_machines else { return };
         for set in sets {

@@ -5,7 +5,8 @@
 //! every fault, so a failure replays exactly.
 //!
 //! A run has two phases. In the first, faults of every kind arrive at random. In the second, the largest possible
-//! minority of every stage stays dead, and training and rotation must continue.
+//! minority of every stage stays dead, or several majorities do and the founders recover the run. Training and rotation
+//! must then continue.
 
 mod checkers;
 mod consensus;
@@ -13,10 +14,12 @@ mod decoders;
 mod faults;
 mod faulty_device;
 mod invalid_input;
+mod lost_majorities;
 mod lying_member;
 mod machine;
 mod mutation;
 mod network;
+mod open_members;
 mod planted_bug;
 mod rollback;
 mod scenario;
@@ -56,6 +59,9 @@ pub struct Statistics {
     pub answer_count: u64,
     pub message_count: u64,
     pub invalid_message_count: u64,
+    /// Outages of a stage's vetted replicas in which open members were the majority of that stage.
+    pub open_majority_count: u64,
+    pub recovery_count: u64,
 }
 
 impl Statistics {
@@ -70,6 +76,8 @@ impl Statistics {
         self.answer_count += other.answer_count;
         self.message_count += other.message_count;
         self.invalid_message_count += other.invalid_message_count;
+        self.open_majority_count += other.open_majority_count;
+        self.recovery_count += other.recovery_count;
     }
 }
 

@@ -51,7 +51,7 @@ impl World {
     fn stop_minorities(&mut self) {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
-            let mut replicas = self.get_replica_machines(stage_index);
+            let mut replicas = self.list_vetted_replicas(stage_index);
             replicas.shuffle(&mut self.rng);
             absent_machines.extend(replicas.drain(..replicas.len().saturating_sub(1) / 2));
             restored_machines.extend(replicas.pop().filter(|_| self.rng.random_bool(0.85)));
@@ -85,7 +85,7 @@ impl World {
     pub(crate) fn is_within_restart_bound(&mut self) -> bool {
         let mut witnessed_index = u64::MAX;
         for stage_index in 1..self.consensus.ledger.get_stage_count() {
-            let replicas = self.get_replica_machines(stage_index).into_iter();
+            let replicas = self.list_vetted_replicas(stage_index).into_iter();
             let mut indices: Vec<_> = replicas.map(|index| self.read_synced_ledger_index(index).unwrap_or(0)).collect();
             indices.sort_unstable();
             witnessed_index = witnessed_index.min(*indices.get(indices.len().saturating_sub(1) / 2).unwrap_or(&0));

@@ -1,5 +1,6 @@
 //! The cluster, links and machines that a seed describes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,11 @@ pub(crate) struct Scenario {
     pub founders: Vec<SecretKey>,
     /// The genesis voters come first.
     pub initial_keys: Vec<SecretKey>,
+    /// The identities that receive open invitations.
+    pub open_identities: BTreeSet<PublicKey>,
+    pub unguarded_stage_index: usize,
+    /// Whether the second phase destroys majorities instead of minorities.
+    pub loses_majorities: bool,
     pub one_way_delay: Duration,
     /// The probability that a message is lost with its connection.
     pub loss_probability: f64,
@@ -48,8 +54,9 @@ impl Scenario {
             training_precision: TrainingPrecision::F32,
             ..ModelConfig::default()
         };
-        // Without quantization or bf16 rounding, a checker can compare every update with the exact one.
-        let mut config = RunConfig { model, codec: CodecConfig::UNCOMPRESSED, ..RunConfig::default() };
+        // Without quantization or bf16 rounding, a checker can compare every update closely with the exact one.
+        let codec = if rng.random() { CodecConfig::default() } else { CodecConfig::UNCOMPRESSED };
+        let mut config = RunConfig { model, codec, ..RunConfig::default() };
         config.training.batch_tokens = SEQUENCE_LENGTH * rng.random_range(2..=7);
         config.training.microbatch_sequences = rng.random_range(1..=2);
         config.training.max_unsaved_steps = rng.random_range(1..=3);
@@ -61,10 +68,17 @@ impl Scenario {
         config.rotation.interval = draw_milliseconds(rng, 500..5000);
         config.membership.eviction_timeout = Duration::from_secs(*[3, 8, 600].choose(rng).expect("not empty"));
         config.placement.formation_sizes = (0..stage_count).map(|_| rng.random_range(2..=5)).collect();
+        let unguarded_stage_index = rng.random_range(1..stage_count);
+        config.placement.unguarded_stages = Some(vec![unguarded_stage_index]);
+        // In a quarter of the scenarios, open members are the majority of their stage from the start.
+        let open_limit = config.placement.get_formation_size(unguarded_stage_index) + 1;
+        config.placement.max_open_members_per_stage = open_limit;
+        let open_count = if rng.random_bool(0.25) { open_limit } else { 0 };
 
-        let node_count = (0..stage_count).map(|stage_index| config.placement.get_formation_size(stage_index)).sum();
+        let vetted_count: usize =
+            (0..stage_count).map(|stage_index| config.placement.get_formation_size(stage_index)).sum();
         let mut draw_keys = |count| (0..count).map(|_| SecretKey::from_bytes(rng.random())).collect::<Vec<_>>();
-        let (founders, initial_keys) = (draw_keys(3), draw_keys(node_count));
+        let (founders, initial_keys) = (draw_keys(3), draw_keys(vetted_count + open_count));
         let voters = initial_keys[..VOTER_COUNT].iter();
         let genesis = Genesis::new(GenesisContents {
             config,
@@ -78,7 +92,10 @@ impl Scenario {
             genesis: Arc::new(genesis),
             dataset: Arc::new(Dataset::from_tokens(draw_tokens(2000), draw_tokens(100))),
             founders,
+            open_identities: initial_keys[vetted_count..].iter().map(SecretKey::get_public_key).collect(),
             initial_keys,
+            unguarded_stage_index,
+            loses_majorities: rng.random_bool(0.2),
             one_way_delay: draw_milliseconds(rng, 15..90),
             loss_probability: *[0.0, 0.0, 0.002, 0.02].choose(rng).expect("not empty"),
             fault_phase_duration: draw_milliseconds(rng, 6000..25_000),
@@ -94,9 +111,13 @@ impl Scenario {
         proposal
     }
 
-    /// A vetted invitation, which is valid for every stage.
+    /// An open invitation for one of `open_identities`, and otherwise a vetted one.
     pub fn invite_identity(&self, identity: PublicKey, contacts: Vec<Contact>) -> InvitationToken {
-        let mut token = InvitationToken::new_vetted(&self.genesis, identity, EXPIRY_SECONDS);
+        let mut token = if self.open_identities.contains(&identity) {
+            InvitationToken::new_open(&self.genesis, identity.0, EXPIRY_SECONDS)
+        } else {
+            InvitationToken::new_vetted(&self.genesis, identity, EXPIRY_SECONDS)
+        };
         for founder in &self.founders[..2] {
             token.sign(&self.genesis, founder).expect("the key is a founder's");
         }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use shapeshift_model::{ReferenceTrainer, StageState, compute_log_probabilities};
+use shapeshift_model::{CodecConfig, ReferenceTrainer, StageState, compute_log_probabilities};
 use shapeshift_protocol::version::Position;
 
 use super::Promise;
@@ -13,6 +13,9 @@ use crate::world::World;
 
 /// The largest distance from the exact update, relative to that update's length.
 const UPDATE_TOLERANCE: f64 = 0.02;
+/// The same with the default codecs. The optimizer amplifies the rounding of a tiny model's weak directions, so this
+/// shows only that the update has the right direction (`journal/vetted-quorums.md`).
+const QUANTIZED_UPDATE_TOLERANCE: f64 = 0.8;
 /// The probe tolerance across epochs.
 pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 
@@ -57,10 +60,12 @@ impl World {
         let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
             .map_err(|error| error.to_string())?;
         reference.train_step(&batch.inputs, &batch.targets).map_err(|error| error.to_string())?;
+        let tolerance =
+            if config.codec == CodecConfig::UNCOMPRESSED { UPDATE_TOLERANCE } else { QUANTIZED_UPDATE_TOLERANCE };
         for (stage_index, expected) in reference.get_stages().iter().enumerate() {
             let error = compute_distance(expected, &stages[stage_index]);
             let update_length = compute_distance(expected, &parents[stage_index]);
-            if error.is_nan() || error > UPDATE_TOLERANCE * update_length {
+            if error.is_nan() || error > tolerance * update_length {
                 return Err(format!("stage {stage_index} is {error} from the exact update, of length {update_length}"));
             }
         }

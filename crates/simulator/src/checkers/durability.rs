@@ -1,4 +1,4 @@
-//! P1: a saved version is durable on a majority of each stage, and on at least two replicas.
+//! P1: a saved version is durable on a majority of each stage's vetted replicas, and on at least two.
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ const MAX_DISK_LAG: usize = 8;
 
 impl World {
     /// Reads `version` from what the machine's disk would hold after a power loss.
-    fn restore_after_power_loss(&mut self, index: MachineIndex, version: Version) -> Option<StageState> {
+    pub(crate) fn restore_after_power_loss(&mut self, index: MachineIndex, version: Version) -> Option<StageState> {
         let machine = &self.machines[index];
         let disk = machine.disk.duplicate_disk();
         disk.crash(&mut self.rng);
@@ -31,10 +31,8 @@ impl World {
         let mut stages = Vec::new();
         for (stage_index, stage) in save.stages.iter().enumerate() {
             let version = Version { position: save.position, digest: stage.digest };
-            let ledger = &self.consensus.ledger;
-            let required_count = (ledger.replicas[stage_index].len() / 2 + 1).max(2);
-            let replicas = ledger.replicas[stage_index].iter();
-            let replicas: Vec<_> = replicas.map(|id| self.machine_indices[&ledger.members[id].public_key]).collect();
+            let replicas = self.list_vetted_replicas(stage_index);
+            let required_count = (replicas.len() / 2 + 1).max(2);
             let (mut copy_count, mut state) = (0, None);
             for index in replicas {
                 if copy_count < required_count || state.is_none() {
@@ -52,6 +50,16 @@ impl World {
             stages.push(Arc::new(state));
         }
         Some(stages)
+    }
+
+    /// A recovery keeps every save that a survivor has seen, and may lose those that only the lost machines saw.
+    pub(crate) fn check_recovery(&mut self, witnessed_position: Option<Position>) {
+        let position = self.consensus.ledger.get_saved_position();
+        if position < witnessed_position {
+            let description = format!("the recovery continues from {position:?}, before {witnessed_position:?}");
+            self.report_violation(Promise::Durability, description);
+        }
+        self.checkers.saved_models.retain(|saved, _| Some(*saved) <= position);
     }
 
     /// No node reports a version as saved unless it is the one that committed.

@@ -97,6 +97,9 @@ impl World {
             Event::CaughtUp { .. } => self.statistics.catch_up_count += 1,
             Event::Rejected { .. } => self.statistics.rejected_message_count += 1,
             Event::Saved { position, digest, .. } => self.check_reported_save(index, *position, *digest),
+            Event::BecameLead if !self.is_vetted(index) => {
+                self.report_violation(Promise::Durability, format!("the open machine {index} leads its stage"));
+            }
             Event::Registered { saved, .. } => self.check_resumption(index, *saved),
             _ => {}
         }
