@@ -179,7 +179,7 @@ impl Participant {
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
-            Input::SubmitProposal(proposal) => AdmissionRole::submit_proposal(context, proposal),
+            Input::SubmitProposal(proposal) => self.admission.submit_proposal(context, proposal),
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
             Input::Links { .. } | Input::AddressesChanged(_) => {}

@@ -121,6 +121,21 @@ impl Proposal {
     }
 }
 
+/// A recovery that this node has passed to its first voter.
+pub(super) struct SubmittedRecovery {
+    pub proposal: Proposal,
+    pub time: Instant,
+}
+
+impl SubmittedRecovery {
+    pub fn describe_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
+        let voter = self.proposal.get_recovery_voters()?.first()?;
+        (now - self.time < SURVEY_TIMEOUT && !ledger.has_executed_proposal(&self.proposal)).then(|| {
+            format!("the recovery waits for its first voter {voter}; if that node is running, its status says why")
+        })
+    }
+}
+
 /// The search for the newest surviving ledger.
 pub(super) struct Survey {
     proposal: Proposal,

@@ -18,7 +18,7 @@ use super::ledger_requests::LedgerRequests;
 use super::message::{AdmissionMessage, VoterMessage};
 use super::pledge_records::PledgeRecords;
 use super::proposal::Proposal;
-use super::recovery::Survey;
+use super::recovery::{SubmittedRecovery, Survey};
 use super::signer::Signer;
 use super::stage_sizes::describe_vacancy_wait;
 use super::state::Standing;
@@ -78,6 +78,7 @@ pub(crate) struct AdmissionRole {
     /// What voters have pledged to this member of another stage.
     witness_records: Option<PledgeRecords>,
     survey: Option<Survey>,
+    submitted_recovery: Option<SubmittedRecovery>,
 }
 
 /// Sends `message` to every other voter of the voter chain's last set.
@@ -123,6 +124,7 @@ impl AdmissionRole {
             witness_records: voter.is_none().then(|| PledgeRecords::new(contents)),
             voter,
             survey: None,
+            submitted_recovery: None,
         };
         role.verify_stored_certificate(context);
         role
@@ -220,9 +222,12 @@ impl AdmissionRole {
     }
 
     /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
-    pub fn submit_proposal(context: &mut Context, proposal: Box<Proposal>) {
+    pub fn submit_proposal(&mut self, context: &mut Context, proposal: Box<Proposal>) {
         match proposal.get_recovery_voters().and_then(<[_]>::first) {
-            Some(&voter) => context.environment.send_to_peer(voter, AdmissionMessage::Recover(proposal).into()),
+            Some(&voter) => {
+                self.submitted_recovery = Some(SubmittedRecovery { proposal: (*proposal).clone(), time: context.now });
+                context.environment.send_to_peer(voter, AdmissionMessage::Recover(proposal).into());
+            }
             None => {
                 let unix_time = context.environment.get_unix_time().as_secs();
                 context.propose(AdmissionCommand::Execute { proposal, unix_time }.into());
@@ -348,6 +353,8 @@ impl AdmissionRole {
     pub fn describe_activity(&self, ledger: &Ledger, member_id: MemberId, now: Instant, status: &mut Status) {
         status.wait_reasons.extend(self.survey.as_ref().and_then(|survey| survey.describe_wait(ledger, now)));
         status.wait_reasons.extend(self.voter.as_ref().and_then(|voter| voter.signer.describe_wait(now)));
+        let submitted_recovery = self.submitted_recovery.as_ref().filter(|_| self.survey.is_none());
+        status.wait_reasons.extend(submitted_recovery.and_then(|recovery| recovery.describe_wait(ledger, now)));
         let queue = &ledger.admission.queue;
         status.queue_position = queue.iter().position(|queued| *queued == member_id).map(|index| index + 1);
         status.expiry_notice = self.expiry_notices.get_notice(now);
@@ -365,6 +372,9 @@ impl AdmissionRole {
             describe_vacancy_wait(ledger.get_config().placement.max_open_members_per_stage)
         } else if !ledger.admission.is_active(member_id) {
             "rejoining the same stage after an absence".to_owned()
+        } else if !ledger.is_replica(member_id) && ledger.admission.get_proposed_voter_ids().any(|id| *id == member_id)
+        {
+            "waiting for a majority of voters to sign the voter set that includes this node".to_owned()
         } else if !self.lacks_certificate(ledger, member_id) {
             return;
         } else if self.redemption.as_ref().map(|redemption| redemption.terms)
