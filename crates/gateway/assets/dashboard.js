@@ -100,7 +100,7 @@ function createStage(stage, stageIndex, bottleneck) {
     ...stage.members.toSorted((first, second) => getRank(first) - getRank(second)).map(createMember),
     createElement("span", { className: "stage-count" }, availableCount),
   );
-  element.classList.toggle("blocked", availableCount < stage.quorum_size);
+  element.classList.toggle("blocked", stage.available_quorum_replica_count < stage.quorum_size);
   element.classList.toggle("bottleneck", bottleneck?.stage_index === stageIndex);
   return element;
 }

@@ -59,7 +59,7 @@ impl Metrics {
         }
         let members = GaugeVec::new(opts!("stage_members", "Members of each stage by state."), &["stage", "state"])?;
         let quorum_sizes =
-            GaugeVec::new(opts!("stage_quorum_size", "Available replicas that a save needs."), &["stage"])?;
+            GaugeVec::new(opts!("stage_quorum_size", "Available vetted replicas that a save needs."), &["stage"])?;
         for (stage_index, stage) in overview.stages.iter().enumerate() {
             let stage_label = stage_index.to_string();
             quorum_sizes.with_label_values(&[&stage_label]).set(stage.quorum_size as f64);

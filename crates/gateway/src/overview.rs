@@ -61,6 +61,8 @@ pub struct StageOverview {
     pub is_guarded: bool,
     /// The number of available replicas that a save needs.
     pub quorum_size: usize,
+    /// The available replicas that count toward `quorum_size`, which excludes open members.
+    pub available_quorum_replica_count: usize,
     /// The replicas and learners.
     pub members: Vec<MemberOverview>,
 }

@@ -74,6 +74,7 @@ fn describe_stage(stage: &StageStatus, status: &Status, ledger: &Ledger) -> Stag
     StageOverview {
         is_guarded: stage.guarded,
         quorum_size: ledger.get_quorum_size(stage.stage_index),
+        available_quorum_replica_count: stage.available_quorum_replica_count,
         members: stage.members.iter().filter_map(describe_member).collect(),
     }
 }
@@ -81,7 +82,7 @@ fn describe_stage(stage: &StageStatus, status: &Status, ledger: &Ledger) -> Stag
 /// Names the most depleted stage that cannot save, or else the one with the largest planned load.
 fn find_bottleneck(stages: &[StageOverview], loads: &[StageLoad]) -> Option<Bottleneck> {
     let blocked_stages = stages.iter().enumerate().filter_map(|(stage_index, stage)| {
-        let available_count = stage.members.iter().filter(|member| member.state == MemberState::Available).count();
+        let available_count = stage.available_quorum_replica_count;
         (available_count < stage.quorum_size).then_some((available_count, stage_index, stage.quorum_size))
     });
     if let Some((available_count, stage_index, quorum_size)) = blocked_stages.min() {
@@ -113,16 +114,11 @@ mod tests {
     #[test]
     fn blocked_stage_takes_precedence_over_the_slowest() {
         let find_index = |replica_counts: [usize; 3], milliseconds: &[u32]| {
-            let member = MemberOverview {
-                identity: String::new(),
-                state: MemberState::Available,
-                is_coordinator: false,
-                microbatch_count: 1,
-            };
             let stages = replica_counts.map(|count| StageOverview {
                 is_guarded: false,
                 quorum_size: 2,
-                members: vec![member.clone(); count],
+                available_quorum_replica_count: count,
+                members: Vec::new(),
             });
             let loads: Vec<_> =
                 milliseconds.iter().map(|&milliseconds| StageLoad { milliseconds, is_compute_bound: true }).collect();

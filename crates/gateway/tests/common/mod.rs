@@ -69,7 +69,12 @@ fn create_overview() -> Overview {
         is_coordinator: false,
         microbatch_count: 0,
     };
-    let stages = vec![StageOverview { is_guarded: true, quorum_size: 2, members: vec![member] }];
+    let stages = vec![StageOverview {
+        is_guarded: true,
+        quorum_size: 2,
+        available_quorum_replica_count: 1,
+        members: vec![member],
+    }];
     Overview { is_initialized: true, saved_step: 7, training_loss: Some(1.5), stages, ..Default::default() }
 }
 
