@@ -89,6 +89,14 @@ pub(crate) struct LedgerFeed {
     claims: IndexClaims,
 }
 
+impl Environment {
+    /// Makes the written entries durable before any later storage request, by appending an empty record.
+    pub(crate) fn sync_ledger_log(&mut self) {
+        let record = encode_versioned(&StoredRecord::Entries(Vec::new(), None)).into();
+        self.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync: true });
+    }
+}
+
 impl LedgerFeed {
     pub fn new(environment: &mut Environment, member_id: MemberId, endorsed: EndorsedLedger) -> Self {
         let mut feed = Self {
@@ -201,11 +209,10 @@ impl LedgerFeed {
         is_newer
     }
 
-    /// Syncs the entries that are older than `MAX_SYNC_DELAY`, by appending an empty record.
+    /// Syncs the entries that are older than `MAX_SYNC_DELAY`.
     pub fn sync_overdue_entries(&mut self, environment: &mut Environment) {
         if self.unsynced.take_if(|(time, _)| environment.now - *time >= MAX_SYNC_DELAY).is_some() {
-            let record = encode_versioned(&StoredRecord::Entries(Vec::new(), None)).into();
-            environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync: true });
+            environment.sync_ledger_log();
         }
     }
 

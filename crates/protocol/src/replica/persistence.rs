@@ -120,6 +120,8 @@ impl Persistence {
         self.durable_versions.retain(|version, _| chain.find(*version).is_some() || Some(*version) == needed_parent);
         let used_segments: BTreeSet<_> = self.durable_versions.values().copied().collect();
         for (segment, _) in self.segments.extract_if(.., |segment, _| !used_segments.contains(segment)) {
+            // After a power loss, a recovery may continue from this node's ledger, which must not name a deleted version.
+            context.environment.sync_ledger_log();
             context.environment.store(StorageRequest::Delete { name: get_log_name(segment) });
             context.environment.store(StorageRequest::Delete { name: get_snapshot_name(segment) });
         }
