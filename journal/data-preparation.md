@@ -34,6 +34,7 @@ A check of 3,000 documents against `transformers` 5.27.1 then failed: 3,847,821 
 the 64 KiB cuts. The cause is that `AutoTokenizer` builds SmolLM2's tokenizer without the `Digits` pre-tokenizer that
 its `tokenizer.json` lists, which splits a run of whitespace before a digit differently. Python's `tokenizers` 0.23.3
 on the same file matches all 3,847,821 tokens. We follow the file. When comparing with `transformers`, pass token IDs.
+[import-fidelity.md](import-fidelity.md) reverses this decision and the next one.
 
 ## Blank lines
 

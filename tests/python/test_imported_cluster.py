@@ -1,35 +1,36 @@
 """Starts a cluster from a small Hugging Face model, compares it with transformers, and continues its training."""
 
 import json
-import subprocess
+import shutil
+import tomllib
 from pathlib import Path
-from typing import Any
 
 import pytest
 import torch
-import transformers
-from local_cluster import BINARY, TIMEOUT_SECONDS, run_cluster
+from imported_models import (
+    PARAGRAPH,
+    run_command,
+    run_successfully,
+    save_llama_tokenizer,
+    save_model,
+    update_json,
+)
+from local_cluster import SMALL_MODEL_CONFIG, run_cluster
 
 PROBE_TEXT = b"A pipeline divides a model into stages, and each stage passes its activations"
 PROBE_SHAPE = (2, 32)
+# The rates for a model whose weights are random.
+PRETRAINING_OPTIMIZER = """
+[optimizer]
+muon_learning_rate = 0.06
+boundary_learning_rate = 0.002
+embedding_learning_rate = 0.15
+head_learning_rate = 3.0
+"""
 
 
-def run_command(*arguments: object) -> subprocess.CompletedProcess[str]:
-    command = [BINARY, *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
-
-
-def save_model(directory: Path) -> Any:
-    library: Any = transformers
-    torch.manual_seed(0)
-    shape = {"hidden_size": 32, "intermediate_size": 48, "num_attention_heads": 4, "num_key_value_heads": 2}
-    config = library.LlamaConfig(vocab_size=256, num_hidden_layers=3, initializer_range=0.2, **shape)
-    model = library.LlamaForCausalLM(config)
-    model.save_pretrained(directory)
-    return model
-
-
-def test_imported_model_is_served_and_trained(tmp_path: Path) -> None:
+def test_imported_model_is_served_and_trained(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("local_cluster.SMALL_MODEL_CONFIG", SMALL_MODEL_CONFIG + PRETRAINING_OPTIMIZER)
     model = save_model(tmp_path / "model")
     tokens = torch.tensor(list(PROBE_TEXT))
     inputs, targets = tokens[:64].view(PROBE_SHAPE), tokens[1:65]
@@ -65,3 +66,76 @@ def test_import_writes_a_configuration_that_init_accepts(tmp_path: Path) -> None
     result = run_command("init", *arguments, "--output", tmp_path / "genesis.json")
     assert result.returncode == 0, result.stderr
     assert len(json.loads((tmp_path / "genesis.json").read_text())["config"]["imported_digests"]) == 4
+
+
+@pytest.mark.parametrize(
+    ("file_name", "settings", "expected_error"),
+    [
+        ("config.json", {"rope_parameters": {"type": "linear", "factor": 2}}, "rope_parameters.type"),
+        ("config.json", {"max_position_embeddings": 64}, "max_position_embeddings"),
+        ("tokenizer_config.json", {"chat_template": "{{ missing_function() }}"}, "cannot render a test chat"),
+    ],
+)
+def test_import_refuses_a_model_that_would_answer_differently(
+    tmp_path: Path, file_name: str, settings: dict[str, object], expected_error: str
+) -> None:
+    save_model(tmp_path / "model", vocab_size=save_llama_tokenizer(tmp_path / "model"))
+    update_json(tmp_path / "model" / file_name, **settings)
+    result = run_command(
+        "import", tmp_path / "model", "--stages=3", "--context-length=128", f"--output={tmp_path}/stages"
+    )
+    assert expected_error in result.stderr
+    assert not (tmp_path / "stages").exists()
+
+
+def test_configuration_without_steps_only_serves(tmp_path: Path) -> None:
+    save_model(tmp_path / "model", max_position_embeddings=48)
+    (tmp_path / "serving.toml").write_text('[serving]\nvalidation_interval = "2s"\n')
+    options = [f"--import={tmp_path}/model", f"--config={tmp_path}/serving.toml", f"--report={tmp_path}/report.json"]
+    # The second command resumes the run.
+    for _ in range(2):
+        run_successfully("local", "--data-dir", tmp_path / "data", "--stages=2", "--time-limit=1s", *options)
+        assert json.loads((tmp_path / "report.json").read_text())["saved_step"] == 0
+    assert json.loads((tmp_path / "data/genesis.json").read_text())["config"]["model"]["sequence_length"] == 48
+
+
+def test_default_optimizer_improves_a_trained_model(tmp_path: Path) -> None:
+    model = save_model(tmp_path / "model", initializer_range=0.02)
+    (tmp_path / "corpus.txt").write_text(PARAGRAPH * 100)
+    sequences = torch.tensor(list((PARAGRAPH + PARAGRAPH[:32]).encode())).unfold(0, 33, 1)
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.005)
+    for _ in range(60):
+        optimizer.zero_grad()
+        model(sequences, labels=sequences).loss.backward()
+        optimizer.step()
+    model.save_pretrained(tmp_path / "model")
+    initial_loss = model(sequences, labels=sequences).loss.item()
+
+    options = ["--stages=2", "--context-length=32", "--batch-tokens=2048"]
+    run_successfully("import", tmp_path / "model", *options, "--output", tmp_path / "stages")
+    options += [f"--corpus={tmp_path}/corpus.txt", "--keep-blank-lines", f"--report={tmp_path}/report.json", "--seed=1"]
+    run_successfully("local", "--data-dir", tmp_path / "data", "--import", tmp_path / "model", *options, "--steps=10")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert max(report["loss_curve"]) < initial_loss + 0.1
+    assert report["validation_loss"] < initial_loss
+    written_config = tomllib.loads((tmp_path / "stages/config.toml").read_text())
+    run_config = json.loads((tmp_path / "data/genesis.json").read_text())["config"]
+    for name, value in written_config["optimizer"].items():
+        assert value == pytest.approx(run_config["optimizer"][name]), name
+    run_successfully("reference", "--import", tmp_path / "model", *options, "--steps=10")
+    reference_report = json.loads((tmp_path / "report.json").read_text())
+    assert reference_report["validation_loss"] == pytest.approx(report["validation_loss"], abs=0.01)
+
+
+def test_run_of_the_first_release_resumes_with_its_original_command(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    shutil.unpack_archive(Path(__file__).parents[1] / "fixtures/v1/imported.tar.gz", tmp_path, filter="data")
+    monkeypatch.chdir(tmp_path)
+    command = Path("command.txt").read_text().split()
+    run_successfully(*command, "--report=report.json")
+    report, expected = (json.loads(Path(name).read_text()) for name in ["report.json", "expected-report.json"])
+    assert report["saved_step"] == expected["saved_step"]
+    assert report["validation_loss"] == pytest.approx(expected["validation_loss"], abs=1e-3)
+    Path("corpus/new.txt").write_text(PARAGRAPH)
+    assert "the tokens differ" in run_command(*command).stderr

@@ -1,16 +1,20 @@
 //! The corpus options of `prepare`, `local` and `reference`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shapeshift_data::{
-    DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, prepare_dataset_with_progress,
+    CorpusSummary, DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, SkipReason, is_prepared_from,
+    prepare_dataset_with_progress,
 };
 use shapeshift_protocol::config::RunConfig;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
 const VALIDATION_TOKEN_COUNT: usize = 1 << 16;
+/// The number of paths that one line of the summary names.
+const MAX_LISTED_PATH_COUNT: usize = 5;
 
 #[derive(Clone, clap::Args)]
 pub struct CorpusOptions {
@@ -27,17 +31,22 @@ pub struct CorpusOptions {
     /// The JSON field or Parquet column that holds each document.
     #[arg(long, value_name = "NAME", default_value = "text")]
     text_field: String,
-    /// The format of every file: text, jsonl or parquet. [default: from each file's extension]
+    /// The format of every file: text, jsonl or parquet. [default: from each file's name and first lines]
     #[arg(long)]
     format: Option<Format>,
-    /// Keep the blank lines of text files, such as paragraph breaks.
+    /// Keep the blank lines of text files, such as paragraph breaks. This is the default.
     #[arg(long)]
     keep_blank_lines: bool,
+    /// Remove the blank lines of text files.
+    #[arg(long, conflicts_with = "keep_blank_lines")]
+    drop_blank_lines: bool,
 }
 
 impl CorpusOptions {
     fn to_prepare_options(&self) -> PrepareOptions {
-        let Self { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines } = self.clone();
+        let Self { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines, drop_blank_lines } =
+            self.clone();
+        let keep_blank_lines = (keep_blank_lines || drop_blank_lines).then_some(keep_blank_lines);
         PrepareOptions { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines }
     }
 
@@ -58,8 +67,26 @@ impl CorpusOptions {
         self.to_prepare_options() != PrepareOptions::default()
     }
 
-    /// Writes the dataset into `output_directory`, with a progress bar on a terminal.
+    /// Writes the dataset into `output_directory`, and prints what was read and skipped.
     pub fn prepare_dataset(&self, output_directory: &Path) -> anyhow::Result<DatasetManifest> {
+        let (manifest, summary) = self.read_corpus(|options, report_progress| {
+            prepare_dataset_with_progress(options, output_directory, report_progress)
+        })?;
+        print_summary(&summary);
+        Ok(manifest)
+    }
+
+    /// Returns whether the dataset in `directory` was prepared with these options.
+    pub fn matches_dataset(&self, directory: &Path) -> anyhow::Result<bool> {
+        let manifest = DatasetManifest::read(directory)?;
+        self.read_corpus(|options, report_progress| is_prepared_from(&manifest, options, report_progress))
+    }
+
+    /// Runs `operation` with a progress bar on a terminal.
+    fn read_corpus<T>(
+        &self,
+        operation: impl FnOnce(&PrepareOptions, &(dyn Fn(Progress) + Sync)) -> Result<T, DataError>,
+    ) -> anyhow::Result<T> {
         let style = ProgressStyle::with_template("Preparing {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
         let progress_bar = ProgressBar::no_length().with_style(style);
         let warning = std::sync::Once::new();
@@ -71,7 +98,7 @@ impl CorpusOptions {
                 warning.call_once(|| progress_bar.suspend(print_warning));
             }
         };
-        let result = prepare_dataset_with_progress(&self.to_prepare_options(), output_directory, &report_progress);
+        let result = operation(&self.to_prepare_options(), &report_progress);
         progress_bar.finish_and_clear();
         match result {
             Err(error @ DataError::TooFewTokens { .. }) => Err(error).context(self.describe_paths()),
@@ -82,7 +109,7 @@ impl CorpusOptions {
     /// Prepares and opens the dataset, and widens the model's vocabulary to the tokenizer's.
     pub fn prepare_for_run(&self, config: &mut RunConfig, output_directory: &Path) -> anyhow::Result<Dataset> {
         let manifest = self.prepare_dataset(output_directory)?;
-        config.model.vocabulary_size = config.model.vocabulary_size.max(manifest.vocabulary_size);
+        widen_vocabulary(config, &manifest)?;
         config.validate()?;
         let (token_count, sequence_length) = (manifest.get_training_token_count(), config.model.sequence_length);
         ensure!(
@@ -91,6 +118,54 @@ impl CorpusOptions {
             self.describe_paths()
         );
         Ok(Dataset::open(output_directory)?)
+    }
+}
+
+/// Widens the model's vocabulary to the dataset's. That of an imported model is fixed by its embedding.
+pub fn widen_vocabulary(config: &mut RunConfig, manifest: &DatasetManifest) -> anyhow::Result<()> {
+    let (model_size, tokenizer_size) = (config.model.vocabulary_size, manifest.vocabulary_size);
+    ensure!(
+        config.imported_digests.is_empty() || tokenizer_size <= model_size,
+        "the tokenizer has {tokenizer_size} tokens, but the imported model's vocab_size is {model_size}"
+    );
+    config.model.vocabulary_size = model_size.max(tokenizer_size);
+    Ok(())
+}
+
+/// Prints to standard error, so that standard output can be JSON.
+fn print_summary(summary: &CorpusSummary) {
+    let mut groups: BTreeMap<String, Vec<&Path>> = BTreeMap::new();
+    for (split, files) in [("training", &summary.training_files), ("validation", &summary.validation_files)] {
+        for (path, format) in files {
+            let format = match format {
+                Format::Text => "text",
+                Format::JsonLines => "JSON Lines",
+                Format::Parquet => "Parquet",
+            };
+            groups.entry(format!("Read for {split} as {format}")).or_default().push(path);
+        }
+    }
+    if groups.is_empty() {
+        return;
+    }
+    for (path, reason) in &summary.skipped_paths {
+        let heading = match reason {
+            SkipReason::Hidden => "Skipped as hidden",
+            SkipReason::Metadata => "Skipped as metadata",
+            SkipReason::UsedForValidation => "Skipped in --corpus as validation data",
+            SkipReason::UsedForTraining => "Skipped in --validation-corpus as training data",
+        };
+        groups.entry(heading.to_owned()).or_default().push(path);
+    }
+    for (heading, paths) in groups {
+        let names: Vec<_> = paths.iter().take(MAX_LISTED_PATH_COUNT).map(|path| format!("{path:?}")).collect();
+        let omitted_count = paths.len() - names.len();
+        let remainder = if omitted_count > 0 { format!(" and {omitted_count} more") } else { String::new() };
+        eprintln!("{heading}: {}{remainder}", names.join(", "));
+    }
+    eprintln!("Documents: {} read, {} skipped as null or empty", summary.document_count, summary.empty_document_count);
+    if summary.has_identical_splits {
+        eprintln!("warning: --validation-corpus names the same files as --corpus, so it is also trained on");
     }
 }
 

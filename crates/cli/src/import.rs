@@ -1,11 +1,12 @@
-//! Converts a Hugging Face model into one file per stage, for `import` and `local --import`.
+//! Converts a Hugging Face model into one file per stage, for `import` and `--import`.
 
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use shapeshift_audit::Pipeline;
+use shapeshift_data::{ChatMessage, TOKENIZER_SETTINGS_FILE_NAMES, Tokenizer};
 use shapeshift_import::ImportedModel;
-use shapeshift_model::{ModelConfig, Seed, StageState};
+use shapeshift_model::{ModelConfig, OptimizerConfig, Seed, StageState};
 use shapeshift_node::{create_private_directory, get_stage_file_name, write_private_file};
 use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::version::Digest;
@@ -16,19 +17,19 @@ use crate::run_config::RunOptions;
 const DEFAULT_CONTEXT_LENGTH: usize = 512;
 /// The run's configuration in the output directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
-const TOKENIZER_FILE_NAMES: [&str; 4] =
-    ["tokenizer.json", "tokenizer_config.json", "generation_config.json", "chat_template.jinja"];
+const TOKENIZER_FILE_NAME: &str = "tokenizer.json";
 
 #[derive(clap::Args)]
 pub struct ImportOptions {
-    /// The imported model's limit on prompt plus answer, which is also its training sequence length. [default: 512]
+    /// The imported model's limit on prompt plus answer, which is also its training sequence length. [default: 512,
+    /// or the model's max_position_embeddings if that is lower]
     #[arg(long, value_name = "TOKENS")]
     pub context_length: Option<usize>,
 }
 
 /// Writes the stages and the tokenizer of `source` into `output_directory`, and returns `config` with their model.
 ///
-/// The run only serves unless `--steps` or `--config` is given. `user_seed` fixes the data order of continued training.
+/// The run only serves unless `--steps` or `training.steps` is given. `user_seed` fixes the data order of fine-tuning.
 pub fn import_model(
     source: &str,
     options: &ImportOptions,
@@ -39,8 +40,17 @@ pub fn import_model(
 ) -> anyhow::Result<RunConfig> {
     let ModelConfig { stage_count, max_haar_width, training_precision, .. } = config.model;
     let model = ImportedModel::open(source, stage_count).with_context(|| format!("cannot import {source}"))?;
-    let sequence_length = options.context_length.unwrap_or(DEFAULT_CONTEXT_LENGTH);
-    if run.steps.is_none() && run.config.is_none() {
+    check_tokenizer(&model).with_context(|| format!("cannot import {source}"))?;
+    let max_length = model.get_max_context_length();
+    let file_length = run.has_file_setting("model", "sequence_length")?.then_some(config.model.sequence_length);
+    let sequence_length = options.context_length.or(file_length).unwrap_or(DEFAULT_CONTEXT_LENGTH.min(max_length));
+    ensure!(
+        sequence_length <= max_length,
+        "--context-length is {sequence_length}, but max_position_embeddings of {source} is {max_length}"
+    );
+    let defaults = RunConfig { optimizer: create_fine_tuning_optimizer(), ..RunConfig::default() };
+    config.optimizer = run.override_config(defaults)?.optimizer;
+    if !run.has_step_count()? {
         config.training.steps = 0;
     }
     if run.batch_tokens.is_none() {
@@ -59,7 +69,7 @@ pub fn import_model(
         config.imported_digests.push(Digest(state.get_digest()));
         write_private_file(&output_directory.join(get_stage_file_name(stage_index)), &bytes)?;
     }
-    for name in TOKENIZER_FILE_NAMES {
+    for name in TOKENIZER_SETTINGS_FILE_NAMES.into_iter().chain([TOKENIZER_FILE_NAME]) {
         let path = model.get_directory().join(name);
         if path.exists() {
             let contents = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -68,6 +78,48 @@ pub fn import_model(
     }
     write_private_file(&output_directory.join(CONFIG_FILE_NAME), toml::to_string(&config)?.as_bytes())?;
     Ok(config)
+}
+
+/// Returns the default optimizer of an imported model. The rates for random initial weights would erase what it has
+/// learned (`journal/import-fidelity.md`).
+fn create_fine_tuning_optimizer() -> OptimizerConfig {
+    OptimizerConfig {
+        muon_learning_rate: 0.0006,
+        boundary_learning_rate: 0.00002,
+        embedding_learning_rate: 0.00015,
+        head_learning_rate: 0.03,
+        ..OptimizerConfig::default()
+    }
+}
+
+/// Refuses a tokenizer with which the run could not answer: one that cannot be loaded or cannot render a chat.
+fn check_tokenizer(model: &ImportedModel) -> anyhow::Result<()> {
+    let path = model.get_directory().join(TOKENIZER_FILE_NAME);
+    let vocabulary_size = model.get_config().vocabulary_size;
+    if !path.exists() {
+        let is_byte_model = vocabulary_size == Tokenizer::for_bytes().get_vocabulary_size();
+        let has_other_files = ["tokenizer.model", "vocab.json"].iter().any(|name| path.with_file_name(name).exists());
+        ensure!(!has_other_files, "{} is missing; `save_pretrained` of `AutoTokenizer` writes it", path.display());
+        if !is_byte_model {
+            eprintln!("warning: {} is missing, so tokens are bytes unless --tokenizer is given", path.display());
+        }
+        return Ok(());
+    }
+    let tokenizer = Tokenizer::load(&path)?;
+    let messages = ["system", "user"].map(|role| ChatMessage::from_text(role, "Hello"));
+    // Some templates require a system message, and others refuse one.
+    let result = tokenizer.encode_chat(&messages).or_else(|_| tokenizer.encode_chat(&messages[1..]));
+    result.map(drop).context("the chat template cannot render a test chat")
+}
+
+/// Reads the stages that [`import_model`] wrote into `directory`.
+pub fn read_stages(model: &ModelConfig, directory: &Path) -> anyhow::Result<Pipeline> {
+    let read_stage = |stage_index| {
+        let path = directory.join(get_stage_file_name(stage_index));
+        let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(StageState::from_safetensors(model, stage_index, &bytes)?.into())
+    };
+    (0..model.stage_count).map(read_stage).collect()
 }
 
 /// Writes one file per stage into `output_directory`, and returns the stages' digests.

@@ -61,7 +61,8 @@ pub fn ensure_api_key(path: &Path) -> anyhow::Result<KeyHash> {
     if !path.exists() {
         write_private_file(path, format!("sk-{}\n", hex::encode(generate_random_bytes::<32>()?)).as_bytes())?;
     }
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read API key {}", path.display()))?;
+    let text =
+        shapeshift_data::read_text_file(path).with_context(|| format!("cannot read API key {}", path.display()))?;
     let api_key = text.trim();
     ensure!(
         api_key.len() >= MIN_API_KEY_LENGTH && api_key.bytes().all(|byte| byte.is_ascii_graphic()),

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::founder::{read_genesis, read_key};
+
 /// One saved step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StepRecord {
@@ -120,6 +122,8 @@ impl ReportOptions {
     pub fn check_path(&self, data_directory: Option<&Path>) -> anyhow::Result<()> {
         let Some(path) = &self.report else { return Ok(()) };
         ensure!(!path.is_dir(), "--report {} is a directory", path.display());
+        let is_irreplaceable = path.is_file() && (read_key(path).is_ok() || read_genesis(path).is_ok());
+        ensure!(!is_irreplaceable, "--report {} exists and is not a report, but a key or a genesis", path.display());
         let absolute_path = std::path::absolute(path)?;
         let parent = absolute_path.parent().unwrap_or(&absolute_path);
         let is_created_later = data_directory.is_some_and(|directory| directory.starts_with(parent));

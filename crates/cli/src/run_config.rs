@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use shapeshift_protocol::config::RunConfig;
@@ -36,9 +36,23 @@ impl RunOptions {
         self.override_config(RunConfig::default())
     }
 
-    /// Applies the flags to the file's configuration, or to `base` without a file, and validates the result.
+    /// Returns whether `--steps` or the file sets the step count.
+    pub fn has_step_count(&self) -> anyhow::Result<bool> {
+        Ok(self.steps.is_some() || self.has_file_setting("training", "steps")?)
+    }
+
+    /// Returns whether the file sets `key` in the table `section`.
+    pub fn has_file_setting(&self, section: &str, key: &str) -> anyhow::Result<bool> {
+        let Some(path) = &self.config else { return Ok(false) };
+        Ok(read_toml::<toml::Table>("--config", path)?.get(section).is_some_and(|table| table.get(key).is_some()))
+    }
+
+    /// Applies the file's settings and then the flags to `base`, and validates the result.
     pub fn override_config(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
-        let mut config = self.config.as_deref().map_or(Ok(base), |path| read_toml("--config", path))?;
+        let mut config = match &self.config {
+            Some(path) => apply_config_file(&base, path)?,
+            None => base,
+        };
         config.model.stage_count = self.stages.unwrap_or(config.model.stage_count);
         config.training.steps = self.steps.unwrap_or(config.training.steps);
         config.training.batch_tokens = self.batch_tokens.unwrap_or(config.training.batch_tokens);
@@ -52,10 +66,39 @@ impl RunOptions {
     }
 }
 
+/// Returns `base` with the settings of the file at `path`. An imported model keeps its shape.
+fn apply_config_file(base: &RunConfig, path: &Path) -> anyhow::Result<RunConfig> {
+    // Only an error from the file's own text has a line number.
+    read_toml::<RunConfig>("--config", path)?;
+    let mut settings: toml::Table = read_toml("--config", path)?;
+    if !base.imported_digests.is_empty()
+        && let Some(toml::Value::Table(model)) = settings.get_mut("model")
+    {
+        model.retain(|key, _| key == "stage_count");
+    }
+    // Unlike TOML, JSON can represent an unset option whose default is set.
+    let mut config = serde_json::to_value(base)?;
+    let result = merge_settings("", &mut config, settings).and_then(|()| Ok(serde_json::from_value(config)?));
+    result.with_context(|| format!("invalid --config {}", path.display()))
+}
+
+fn merge_settings(prefix: &str, config: &mut Value, settings: toml::Table) -> anyhow::Result<()> {
+    for (key, value) in settings {
+        match value {
+            toml::Value::Table(table) if config[&key].is_object() => {
+                merge_settings(&format!("{prefix}{key}."), &mut config[&key], table)?;
+            }
+            toml::Value::Float(number) if !number.is_finite() => bail!("{prefix}{key} is {number}, but must be finite"),
+            value => config[&key] = serde_json::to_value(value)?,
+        }
+    }
+    Ok(())
+}
+
 /// Reads the TOML file that the option `option_name` names.
 pub fn read_toml<T: DeserializeOwned>(option_name: &str, path: &Path) -> anyhow::Result<T> {
-    let text =
-        std::fs::read_to_string(path).with_context(|| format!("cannot read {option_name} {}", path.display()))?;
+    let text = shapeshift_data::read_text_file(path)
+        .with_context(|| format!("cannot read {option_name} {}", path.display()))?;
     toml::from_str(&text).map_err(|error| anyhow!("invalid {option_name} {}: {error}", path.display()))
 }
 

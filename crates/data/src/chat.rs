@@ -1,9 +1,10 @@
 //! Renders a conversation as a prompt.
 
-use minijinja::{Environment, Error, ErrorKind, context};
+use minijinja::{Value, context};
 use serde::{Deserialize, Serialize};
 
 use crate::error::DataError;
+use crate::template_environment::render_template;
 use crate::tokenizer::TokenizerConfig;
 
 /// Ends the assistant's reply under [`PLAIN_TEMPLATE`].
@@ -12,8 +13,6 @@ const PLAIN_TEMPLATE: &str = "{% for message in messages %}{{ message.role | cap
     {% if message.name %} ({{ message.name }}){% endif %}: {{ message.content or '' }}\
     {% for call in message.tool_calls %}{{ call.function.name }}({{ call.function.arguments }}){% endfor %}\
     {{ '\\n' }}{% endfor %}Assistant:";
-/// Bounds the work of a template, which comes with a downloaded model.
-const MAX_INSTRUCTION_COUNT: u64 = 5_000_000;
 
 /// One turn of a conversation. As in `transformers`, a null field is undefined in the template.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -65,20 +64,16 @@ impl ChatMessage {
 
 /// Renders `messages` with the same Jinja settings as `transformers`.
 pub(crate) fn render_chat(config: &TokenizerConfig, messages: &[ChatMessage]) -> Result<String, DataError> {
-    let mut environment = Environment::new();
-    environment.set_trim_blocks(true);
-    environment.set_lstrip_blocks(true);
-    environment.set_fuel(Some(MAX_INSTRUCTION_COUNT));
-    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
-    environment.add_function("raise_exception", |message: String| {
-        Err::<(), _>(Error::new(ErrorKind::InvalidOperation, message))
-    });
+    let convert_token = |token: &Option<String>| token.as_deref().map_or(Value::UNDEFINED, Value::from);
     let variables = context! {
         messages,
+        tools => (),
+        documents => (),
         add_generation_prompt => true,
-        bos_token => config.bos_token.as_deref().unwrap_or_default(),
-        eos_token => config.eos_token.as_deref().unwrap_or_default(),
+        bos_token => convert_token(&config.bos_token),
+        eos_token => convert_token(&config.eos_token),
+        ..Value::from_serialize(&config.special_tokens)
     };
     let template = config.chat_template.as_deref().unwrap_or(PLAIN_TEMPLATE);
-    environment.render_str(template, variables).map_err(|error| DataError::ChatTemplate(error.to_string()))
+    render_template(template, variables).map_err(|error| DataError::ChatTemplate(error.to_string()))
 }

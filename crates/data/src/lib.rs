@@ -5,22 +5,31 @@
 
 mod chat;
 mod dataset;
+mod encoder;
 mod error;
 mod manifest;
+mod parquet_reader;
 mod permutation;
 mod prepare;
 mod reader;
 mod sample;
+mod selection;
 mod shard;
 mod source;
 mod stream_decoder;
+mod summary;
+mod template_environment;
 mod tokenizer;
+mod tokenizer_files;
+mod version_1;
 
 pub use chat::{ChatMessage, FunctionCall, ToolCall};
 pub use dataset::{Dataset, Sequences};
 pub use error::DataError;
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
-pub use prepare::{PrepareOptions, Progress, prepare_dataset, prepare_dataset_with_progress};
-pub use source::Format;
+pub use prepare::{PrepareOptions, Progress, is_prepared_from, prepare_dataset, prepare_dataset_with_progress};
+pub use source::{Format, read_text_file};
 pub use stream_decoder::StreamDecoder;
+pub use summary::{CorpusSummary, SkipReason};
 pub use tokenizer::{Tokenizer, TokenizerConfig};
+pub use tokenizer_files::TOKENIZER_SETTINGS_FILE_NAMES;

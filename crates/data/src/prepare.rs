@@ -1,31 +1,19 @@
 //! Turns a corpus into token shards.
-//!
-//! One thread reads, the rayon pool parses and tokenizes, and one thread writes. The queues between them are bounded
-//! and keep the corpus order, so memory does not depend on the corpus size and the output not on the thread count.
 
-use std::borrow::Cow;
 use std::fs;
-use std::mem;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::sync_channel;
-use std::thread;
 
-use rayon::prelude::*;
-
+use crate::encoder::{Encoder, EncoderStatistics};
 use crate::error::{DataError, WithPath};
 use crate::manifest::{DatasetManifest, FORMAT_VERSION, HuggingFaceTokenizer, TOKENIZER_FILE_NAME, write_atomically};
-use crate::reader::{self, Record, RecordKind};
-use crate::sample;
+use crate::selection::select_files;
 use crate::shard::{self, ShardWriter};
-use crate::source::{self, Format};
-use crate::tokenizer::{self, Tokenizer};
+use crate::source::Format;
+use crate::summary::CorpusSummary;
+use crate::tokenizer::{Tokenizer, TokenizerConfig};
+use crate::tokenizer_files::{read_tokenizer_files, resolve_tokenizer_path};
+use crate::version_1::{self, Rules};
 
-/// The input bytes that are tokenized in parallel.
-const BATCH_BYTES: usize = 8 << 20;
-/// The limit on one call of a Hugging Face tokenizer, which needs over 100 bytes of memory for each input byte.
-const MAX_ENCODE_BYTES: usize = 64 << 10;
 const VALIDATION_BLOCK_TOKENS: usize = 4096;
 /// The last of every so many blocks is held out.
 const VALIDATION_BLOCK_PERIOD: usize = 64;
@@ -43,11 +31,10 @@ pub struct PrepareOptions {
     pub tokenizer: Option<PathBuf>,
     /// The JSON field or Parquet column that holds each document.
     pub text_field: String,
-    /// The format of every file. `None` infers it from each file's extension.
+    /// The format of every file. `None` infers it from each file's name and first lines.
     pub format: Option<Format>,
-    /// Keeps the blank lines of text files, which preserves paragraph breaks. It is off so that a file's tokens do not
-    /// depend on its blank lines; turn it on for prose or code in text files. See `journal/data-preparation.md`.
-    pub keep_blank_lines: bool,
+    /// Whether the blank lines of text files, such as paragraph breaks, are kept. `None` keeps them.
+    pub keep_blank_lines: Option<bool>,
 }
 
 impl Default for PrepareOptions {
@@ -58,7 +45,7 @@ impl Default for PrepareOptions {
             tokenizer: None,
             text_field: "text".to_owned(),
             format: None,
-            keep_blank_lines: false,
+            keep_blank_lines: None,
         }
     }
 }
@@ -74,9 +61,10 @@ pub struct Progress<'a> {
     pub invalid_utf8_path: Option<&'a Path>,
 }
 
-/// Writes the token shards, the tokenizer and finally the manifest into `output_directory`.
+/// Writes the token shards, the tokenizer and finally the manifest into `output_directory`. A different dataset or a
+/// foreign file there is never replaced.
 pub fn prepare_dataset(options: &PrepareOptions, output_directory: &Path) -> Result<DatasetManifest, DataError> {
-    prepare_dataset_with_progress(options, output_directory, &|_| {})
+    Ok(prepare_dataset_with_progress(options, output_directory, &|_| {})?.0)
 }
 
 /// Like [`prepare_dataset`], and calls `report_progress` after each batch of records.
@@ -84,50 +72,131 @@ pub fn prepare_dataset_with_progress(
     options: &PrepareOptions,
     output_directory: &Path,
     report_progress: &(dyn Fn(Progress) + Sync),
-) -> Result<DatasetManifest, DataError> {
-    let training_files = source::list_files(&options.corpus)?;
-    let validation_files = source::list_files(&options.validation_corpus)?;
+) -> Result<(DatasetManifest, CorpusSummary), DataError> {
     check_output_directory(options, output_directory)?;
-    let file_sizes =
-        training_files.iter().chain(&validation_files).map(|path| Ok(path.metadata().with_path(path)?.len()));
-    let total_byte_count = file_sizes.sum::<Result<u64, DataError>>()?;
-    let tokenizer = options.tokenizer.as_deref().map_or_else(|| Ok(Tokenizer::for_bytes()), Tokenizer::load)?;
-    let token_width = shard::get_token_width(tokenizer.get_vocabulary_size());
-    let encoder = Encoder {
-        options,
-        tokenizer: &tokenizer,
-        token_width,
-        read_byte_count: AtomicU64::new(0),
-        total_byte_count,
-        invalid_utf8_path: OnceLock::new(),
-        report_progress,
+    let preparation = Preparation::new(options, Rules::Current, read_tokenizer_files, report_progress)?;
+    let refuse_file = |name: &str, reason: &str| {
+        let reason = format!("{reason}; remove it or choose another output directory");
+        DataError::from_invalid_file(&output_directory.join(name), reason)
     };
-
-    let mut training = ShardWriter::new(output_directory, token_width);
-    let mut validation = ShardWriter::new(output_directory, token_width);
-    if validation_files.is_empty() {
-        encode_with_holdout(&encoder, &training_files, &mut training, &mut validation)?;
-    } else {
-        encoder.encode_files(&training_files, &mut |packed| training.append_tokens(packed))?;
-        encoder.encode_files(&validation_files, &mut |packed| validation.append_tokens(packed))?;
-    }
-    let store_tokenizer = |path: &PathBuf| store_tokenizer(path, &tokenizer, output_directory);
-    let manifest = DatasetManifest {
-        format_version: FORMAT_VERSION,
-        vocabulary_size: tokenizer.get_vocabulary_size(),
-        tokenizer: options.tokenizer.as_ref().map(store_tokenizer).transpose()?,
-        training: training.finish_shards()?,
-        validation: validation.finish_shards()?,
-    };
-    for (split, token_count) in
-        [("training", manifest.get_training_token_count()), ("validation", manifest.get_validation_token_count())]
-    {
-        if token_count < 2 {
-            return Err(DataError::TooFewTokens { split, token_count });
+    if output_directory.join(DatasetManifest::FILE_NAME).exists() {
+        let stored = DatasetManifest::read(output_directory)
+            .map_err(|_| refuse_file(DatasetManifest::FILE_NAME, "the file exists and is not a dataset manifest"))?;
+        let (manifest, summary) = preparation.encode_corpus(None)?;
+        if manifest != stored {
+            let digest = hex::encode(stored.get_digest());
+            let reason = format!("the directory holds the different dataset {digest}, which a run may use");
+            return Err(refuse_file(DatasetManifest::FILE_NAME, &reason));
         }
+        if manifest.find_missing_files(output_directory).is_empty() {
+            return Ok((manifest, summary));
+        }
+    } else if let Some(definition) = &preparation.tokenizer_definition
+        && fs::read(output_directory.join(TOKENIZER_FILE_NAME)).is_ok_and(|stored| stored != definition.as_bytes())
+    {
+        return Err(refuse_file(TOKENIZER_FILE_NAME, "the file exists and differs from the dataset's tokenizer"));
+    }
+    let (manifest, summary) = preparation.encode_corpus(Some(output_directory))?;
+    if let Some(definition) = &preparation.tokenizer_definition {
+        write_atomically(output_directory, TOKENIZER_FILE_NAME, definition.as_bytes())?;
     }
     manifest.write(output_directory)?;
-    Ok(manifest)
+    Ok((manifest, summary))
+}
+
+/// Returns whether this release or the first one prepares `manifest` from `options`. Nothing is written.
+pub fn is_prepared_from(
+    manifest: &DatasetManifest,
+    options: &PrepareOptions,
+    report_progress: &(dyn Fn(Progress) + Sync),
+) -> Result<bool, DataError> {
+    let compare_manifest = |preparation: Preparation| Ok(preparation.encode_corpus(None)?.0 == *manifest);
+    let result =
+        Preparation::new(options, Rules::Current, read_tokenizer_files, report_progress).and_then(compare_manifest);
+    if matches!(result, Ok(true)) {
+        return result;
+    }
+    let stored_config = manifest.tokenizer.as_ref().map(|tokenizer| tokenizer.config.clone()).unwrap_or_default();
+    let read_tokenizer = |path: &Path| Ok((fs::read_to_string(path).with_path(path)?, stored_config));
+    match Preparation::new(options, Rules::Version1, read_tokenizer, report_progress).and_then(compare_manifest) {
+        Ok(true) => Ok(true),
+        _ => result,
+    }
+}
+
+struct Preparation<'a> {
+    options: &'a PrepareOptions,
+    rules: Rules,
+    tokenizer: Tokenizer,
+    /// The contents of the dataset's `tokenizer.json`.
+    tokenizer_definition: Option<String>,
+    report_progress: &'a (dyn Fn(Progress) + Sync),
+}
+
+impl<'a> Preparation<'a> {
+    fn new(
+        options: &'a PrepareOptions,
+        rules: Rules,
+        read_tokenizer: impl FnOnce(&Path) -> Result<(String, TokenizerConfig), DataError>,
+        report_progress: &'a (dyn Fn(Progress) + Sync),
+    ) -> Result<Self, DataError> {
+        let (tokenizer, tokenizer_definition) = match options.tokenizer.as_deref().map(resolve_tokenizer_path) {
+            Some(path) => {
+                let (definition, config) = read_tokenizer(&path)?;
+                (Tokenizer::parse_definition(&path, definition.as_bytes(), config)?, Some(definition))
+            }
+            None => (Tokenizer::for_bytes(), None),
+        };
+        Ok(Self { options, rules, tokenizer, tokenizer_definition, report_progress })
+    }
+
+    /// Tokenizes both splits, and writes their shards if there is a `shard_directory`.
+    fn encode_corpus(&self, shard_directory: Option<&Path>) -> Result<(DatasetManifest, CorpusSummary), DataError> {
+        let Self { options, rules, ref tokenizer, report_progress, .. } = *self;
+        let mut summary = CorpusSummary::default();
+        let files = match rules {
+            Rules::Current => select_files(options, &mut summary)?,
+            Rules::Version1 => version_1::select_files(options)?,
+        };
+        let file_sizes =
+            files.training.iter().chain(&files.validation).map(|path| Ok(path.metadata().with_path(path)?.len()));
+        let total_byte_count = file_sizes.sum::<Result<u64, DataError>>()?;
+        let token_width = shard::get_token_width(tokenizer.get_vocabulary_size());
+        let statistics = EncoderStatistics::default();
+        let encoder = Encoder { options, rules, tokenizer, token_width, total_byte_count, statistics, report_progress };
+
+        let mut training = ShardWriter::new(shard_directory, token_width);
+        let mut validation = ShardWriter::new(shard_directory, token_width);
+        if files.validation.is_empty() {
+            summary.training_files = encode_with_holdout(&encoder, &files.training, &mut training, &mut validation)?;
+        } else {
+            summary.training_files =
+                encoder.encode_files(&files.training, &mut |packed| training.append_tokens(packed))?;
+            summary.validation_files =
+                encoder.encode_files(&files.validation, &mut |packed| validation.append_tokens(packed))?;
+        }
+        summary.document_count = encoder.statistics.document_count.into_inner();
+        summary.empty_document_count = encoder.statistics.empty_document_count.into_inner();
+        let manifest = DatasetManifest {
+            format_version: FORMAT_VERSION,
+            vocabulary_size: tokenizer.get_vocabulary_size(),
+            tokenizer: self.tokenizer_definition.as_ref().map(|definition| HuggingFaceTokenizer {
+                hash: blake3::hash(definition.as_bytes()).into(),
+                byte_count: definition.len() as u64,
+                config: tokenizer.get_config().clone(),
+            }),
+            training: training.finish_shards()?,
+            validation: validation.finish_shards()?,
+        };
+        for (split, token_count) in
+            [("training", manifest.get_training_token_count()), ("validation", manifest.get_validation_token_count())]
+        {
+            if token_count < 2 {
+                return Err(DataError::TooFewTokens { split, token_count });
+            }
+        }
+        Ok((manifest, summary))
+    }
 }
 
 /// Refuses an output directory inside the corpus, where a later run would read the shards as text.
@@ -143,28 +212,16 @@ fn check_output_directory(options: &PrepareOptions, output_directory: &Path) -> 
     Ok(())
 }
 
-fn store_tokenizer(
-    path: &Path,
-    tokenizer: &Tokenizer,
-    output_directory: &Path,
-) -> Result<HuggingFaceTokenizer, DataError> {
-    let path = tokenizer::resolve_tokenizer_path(path);
-    let contents = fs::read(&path).with_path(&path)?;
-    write_atomically(output_directory, TOKENIZER_FILE_NAME, &contents)?;
-    let config = tokenizer.get_config().clone();
-    Ok(HuggingFaceTokenizer { hash: blake3::hash(&contents).into(), byte_count: contents.len() as u64, config })
-}
-
 fn encode_with_holdout(
     encoder: &Encoder,
     files: &[PathBuf],
     training: &mut ShardWriter,
     validation: &mut ShardWriter,
-) -> Result<(), DataError> {
+) -> Result<Vec<(PathBuf, Format)>, DataError> {
     let block_bytes = VALIDATION_BLOCK_TOKENS * encoder.token_width;
     let period_bytes = block_bytes * VALIDATION_BLOCK_PERIOD;
     let (mut pending, mut has_validation_block) = (Vec::new(), false);
-    encoder.encode_files(files, &mut |packed| {
+    let formats = encoder.encode_files(files, &mut |packed| {
         pending.extend_from_slice(packed);
         for period in pending.chunks_exact(period_bytes) {
             training.append_tokens(&period[..period_bytes - block_bytes])?;
@@ -178,108 +235,6 @@ fn encode_with_holdout(
     let held_out_count = if has_validation_block { 0 } else { token_count / SMALL_CORPUS_VALIDATION_DIVISOR };
     let (training_part, validation_part) = pending.split_at((token_count - held_out_count) * encoder.token_width);
     training.append_tokens(training_part)?;
-    validation.append_tokens(validation_part)
-}
-
-/// Receives packed tokens in corpus order.
-type TokenSink<'a> = &'a mut (dyn FnMut(&[u8]) -> Result<(), DataError> + Send);
-
-struct Encoder<'a> {
-    options: &'a PrepareOptions,
-    tokenizer: &'a Tokenizer,
-    token_width: usize,
-    read_byte_count: AtomicU64,
-    total_byte_count: u64,
-    invalid_utf8_path: OnceLock<PathBuf>,
-    report_progress: &'a (dyn Fn(Progress) + Sync),
-}
-
-impl Encoder<'_> {
-    /// Tokenizes `files`, or the built-in sample if there are none.
-    fn encode_files(&self, files: &[PathBuf], sink: TokenSink) -> Result<(), DataError> {
-        thread::scope(|scope| {
-            let (record_sender, record_receiver) = sync_channel::<Vec<Record>>(1);
-            let (token_sender, token_receiver) = sync_channel::<Vec<Vec<u8>>>(1);
-            let reader = scope.spawn(move || self.read_batches(files, |batch| record_sender.send(batch).is_ok()));
-            let writer = scope.spawn(move || token_receiver.iter().flatten().try_for_each(|packed| sink(&packed)));
-            for batch in record_receiver {
-                // Collecting the results before `?` reports the first malformed record, whichever thread found it.
-                let results: Vec<_> = batch.par_iter().map(|record| self.encode_record(record)).collect();
-                if token_sender.send(results.into_iter().collect::<Result<_, _>>()?).is_err() {
-                    break;
-                }
-                (self.report_progress)(Progress {
-                    read_byte_count: self.read_byte_count.load(Ordering::Relaxed),
-                    total_byte_count: self.total_byte_count,
-                    invalid_utf8_path: self.invalid_utf8_path.get().map(PathBuf::as_path),
-                });
-            }
-            drop(token_sender);
-            writer.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))?;
-            reader.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
-        })
-    }
-
-    /// Groups records into batches. `send_batch` returns false once a later stage has failed.
-    fn read_batches<'a>(
-        &self,
-        files: &'a [PathBuf],
-        send_batch: impl Fn(Vec<Record<'a>>) -> bool,
-    ) -> Result<(), DataError> {
-        let (mut batch, mut batch_byte_count) = (Vec::new(), 0);
-        let mut add_record = |record: Record<'a>| {
-            let path = record.path;
-            batch_byte_count += record.bytes.len() + size_of::<Record>();
-            batch.push(record);
-            if batch_byte_count >= BATCH_BYTES {
-                batch_byte_count = 0;
-                if !send_batch(mem::take(&mut batch)) {
-                    return Err(DataError::from_invalid_file(path, "reading stopped after an earlier error"));
-                }
-            }
-            Ok(())
-        };
-        if files.is_empty() {
-            reader::read_text(Path::new("sample"), sample::generate_sample().as_bytes(), false, &mut add_record)?;
-        }
-        let result = files
-            .iter()
-            .try_for_each(|path| reader::read_file(path, self.options, &self.read_byte_count, &mut add_record));
-        send_batch(batch);
-        result
-    }
-
-    /// Returns a record's packed tokens. A document ends with the end-of-sequence token, or else with a newline.
-    fn encode_record(&self, record: &Record) -> Result<Vec<u8>, DataError> {
-        let (mut text, is_first, is_last) = match record.kind {
-            RecordKind::Text { is_first, is_last } => (Cow::Borrowed(record.bytes.as_slice()), is_first, is_last),
-            RecordKind::Json => {
-                (reader::parse_json_record(record, &self.options.text_field)?.into_bytes().into(), true, true)
-            }
-        };
-        if is_first && is_last && text.trim_ascii().is_empty() {
-            return Ok(Vec::new());
-        }
-        let eos_token = self.tokenizer.get_eos_token().filter(|_| is_last);
-        if is_last && eos_token.is_none() && !text.ends_with(b"\n") {
-            text.to_mut().push(b'\n');
-        }
-        if self.tokenizer.is_byte_tokenizer() {
-            return Ok(text.into_owned());
-        }
-        let (mut packed, mut remainder, mut add_special_tokens) = (Vec::new(), &text[..], is_first);
-        while !remainder.is_empty() {
-            let cut_index = remainder.get(..MAX_ENCODE_BYTES).map_or(remainder.len(), reader::find_cut_index);
-            let part = String::from_utf8_lossy(&remainder[..cut_index]);
-            if matches!(part, Cow::Owned(_)) {
-                self.invalid_utf8_path.get_or_init(|| record.path.to_owned());
-            }
-            let tokens = self.tokenizer.encode_text(&part, mem::take(&mut add_special_tokens));
-            let tokens = tokens.map_err(|error| DataError::from_invalid_record(record.path, record.number, error))?;
-            shard::pack_tokens(&tokens, self.token_width, &mut packed);
-            remainder = &remainder[cut_index..];
-        }
-        shard::pack_tokens(eos_token.as_slice(), self.token_width, &mut packed);
-        Ok(packed)
-    }
+    validation.append_tokens(validation_part)?;
+    Ok(formats)
 }

@@ -6,13 +6,11 @@ use std::mem;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::record::Field;
-use parquet::schema::types::Type;
-
 use crate::error::{DataError, WithPath};
+use crate::parquet_reader::read_parquet;
 use crate::prepare::PrepareOptions;
 use crate::source::{self, Format};
+use crate::version_1::{self, Rules};
 
 /// The size at which a text file is cut into records.
 const TEXT_RECORD_BYTES: usize = 32 << 10;
@@ -39,28 +37,61 @@ pub(crate) enum RecordKind {
 /// Receives the records of a file, in order.
 pub(crate) type RecordSink<'a, 'b> = &'b mut dyn FnMut(Record<'a>) -> Result<(), DataError>;
 
-/// Reads every record of the file at `path`.
+/// Reads every record of the file at `path`, and returns its format.
 pub(crate) fn read_file<'a>(
     path: &'a Path,
     options: &PrepareOptions,
+    rules: Rules,
     read_byte_count: &AtomicU64,
     sink: RecordSink<'a, '_>,
-) -> Result<(), DataError> {
+) -> Result<Format, DataError> {
     let open_stream = || source::open_decompressed(path, read_byte_count).with_path(path);
-    match options.format.unwrap_or_else(|| source::infer_format(path)) {
-        Format::Text => read_text(path, source::decode_text(open_stream()?), options.keep_blank_lines, sink),
-        Format::JsonLines => read_json_lines(path, source::decode_text(open_stream()?), sink),
-        Format::Parquet => {
-            let mut file = File::open(path).with_path(path)?;
-            let mut magic_number = [0; 4];
-            if file.read_exact(&mut magic_number).is_ok() && &magic_number == b"PAR1" {
-                read_byte_count.fetch_add(file.metadata().with_path(path)?.len(), Ordering::Relaxed);
-            } else {
-                // Parquet needs random access, so a compressed file is expanded first.
-                file = tempfile::tempfile().with_path(&std::env::temp_dir())?;
-                io::copy(&mut open_stream()?, &mut file).with_path(path)?;
+    let declared_format = options.format.or_else(|| match rules {
+        Rules::Current => source::infer_record_format(path),
+        Rules::Version1 => Some(version_1::infer_format(path)),
+    });
+    if declared_format == Some(Format::Parquet) {
+        let mut file = File::open(path).with_path(path)?;
+        let mut magic_number = [0; 4];
+        if file.read_exact(&mut magic_number).is_ok() && &magic_number == b"PAR1" {
+            read_byte_count.fetch_add(file.metadata().with_path(path)?.len(), Ordering::Relaxed);
+        } else {
+            // Parquet needs random access, so a compressed file is expanded first.
+            file = tempfile::tempfile().with_path(&std::env::temp_dir())?;
+            io::copy(&mut open_stream()?, &mut file).with_path(path)?;
+        }
+        return read_parquet(path, file, &options.text_field, sink).map(|()| Format::Parquet);
+    }
+    let (mut reader, mut first_lines) = (source::decode_text(open_stream()?), Vec::new());
+    let format = match declared_format {
+        Some(format) => format,
+        None => detect_format(&mut reader, &options.text_field, &mut first_lines).with_path(path)?,
+    };
+    let reader = first_lines.as_slice().chain(reader);
+    if format == Format::JsonLines {
+        read_json_lines(path, reader, sink)?;
+    } else {
+        read_text(path, reader, options.keep_blank_lines.unwrap_or(rules == Rules::Current), rules, sink)?;
+    }
+    Ok(format)
+}
+
+/// Recognizes JSON Lines by a first line that is an object with `text_field`, or by two lines that are objects. The
+/// bytes that it consumes are appended to `first_lines`.
+fn detect_format(reader: impl BufRead, text_field: &str, first_lines: &mut Vec<u8>) -> io::Result<Format> {
+    let (mut reader, mut object_count) = (reader.take(MAX_JSON_LINE_BYTES as u64), 0);
+    loop {
+        let line_start = first_lines.len();
+        if reader.read_until(b'\n', first_lines)? == 0 {
+            return Ok(Format::Text);
+        }
+        let lines = first_lines[line_start..].split(|&byte| byte == b'\r');
+        for line in lines.filter(|line| !line.trim_ascii().is_empty()) {
+            let Ok(serde_json::Value::Object(fields)) = serde_json::from_slice(line) else { return Ok(Format::Text) };
+            object_count += 1;
+            if fields.contains_key(text_field) || object_count == 2 {
+                return Ok(Format::JsonLines);
             }
-            read_parquet(path, file, &options.text_field, sink)
         }
     }
 }
@@ -109,12 +140,13 @@ impl<R: BufRead> LineReader<R> {
     }
 }
 
-/// Normalizes line endings, drops blank lines, and cuts the result into records. The cuts depend only on the normalized
-/// text, so that every spelling of a file gives the same tokens.
+/// Normalizes line endings, and cuts the result into records. The cuts depend only on the normalized text,
+/// so that every spelling of a file gives the same tokens.
 pub(crate) fn read_text<'a>(
     path: &'a Path,
     reader: impl BufRead,
     keep_blank_lines: bool,
+    rules: Rules,
     sink: RecordSink<'a, '_>,
 ) -> Result<(), DataError> {
     let mut lines = LineReader::new(reader);
@@ -139,7 +171,7 @@ pub(crate) fn read_text<'a>(
             }
         }
         while text.len() > TEXT_RECORD_BYTES {
-            let remainder = text.split_off(find_cut_index(&text[..=TEXT_RECORD_BYTES]));
+            let remainder = text.split_off(find_cut_index(&text[..=TEXT_RECORD_BYTES], rules));
             let kind = RecordKind::Text { is_first: mem::take(&mut is_first), is_last: false };
             let number = mem::replace(&mut record_line_number, line_number);
             sink(Record { path, number, kind, bytes: mem::replace(&mut text, remainder) })?;
@@ -151,11 +183,21 @@ pub(crate) fn read_text<'a>(
     sink(Record { path, number: record_line_number, kind: RecordKind::Text { is_first, is_last: true }, bytes: text })
 }
 
-/// Returns an index in `1..text.len()`: before the last run of whitespace, or else before the last character.
-pub(crate) fn find_cut_index(text: &[u8]) -> usize {
+/// Returns an index in `1..text.len()` that no token is likely to span: before the last space between two words, after
+/// the last single line break, before the last run of whitespace, or else before the last character.
+pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
     let indices = || (1..text.len()).rev();
-    indices()
-        .find(|&index| text[index].is_ascii_whitespace() && !text[index - 1].is_ascii_whitespace())
+    let is_word_byte = |byte: u8| byte.is_ascii_alphanumeric() || !byte.is_ascii();
+    let find_separator = |separator: u8, is_valid_before: &dyn Fn(u8) -> bool| {
+        text.windows(3).rposition(|bytes| is_valid_before(bytes[0]) && bytes[1] == separator && is_word_byte(bytes[2]))
+    };
+    find_separator(b' ', &is_word_byte)
+        .map(|index| index + 1)
+        .or_else(|| find_separator(b'\n', &|byte| !byte.is_ascii_whitespace()).map(|index| index + 2))
+        .filter(|_| rules == Rules::Current)
+        .or_else(|| {
+            indices().find(|&index| text[index].is_ascii_whitespace() && !text[index - 1].is_ascii_whitespace())
+        })
         .or_else(|| indices().find(|&index| text[index] & 0xc0 != 0x80))
         .unwrap_or(text.len() - 1)
 }
@@ -179,33 +221,12 @@ fn read_json_lines<'a>(path: &'a Path, reader: impl BufRead, sink: RecordSink<'a
     Ok(())
 }
 
-fn read_parquet<'a>(path: &'a Path, file: File, text_field: &str, sink: RecordSink<'a, '_>) -> Result<(), DataError> {
-    let describe_error = |error| DataError::from_invalid_file(path, error);
-    let reader = SerializedFileReader::new(file).map_err(describe_error)?;
-    let schema = reader.metadata().file_metadata().schema();
-    let Some(column) = schema.get_fields().iter().find(|column| column.name() == text_field) else {
-        let names: Vec<&str> = schema.get_fields().iter().map(|column| column.name()).collect();
-        return Err(DataError::from_invalid_file(path, describe_missing_field(text_field, &names)));
-    };
-    let projection = Type::group_type_builder(schema.name()).with_fields(vec![column.clone()]).build();
-    let rows = reader.get_row_iter(Some(projection.map_err(describe_error)?)).map_err(describe_error)?;
-    for (number, row) in (1..).zip(rows.with_batch_size(64)) {
-        let row = row.map_err(|error| DataError::from_invalid_record(path, number, error))?;
-        let bytes = match row.into_columns().pop().map_or(Field::Null, |(_, value)| value) {
-            Field::Str(text) => text.into_bytes(),
-            Field::Bytes(bytes) => bytes.data().to_vec(),
-            value => return Err(DataError::from_invalid_record(path, number, describe_wrong_type(text_field, &value))),
-        };
-        sink(Record { path, number, kind: RecordKind::Text { is_first: true, is_last: true }, bytes })?;
-    }
-    Ok(())
-}
-
-/// Extracts the document from one line of JSON Lines.
+/// Extracts the document from one line of JSON Lines. A null value is an empty document.
 pub(crate) fn parse_json_record(record: &Record, text_field: &str) -> Result<String, DataError> {
     let reason = match serde_json::from_slice(&record.bytes) {
         Ok(serde_json::Value::Object(mut fields)) => match fields.remove(text_field) {
             Some(serde_json::Value::String(text)) => return Ok(text),
+            Some(serde_json::Value::Null) => return Ok(String::new()),
             Some(value) => describe_wrong_type(text_field, &value),
             None => describe_missing_field(text_field, &fields.keys().map(String::as_str).collect::<Vec<_>>()),
         },
@@ -218,10 +239,10 @@ pub(crate) fn parse_json_record(record: &Record, text_field: &str) -> Result<Str
     Err(DataError::from_invalid_record(record.path, record.number, reason))
 }
 
-fn describe_missing_field(text_field: &str, names: &[&str]) -> String {
+pub(crate) fn describe_missing_field(text_field: &str, names: &[&str]) -> String {
     format!("text_field {text_field:?} is missing; the fields are {names:?}")
 }
 
-fn describe_wrong_type(text_field: &str, value: &dyn ToString) -> String {
+pub(crate) fn describe_wrong_type(text_field: &str, value: &dyn ToString) -> String {
     format!("text_field {text_field:?} is {:.40}, expected a string", value.to_string())
 }

@@ -53,14 +53,15 @@ pub(crate) fn read_tokens(
 
 /// Cuts a stream of packed tokens into shard files.
 pub(crate) struct ShardWriter<'a> {
-    directory: &'a Path,
+    /// `None` only computes the hashes.
+    directory: Option<&'a Path>,
     token_width: usize,
     contents: Vec<u8>,
     shards: Vec<Shard>,
 }
 
 impl<'a> ShardWriter<'a> {
-    pub(crate) fn new(directory: &'a Path, token_width: usize) -> Self {
+    pub(crate) fn new(directory: Option<&'a Path>, token_width: usize) -> Self {
         let contents = [MAGIC_NUMBER, FORMAT_VERSION.to_le_bytes(), (token_width as u32).to_le_bytes()].concat();
         Self { directory, token_width, contents, shards: Vec::new() }
     }
@@ -88,7 +89,9 @@ impl<'a> ShardWriter<'a> {
     fn write_shard(&mut self) -> Result<(), DataError> {
         let token_count = ((self.contents.len() - HEADER_BYTES) / self.token_width) as u64;
         let shard = Shard { hash: blake3::hash(&self.contents).into(), token_count };
-        write_atomically(self.directory, &shard.get_file_name(), &self.contents)?;
+        if let Some(directory) = self.directory {
+            write_atomically(directory, &shard.get_file_name(), &self.contents)?;
+        }
         self.shards.push(shard);
         self.contents.truncate(HEADER_BYTES);
         Ok(())
@@ -106,7 +109,7 @@ mod tests {
             let token_width = get_token_width(vocabulary_size);
             let mut packed = Vec::new();
             pack_tokens(&[7, vocabulary_size as u32 - 1, 0], token_width, &mut packed);
-            let mut writer = ShardWriter::new(directory.path(), token_width);
+            let mut writer = ShardWriter::new(Some(directory.path()), token_width);
             writer.append_tokens(&packed).unwrap();
             let path = directory.path().join(writer.finish_shards().unwrap()[0].get_file_name());
             let mut tokens = [9; 2];

@@ -1,23 +1,20 @@
-//! Finds corpus files, and detects their format and compression.
+//! Detects the format, compression and text encoding of a file.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::{Deserialize, Serialize};
-use walkdir::WalkDir;
-
-use crate::error::{DataError, WithPath};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// Admits files written with `zstd --long=31`, as large public corpora are.
 const ZSTD_MAX_WINDOW_LOG: u32 = 31;
 
 /// The format of a corpus file after decompression.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Format {
     /// The file is one document.
     Text,
@@ -40,34 +37,23 @@ impl FromStr for Format {
     }
 }
 
-/// Infers the format from the last extension that does not name a compression.
-pub(crate) fn infer_format(path: &Path) -> Format {
-    let name = path.file_name().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
-    let extensions = name.split_once('.').unwrap_or_default().1;
-    let extension = extensions.rsplit('.').find(|extension| !["gz", "gzip", "zst", "zstd"].contains(extension));
-    extension.and_then(|extension| extension.parse().ok()).unwrap_or(Format::Text)
+/// Returns the record format that the file's name declares, ignoring compression extensions and shard numbers as in
+/// `.jsonl.1` and `.jsonl-00000-of-00010.gz`.
+pub(crate) fn infer_record_format(path: &Path) -> Option<Format> {
+    let name = path.file_name()?.to_string_lossy().to_ascii_lowercase();
+    let extensions = name.split_once('.')?.1.rsplit('.');
+    let mut words = extensions.filter_map(|extension| extension.split(|letter: char| !letter.is_alphabetic()).next());
+    match words.find(|word| !["", "gz", "gzip", "zst", "zstd"].contains(word))? {
+        // `.jl` is also Julia source, so such a file is recognized by its first line.
+        "jsonl" | "ndjson" | "json" | "jsonlines" | "ldjson" => Some(Format::JsonLines),
+        "parquet" | "parq" | "pq" => Some(Format::Parquet),
+        _ => None,
+    }
 }
 
-/// Expands directories recursively, in name order. Entries whose names start with `.` or `_` are skipped.
-pub(crate) fn list_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>, DataError> {
-    let mut files = Vec::new();
-    for path in paths {
-        let previous_count = files.len();
-        path.metadata().with_path(path)?;
-        let walker = WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter();
-        for entry in walker
-            .filter_entry(|entry| entry.depth() == 0 || !entry.file_name().to_string_lossy().starts_with(['.', '_']))
-        {
-            let entry = entry.map_err(|error| DataError::from_invalid_file(path, error))?;
-            if !entry.file_type().is_dir() {
-                files.push(entry.into_path());
-            }
-        }
-        if files.len() == previous_count {
-            return Err(DataError::from_invalid_file(path, "the directory holds no corpus files"));
-        }
-    }
-    Ok(files)
+/// Reads a UTF-8 file without its byte-order mark, or a UTF-16 file that has one.
+pub fn read_text_file(path: &Path) -> io::Result<String> {
+    io::read_to_string(decode_text(File::open(path)?))
 }
 
 /// Opens `path`, and decompresses it if it starts with a gzip or zstd magic number. File bytes are added to

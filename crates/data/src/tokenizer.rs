@@ -1,16 +1,16 @@
 //! Byte tokens and Hugging Face tokenizers behind one type.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use tokenizers::decoders::Decoder;
 use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::chat::{self, ChatMessage};
 use crate::error::{DataError, WithPath};
-use crate::manifest::TOKENIZER_FILE_NAME;
+use crate::tokenizer_files::{read_tokenizer_files, resolve_tokenizer_path};
 
 /// The settings that Hugging Face stores beside `tokenizer.json`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,10 +19,14 @@ pub struct TokenizerConfig {
     pub bos_token: Option<String>,
     /// The end-of-sequence token. It separates documents and ends answers.
     pub eos_token: Option<String>,
-    /// Further tokens that end an answer, from `generation_config.json`.
+    /// Further tokens that end an answer, from `generation_config.json` or else `config.json`.
     pub stop_tokens: Vec<u32>,
     /// The Jinja chat template.
     pub chat_template: Option<String>,
+    /// The template's other special tokens by name, such as `pad_token`. An empty map is left out of the encoding, so
+    /// that manifests without this field keep their digest.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub special_tokens: BTreeMap<String, String>,
 }
 
 /// Converts between text and tokens.
@@ -39,33 +43,21 @@ impl Tokenizer {
         Self { model: None, config: TokenizerConfig::default(), vocabulary_size: 256 }
     }
 
-    /// Loads a Hugging Face tokenizer from a `tokenizer.json` or its directory. `tokenizer_config.json`,
-    /// `generation_config.json` and `chat_template.jinja` are read from the same directory if they exist.
+    /// Loads a Hugging Face tokenizer from a `tokenizer.json` or its directory, with those of
+    /// [`crate::TOKENIZER_SETTINGS_FILE_NAMES`] that the directory holds.
     pub fn load(path: &Path) -> Result<Self, DataError> {
         let path = resolve_tokenizer_path(path);
-        let settings = read_optional_json(&path.with_file_name("tokenizer_config.json"))?;
-        let generation = read_optional_json(&path.with_file_name("generation_config.json"))?;
-        let get_token = |name: &str| settings[name].as_str().or(settings[name]["content"].as_str()).map(str::to_owned);
-        let template = match &settings["chat_template"] {
-            Value::Array(templates) => {
-                templates.iter().find(|entry| entry["name"] == "default").and_then(|entry| entry["template"].as_str())
-            }
-            template => template.as_str(),
-        };
-        let stop_tokens = &generation["eos_token_id"];
-        let stop_tokens = stop_tokens.as_array().map_or(std::slice::from_ref(stop_tokens), Vec::as_slice);
-        let config = TokenizerConfig {
-            bos_token: get_token("bos_token"),
-            eos_token: get_token("eos_token"),
-            stop_tokens: stop_tokens.iter().filter_map(|token| token.as_u64()?.try_into().ok()).collect(),
-            chat_template: read_optional_text(&path.with_file_name("chat_template.jinja"))?
-                .or(template.map(str::to_owned)),
-        };
-        Self::load_with_config(&path, config)
+        let (definition, config) = read_tokenizer_files(&path)?;
+        Self::parse_definition(&path, definition.as_bytes(), config)
     }
 
     pub(crate) fn load_with_config(path: &Path, config: TokenizerConfig) -> Result<Self, DataError> {
-        let model = tokenizers::from_bytes(fs::read(path).with_path(path)?)
+        Self::parse_definition(path, &fs::read(path).with_path(path)?, config)
+    }
+
+    /// Parses the contents of a `tokenizer.json`. Errors name `path`.
+    pub(crate) fn parse_definition(path: &Path, definition: &[u8], config: TokenizerConfig) -> Result<Self, DataError> {
+        let model = tokenizers::from_bytes(definition)
             .map_err(|error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}")))?;
         let vocabulary_size = model.get_vocab(true).map(|(_, token)| token as usize + 1).max().unwrap_or(0);
         Ok(Self { model: Some(model), config, vocabulary_size })
@@ -111,6 +103,24 @@ impl Tokenizer {
         Ok(encodings.iter().flat_map(|encoding| encoding.ids()).copied().collect())
     }
 
+    /// Encodes a later part of a document, without the space that some tokenizers put before a text.
+    pub(crate) fn encode_continuation(&self, text: &str) -> Result<Vec<u32>, DataError> {
+        // The context receives that space, and is chosen not to merge with the first token of `text`.
+        let context = if text.starts_with(char::is_whitespace) { "a" } else { "\n" };
+        let tokens = self.encode_text(&format!("{context}{text}"), false)?;
+        match tokens.strip_prefix(self.encode_text(context, false)?.as_slice()) {
+            Some(tokens) => Ok(tokens.to_vec()),
+            None => self.encode_text(text, false),
+        }
+    }
+
+    /// Returns the special tokens that [`Self::encode`] adds before and after a text.
+    pub(crate) fn get_enclosing_tokens(&self) -> [Vec<u32>; 2] {
+        let Some(model) = &self.model else { return Default::default() };
+        let template = model.get_post_processor().single();
+        [&template.prefix, &template.suffix].map(|tokens| tokens.iter().map(|(token, _)| token.id()).collect())
+    }
+
     /// Encodes a conversation, followed by the start of the assistant's reply.
     pub fn encode_chat(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, DataError> {
         // A template writes its own special tokens.
@@ -153,20 +163,6 @@ impl Tokenizer {
 fn decode_byte_level_character(character: char) -> Option<u8> {
     let mut unprintable_bytes = (0..=0x20).chain(0x7f..=0xa0).chain([0xad]);
     u8::try_from(character).ok().or_else(|| unprintable_bytes.nth(character as usize - 0x100))
-}
-
-/// Returns the path of the `tokenizer.json` that `path` names or contains.
-pub(crate) fn resolve_tokenizer_path(path: &Path) -> PathBuf {
-    if path.is_dir() { path.join(TOKENIZER_FILE_NAME) } else { path.to_owned() }
-}
-
-fn read_optional_text(path: &Path) -> Result<Option<String>, DataError> {
-    path.exists().then(|| fs::read_to_string(path).with_path(path)).transpose()
-}
-
-fn read_optional_json(path: &Path) -> Result<Value, DataError> {
-    let Some(text) = read_optional_text(path)? else { return Ok(Value::Null) };
-    serde_json::from_str(&text).map_err(|error| DataError::from_invalid_file(path, error))
 }
 
 #[cfg(test)]

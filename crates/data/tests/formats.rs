@@ -11,7 +11,7 @@ use parquet::data_type::{ByteArray, ByteArrayType};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use shapeshift_data::{Format, PrepareOptions};
+use shapeshift_data::{Format, PrepareOptions, is_prepared_from, prepare_dataset};
 
 const TEXT: &str = "première ligne\nsecond line\n";
 const JSON_LINES: &str = "{\"id\": 1, \"text\": \"premi\\u00e8re ligne\"}\n{\"text\": \"second line\"}\n";
@@ -64,13 +64,15 @@ fn encode_parquet(column_name: &str, rows: &[Option<&str>], compression: Compres
 }
 
 #[test]
-fn byte_order_mark_line_endings_and_blank_lines_do_not_change_the_tokens() {
+fn byte_order_mark_and_line_endings_do_not_change_the_tokens() {
     for (name, clean) in [("corpus.txt", TEXT), ("corpus.jsonl", JSON_LINES)] {
         assert_reads_as_text(name, clean);
         assert_reads_as_text(name, format!("\u{feff}{clean}"));
         assert_reads_as_text(name, clean.replace('\n', "\r\n"));
         assert_reads_as_text(name, clean.replace('\n', "\r"));
-        assert_reads_as_text(name, format!("\n{}", clean.replace('\n', "\n\r\n \t\n")));
+        let with_blank_lines = format!("\n{}", clean.replace('\n', "\n\r\n \t\n"));
+        let options = PrepareOptions { keep_blank_lines: (clean == TEXT).then_some(false), ..Default::default() };
+        assert_eq!(read_corpus(name, with_blank_lines, options).as_deref(), Ok(TEXT.as_bytes()));
         assert_reads_as_text(name, clean.trim_end());
         assert_reads_as_text(
             name,
@@ -82,9 +84,12 @@ fn byte_order_mark_line_endings_and_blank_lines_do_not_change_the_tokens() {
 #[test]
 fn every_format_reads_with_every_compression() {
     let rows: Vec<_> = TEXT.lines().map(Some).collect();
-    for compression in
-        [Compression::SNAPPY, Compression::GZIP(Default::default()), Compression::ZSTD(Default::default())]
-    {
+    for compression in [
+        Compression::SNAPPY,
+        Compression::GZIP(Default::default()),
+        Compression::ZSTD(Default::default()),
+        Compression::BROTLI(Default::default()),
+    ] {
         assert_reads_as_text("corpus.parquet", encode_parquet("text", &rows, compression));
     }
     let parquet = encode_parquet("text", &rows, Compression::UNCOMPRESSED);
@@ -113,8 +118,7 @@ fn directory_is_read_in_name_order_without_hidden_files() {
 fn options_select_the_format_field_and_blank_lines() {
     let options = PrepareOptions { format: Some(Format::JsonLines), text_field: "body".into(), ..Default::default() };
     assert_eq!(read_corpus("corpus", "{\"body\": \"a\\n\\nb\"}", options).unwrap(), b"a\n\nb\n");
-    let options = PrepareOptions { keep_blank_lines: true, ..Default::default() };
-    assert_eq!(read_corpus("corpus", "a\r\n\r\nb\r\n", options).unwrap(), b"a\n\nb\n");
+    assert_eq!(read_corpus("corpus", "a\r\n\r\nb\r\n", PrepareOptions::default()).unwrap(), b"a\n\nb\n");
 }
 
 #[test]
@@ -138,8 +142,6 @@ fn malformed_record_names_its_file_and_line() {
         assert_error_contains("corpus.jsonl", format!("{JSON_LINES}\r\n{line}\nlater error\n"), expected);
     }
     assert_error_contains("corpus.txt", "a\nb\0c\n", "corpus.txt:2: found a NUL byte");
-    let with_null = encode_parquet("text", &[Some("a"), None], Compression::SNAPPY);
-    assert_error_contains("corpus.parquet", with_null, "corpus.parquet:2: text_field \"text\" is null");
     assert_error_contains("corpus.parquet", encode_parquet("body", &[Some("a")], Compression::SNAPPY), "[\"body\"]");
 }
 
@@ -152,4 +154,32 @@ fn truncated_or_empty_file_is_an_error() {
         assert_error_contains(name, &contents[..contents.len() - 5], &format!("{name}: "));
     }
     assert_error_contains("corpus.txt", "\n\n", "the training split has 0 tokens");
+}
+
+#[test]
+fn null_text_is_skipped() {
+    assert_reads_as_text("corpus.jsonl", format!("{{\"text\": null}}\n{JSON_LINES}"));
+    let rows: Vec<_> = TEXT.lines().flat_map(|line| [None, Some(line)]).collect();
+    assert_reads_as_text("corpus.parquet", encode_parquet("text", &rows, Compression::SNAPPY));
+}
+
+#[test]
+fn corrupt_parquet_never_panics() {
+    let parquet = encode_parquet("text", &[Some("ab"), None], Compression::UNCOMPRESSED);
+    let fixture = Fixture::new();
+    let corpus = vec![fixture.write_file("corpus.parquet", &parquet)];
+    let options = PrepareOptions { validation_corpus: corpus.clone(), corpus, ..Default::default() };
+    let manifest = prepare_dataset(&options, &fixture.get_path("dataset")).unwrap();
+    let mut panic_count = 0;
+    for (offset, mask) in (0..parquet.len()).flat_map(|offset| [1, 2, 0x40, 0xff].map(|mask| (offset, mask))) {
+        let mut contents = parquet.clone();
+        contents[offset] ^= mask;
+        fixture.write_file("corpus.parquet", contents);
+        // Parquet has no mandatory checksum, so some changes leave a valid file.
+        if let Err(error) = is_prepared_from(&manifest, &options, &|_| {}).map_err(|error| error.to_string()) {
+            assert!(error.contains("corpus.parquet") || error.contains("split has"), "offset {offset}: {error}");
+            panic_count += usize::from(error.contains("the file is corrupt"));
+        }
+    }
+    assert!(panic_count > 0, "the parquet crate no longer panics, so catch_decoder_panic is untested");
 }

@@ -61,6 +61,7 @@ fn documents_are_delimited_by_special_tokens_and_never_truncated() {
     let expected = [BOS_TOKEN, 260, 260, 260, 260, 260, EOS_TOKEN, BOS_TOKEN, 260, 98, EOS_TOKEN];
     assert_eq!(fixture.read_tokens(&corpus, options.clone()).unwrap(), expected);
 
+    std::fs::remove_dir_all(fixture.get_path("dataset")).unwrap();
     let long_document = fixture.write_file("corpus.txt", ["a"; 50_000].join(" "));
     let expected = [&[BOS_TOKEN][..], &[260; 50_000], &[10, EOS_TOKEN]].concat();
     assert!(fixture.read_tokens(&long_document, options).unwrap() == expected);

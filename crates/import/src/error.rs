@@ -39,6 +39,6 @@ impl ImportError {
 
 /// Parses the JSON file at `path`.
 pub(crate) fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T, ImportError> {
-    let bytes = std::fs::read(path).map_err(|error| ImportError::from_file(path, error))?;
-    serde_json::from_slice(&bytes).map_err(|error| ImportError::from_file(path, error))
+    let text = shapeshift_data::read_text_file(path).map_err(|error| ImportError::from_file(path, error))?;
+    serde_json::from_str(&text).map_err(|error| ImportError::from_file(path, error))
 }

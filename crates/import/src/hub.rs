@@ -3,12 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use hf_hub::{HFClientSync, HFError};
+use shapeshift_data::TOKENIZER_SETTINGS_FILE_NAMES;
 
 use crate::ImportError;
 use crate::checkpoint::{INDEX_FILE_NAME, SINGLE_FILE_NAME, list_weight_files};
 use crate::llama_config::{CONFIG_FILE_NAME, read_llama_config};
-
-const OPTIONAL_FILE_NAMES: [&str; 3] = ["tokenizer_config.json", "generation_config.json", "chat_template.jinja"];
 
 /// Returns `source` if it is a directory. Otherwise downloads the model of that name, with its tokenizer, and returns
 /// its directory in the cache. `HF_HOME` and `HF_ENDPOINT` apply. Blocks until the download ends, so
@@ -37,7 +36,7 @@ pub fn resolve_model_directory(source: &str) -> Result<PathBuf, ImportError> {
     // Refuse an unsupported variant before downloading its weights.
     read_llama_config(&directory)?;
     fetch_file("tokenizer.json")?;
-    for file_name in OPTIONAL_FILE_NAMES {
+    for file_name in TOKENIZER_SETTINGS_FILE_NAMES {
         match download_file(file_name) {
             Ok(_) | Err(HFError::EntryNotFound { .. } | HFError::Forbidden { .. }) => {}
             Err(error) => return Err(create_error(file_name, error)),

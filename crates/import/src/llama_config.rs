@@ -20,6 +20,7 @@ struct LlamaShape {
     num_attention_heads: usize,
     num_key_value_heads: Option<usize>,
     vocab_size: usize,
+    max_position_embeddings: Option<usize>,
     rms_norm_eps: Option<f32>,
     rope_theta: Option<f32>,
     rope_parameters: Option<RopeParameters>,
@@ -36,6 +37,7 @@ pub(crate) struct LlamaConfig {
     /// The shape, with the default `stage_count` and `sequence_length`.
     pub(crate) model: ModelConfig,
     pub(crate) has_tied_embeddings: bool,
+    pub(crate) max_context_length: usize,
 }
 
 /// Reads `config.json` in `directory`, and refuses every variant whose outputs Shapeshift would not reproduce.
@@ -59,6 +61,7 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
         ("/rope_interleaved", json!(false)),
         ("/rope_scaling", Value::Null),
         ("/rope_parameters/rope_type", json!("default")),
+        ("/rope_parameters/type", json!("default")),
         ("/partial_rotary_factor", json!(1.0)),
         ("/rope_parameters/partial_rotary_factor", json!(1.0)),
         ("/sliding_window", Value::Null),
@@ -80,5 +83,9 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
     };
     model.validate()?;
     check_setting("/head_dim", json!(model.get_head_width()))?;
-    Ok(LlamaConfig { model, has_tied_embeddings: shape.tie_word_embeddings.unwrap_or(false) })
+    Ok(LlamaConfig {
+        model,
+        has_tied_embeddings: shape.tie_word_embeddings.unwrap_or(false),
+        max_context_length: shape.max_position_embeddings.unwrap_or(2048),
+    })
 }

@@ -18,6 +18,7 @@ pub struct ImportedModel {
     config: ModelConfig,
     checkpoint: Checkpoint,
     has_tied_embeddings: bool,
+    max_context_length: usize,
 }
 
 /// The checkpoint tensors from which one matrix is built.
@@ -37,7 +38,8 @@ impl ImportedModel {
         let checkpoint = Checkpoint::open(&directory)?;
         // Like transformers, prefer a stored head even if the configuration ties it.
         let has_tied_embeddings = llama.has_tied_embeddings && checkpoint.list_names().all(|name| name != HEAD_NAME);
-        let model = Self { directory, config, checkpoint, has_tied_embeddings };
+        let model =
+            Self { directory, config, checkpoint, has_tied_embeddings, max_context_length: llama.max_context_length };
         model.check_tensor_names()?;
         Ok(model)
     }
@@ -50,6 +52,11 @@ impl ImportedModel {
     /// Returns the shape. A run may change `sequence_length`, `max_haar_width` and `training_precision`.
     pub fn get_config(&self) -> &ModelConfig {
         &self.config
+    }
+
+    /// Returns `max_position_embeddings`, the number of positions on which the model was trained.
+    pub fn get_max_context_length(&self) -> usize {
+        self.max_context_length
     }
 
     /// Reads one stage in the checkpoint's own basis, with RMSNorm gains multiplied into the following matrices and an

@@ -68,8 +68,8 @@ pub fn create_private_directory(directory: &Path) -> Result<(), NodeError> {
 
 /// Reads and parses a JSON file.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
-    let bytes = std::fs::read(path).map_err(NodeError::describe_io("read", path))?;
-    serde_json::from_slice(&bytes)
+    let text = shapeshift_data::read_text_file(path).map_err(NodeError::describe_io("read", path))?;
+    serde_json::from_str(&text)
         .map_err(|error| NodeError::InvalidFile { path: path.to_owned(), reason: error.to_string() })
 }
 

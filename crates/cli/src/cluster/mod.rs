@@ -1,5 +1,6 @@
 //! A cluster of node processes on one machine.
 
+mod applied_options;
 mod coalition;
 mod directory;
 mod disruption;
@@ -10,6 +11,7 @@ mod save_log;
 mod setup;
 mod supervisor;
 
+pub use self::applied_options::AppliedOptions;
 pub use self::coalition::{Coalition, Recording, StoppedCluster, Strategy};
 pub use self::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY};
 pub use self::disruption::Disruption;

@@ -326,14 +326,8 @@ fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scen
     let mut config = options.build_config(genesis.config.clone(), scenario)?;
     let mut differences = Vec::new();
     let stored_dataset = Dataset::open(&directory.get_dataset_path())?;
-    if options.corpus.is_specified() {
-        let candidate_path = directory.get_dataset_path().with_extension("partial");
-        let digest =
-            options.get_corpus(directory).prepare_dataset(&candidate_path).map(|manifest| manifest.get_digest());
-        let _ = std::fs::remove_dir_all(&candidate_path);
-        if digest? != genesis.dataset_digest {
-            differences.push("the tokens differ from those of --corpus and --validation-corpus".to_owned());
-        }
+    if options.corpus.is_specified() && !options.get_corpus(directory).matches_dataset(&directory.get_dataset_path())? {
+        differences.push("the tokens differ from those of --corpus and --validation-corpus".to_owned());
     }
     if !genesis.config.imported_digests.is_empty() {
         let stored = &genesis.config;

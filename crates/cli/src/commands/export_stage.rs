@@ -1,6 +1,8 @@
 //! `shapeshift export-stage`: writes a node's own saved stage.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use shapeshift_node::control::ControlClient;
@@ -18,7 +20,7 @@ pub struct Arguments {
     /// The directory of one node, running or stopped.
     #[arg(long, value_name = "NODE_DIR")]
     data_dir: PathBuf,
-    /// The safetensors file to write. Its metadata holds the step and the epoch.
+    /// The safetensors file to write. Its metadata holds the step and the epoch. Only an earlier export is replaced.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
 }
@@ -29,6 +31,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         is_node_directory(&directory.0),
         "--data-dir {} is not a node's directory; those of a local cluster are DIR/node-NNN",
         directory.0.display()
+    );
+    let output = &arguments.output;
+    let has_contents = output.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0);
+    ensure!(
+        !has_contents || is_stage_export(output).unwrap_or(false),
+        "--output {} exists and is not an exported stage",
+        output.display()
     );
     let (position, bytes) = match block_on(async { Ok(ControlClient::export_stage(&directory.0).await) })? {
         Err(NodeError::NotRunning { .. }) => {
@@ -41,4 +50,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     write_output_file(&arguments.output, &bytes)?;
     print_line(&format!("Wrote step {} of epoch {} to {}", position.step, position.epoch, arguments.output.display()));
     Ok(())
+}
+
+/// Returns whether `path` is a safetensors file whose metadata has a step and an epoch.
+fn is_stage_export(path: &Path) -> std::io::Result<bool> {
+    let (mut file, mut header_length) = (BufReader::new(File::open(path)?), [0; 8]);
+    file.read_exact(&mut header_length)?;
+    let header: serde_json::Value = serde_json::from_reader(file.take(u64::from_le_bytes(header_length)))?;
+    Ok(["format_version", "step", "epoch"].iter().all(|key| header["__metadata__"].get(key).is_some()))
 }

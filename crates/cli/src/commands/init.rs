@@ -44,7 +44,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     let mut config = run.build_config()?;
-    config.model.vocabulary_size = config.model.vocabulary_size.max(manifest.vocabulary_size);
+    crate::corpus::widen_vocabulary(&mut config, &manifest)?;
     let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;
     shapeshift_node::write_json(&output, &genesis)?;
     let (placement, stage_count) = (&genesis.config.placement, genesis.config.model.stage_count);

@@ -12,7 +12,7 @@ use shapeshift_protocol::serving::Sampling;
 use tokio::time::Instant;
 
 use crate::address::check_http_address;
-use crate::cluster::{Cluster, ClusterOptions, Supervisor};
+use crate::cluster::{AppliedOptions, Cluster, ClusterOptions, Supervisor};
 use crate::corpus::get_validation_sequence_count;
 use crate::founder::{submit_action, wait_for_accounting};
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
@@ -81,7 +81,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn prepare_run(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
     supervisor.supervise_until(|status| status.is_initialized).await?;
-    apply_changed_options(supervisor, &arguments.cluster).await?;
+    apply_changed_options(supervisor, arguments).await?;
     if let Some(address) = arguments.cluster.http {
         create_api_key(supervisor).await?;
         let key_path = supervisor.cluster.directory.0.join("api-key");
@@ -93,8 +93,10 @@ async fn prepare_run(supervisor: &mut Supervisor, arguments: &Arguments) -> anyh
 }
 
 async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
-    let default_limit = supervisor.cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT);
-    let time_limit = arguments.time_limit.or(default_limit);
+    let mut applied = AppliedOptions::read_record(&supervisor.cluster)?;
+    // A limit ends training once, so that it does not undo a later extension.
+    let time_limit =
+        get_time_limit(&supervisor.cluster, arguments).filter(|limit| applied.reached_time_limit != Some(*limit));
     if let Some(limit) = time_limit {
         supervisor.display.show_message(&format!("Training for at most {}", humantime::format_duration(limit)));
     }
@@ -102,37 +104,55 @@ async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> any
         supervisor.display.finish_bar();
         supervisor.display.show_message("Ending training at the time limit; a larger --steps continues it");
         execute_action(supervisor, FounderAction::EndTraining).await?;
+        applied.reached_time_limit = time_limit;
+        applied.write_record(&supervisor.cluster)?;
         supervisor.supervise_training(None).await?;
     }
     Ok(())
 }
 
-/// Has the founders sign a `--steps` or `--rotation-interval` that differs from the ledger's.
-async fn apply_changed_options(supervisor: &mut Supervisor, options: &ClusterOptions) -> anyhow::Result<()> {
-    let directory = supervisor.cluster.directory.0.clone();
-    let config = options.run.override_config(supervisor.cluster.genesis.config.clone())?;
-    let status = supervisor.get_run_status().cloned().unwrap_or_default();
-    let has_file = options.run.config.is_some();
-    let mut actions = Vec::new();
-    let total_steps = config.training.steps;
-    if (has_file || options.run.steps.is_some()) && total_steps != status.total_steps {
-        ensure!(
-            total_steps > status.total_steps,
-            "--steps {total_steps} is below the run's total of {}; `shapeshift propose` can end training early",
-            status.total_steps
-        );
-        actions.push(FounderAction::Extend { total_steps });
-    }
+fn get_time_limit(cluster: &Cluster, arguments: &Arguments) -> Option<Duration> {
+    arguments.time_limit.or(cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT))
+}
+
+/// Has the founders sign a step count or a rotation interval that differs from the one in the previous command.
+async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
+    let (directory, run) = (supervisor.cluster.directory.0.clone(), &arguments.cluster.run);
+    let config = run.override_config(supervisor.cluster.genesis.config.clone())?;
+    let (total_steps, interval) = (config.training.steps, config.rotation.interval);
+    let mut applied = AppliedOptions::read_record(&supervisor.cluster)?;
+    let current_steps = supervisor.get_run_status().map_or(0, |status| status.total_steps);
     let ledger = supervisor
         .supervise_during(async { anyhow::Ok(ControlClient::get_ledger(&find_node(&directory).await?).await?) })
         .await??;
-    if (has_file || options.run.rotation_interval.is_some()) && config.rotation.interval != ledger.rotation_interval {
-        actions.push(FounderAction::SetRotationInterval(config.rotation.interval));
+    if run.has_step_count()? {
+        let time_limit = get_time_limit(&supervisor.cluster, arguments);
+        let is_limit_raised =
+            applied.reached_time_limit.is_some_and(|reached| time_limit.is_none_or(|limit| limit > reached));
+        if total_steps != applied.total_steps || (is_limit_raised && total_steps > current_steps) {
+            ensure!(
+                total_steps >= current_steps,
+                "--steps {total_steps} is below the run's total of {current_steps}; `shapeshift propose` can end training early"
+            );
+            if total_steps > current_steps {
+                execute_action(supervisor, FounderAction::Extend { total_steps }).await?;
+                supervisor.supervise_until(|status| status.total_steps == total_steps).await?;
+            }
+            (applied.total_steps, applied.reached_time_limit) = (total_steps, None);
+            applied.write_record(&supervisor.cluster)?;
+        } else if total_steps != current_steps {
+            supervisor.display.show_message(&format!(
+                "Keeping the founders' total of {current_steps} steps, which replaced --steps {total_steps}"
+            ));
+        }
     }
-    for action in actions {
-        let is_step_change = matches!(action, FounderAction::Extend { .. });
-        execute_action(supervisor, action).await?;
-        supervisor.supervise_until(|status| !is_step_change || status.total_steps == total_steps).await?;
+    let has_interval = run.rotation_interval.is_some() || run.has_file_setting("rotation", "interval")?;
+    if has_interval && interval != applied.rotation_interval {
+        if interval != ledger.rotation_interval {
+            execute_action(supervisor, FounderAction::SetRotationInterval(interval)).await?;
+        }
+        applied.rotation_interval = interval;
+        applied.write_record(&supervisor.cluster)?;
     }
     Ok(())
 }

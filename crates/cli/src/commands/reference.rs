@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use shapeshift_model::{ReferenceTrainer, compute_mean_loss};
 use shapeshift_node::{create_private_directory, get_peak_memory_bytes, get_unix_seconds};
 
 use crate::corpus::{CorpusOptions, get_validation_sequence_count};
+use crate::import::{ImportOptions, import_model, read_stages};
 use crate::progress::{ProgressDisplay, print_line};
 use crate::report::{Report, ReportOptions, StepRecord};
 use crate::run_config::RunOptions;
@@ -22,6 +23,11 @@ pub struct Arguments {
     run: RunOptions,
     #[command(flatten)]
     corpus: CorpusOptions,
+    /// Start from a Llama-architecture model: its name on Hugging Face, or its directory.
+    #[arg(long, value_name = "MODEL")]
+    import: Option<String>,
+    #[command(flatten)]
+    import_options: ImportOptions,
     /// Fixes the initial weights and the data order, identically to `local`. [default: random]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -44,11 +50,31 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     let dataset_directory = tempfile::Builder::new().prefix("shapeshift-reference-").tempdir_in(&parent_directory);
     let dataset_directory =
         dataset_directory.with_context(|| format!("cannot create a directory in {}", parent_directory.display()))?;
-    let dataset = arguments.corpus.prepare_for_run(&mut config, dataset_directory.path())?;
+    let seed = arguments.seed.unwrap_or_else(rand::random);
+    let (import_options, import_directory) = (&arguments.import_options, dataset_directory.path().join("import"));
+    if let Some(source) = &arguments.import {
+        let import = || import_model(source, import_options, &arguments.run, Some(seed), config, &import_directory);
+        // The download blocks on a runtime of its own.
+        config = std::thread::scope(|scope| scope.spawn(import).join())
+            .unwrap_or_else(|payload| std::panic::resume_unwind(payload))?;
+    } else {
+        ensure!(import_options.context_length.is_none(), "--context-length requires --import");
+        ensure!(
+            config.imported_digests.is_empty(),
+            "--config has imported_digests, but `reference` takes a model from --import"
+        );
+    }
+    let tokenizer_path = Some(import_directory.join("tokenizer.json")).filter(|path| path.exists());
+    let corpus = arguments.corpus.with_default_tokenizer(tokenizer_path);
+    let dataset = corpus.prepare_for_run(&mut config, dataset_directory.path())?;
 
     let (total_steps, sequence_length) = (config.training.steps, config.model.sequence_length);
-    let seed = arguments.seed.unwrap_or_else(rand::random);
-    let mut trainer = ReferenceTrainer::new(&config.model, &config.optimizer, seed, total_steps)?;
+    let mut trainer = if arguments.import.is_some() {
+        let stages = read_stages(&config.model, &import_directory)?;
+        ReferenceTrainer::from_stages(stages, &config.optimizer, 0, total_steps)?
+    } else {
+        ReferenceTrainer::new(&config.model, &config.optimizer, seed, total_steps)?
+    };
     let mut display = ProgressDisplay::new(0, total_steps, config.training.batch_tokens);
     let sequence_count = config.get_sequences_per_step() as u64;
     let mut signals = StopSignals::register()?;

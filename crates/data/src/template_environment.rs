@@ -1,0 +1,107 @@
+//! The Jinja dialect of `transformers`, in which chat templates are written.
+
+use std::fmt::Write;
+use std::sync::LazyLock;
+
+use minijinja::value::{Kwargs, ValueKind};
+use minijinja::{Environment, Error, ErrorKind, Value};
+use regex::Regex;
+
+/// Bounds the work of a template, which comes with a downloaded model.
+const MAX_INSTRUCTION_COUNT: u64 = 5_000_000;
+/// Bounds the recursion of `tojson`, because a namespace can contain itself.
+const MAX_JSON_DEPTH: usize = 128;
+
+/// Renders `template` with `variables`.
+pub(crate) fn render_template(template: &str, variables: Value) -> Result<String, Error> {
+    static GENERATION_TAG: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(\{%[-+]?\s*(?:end)?)generation(\s*[-+]?%\})").expect("the pattern is valid"));
+    let mut environment = Environment::new();
+    environment.set_trim_blocks(true);
+    environment.set_lstrip_blocks(true);
+    environment.set_fuel(Some(MAX_INSTRUCTION_COUNT));
+    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    environment.add_function("raise_exception", |message: String| Err::<(), _>(create_error(message)));
+    environment.add_function("strftime_now", format_current_time);
+    environment.add_filter("tojson", format_json);
+    // Python cannot iterate over `None`, and templates test `tools` in this way.
+    environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
+    // `generation` only marks the assistant's tokens; like `with`, it renders its body in a new scope.
+    let template = GENERATION_TAG.replace_all(template, "${1}with${2}").replace("\r\n", "\n");
+    environment.render_str(&template, variables)
+}
+
+fn create_error(message: impl ToString) -> Error {
+    Error::new(ErrorKind::InvalidOperation, message.to_string())
+}
+
+fn format_current_time(format: &str) -> Result<String, Error> {
+    let mut text = String::new();
+    write!(text, "{}", chrono::Local::now().format(format))
+        .map_err(|_| create_error(format!("strftime_now: format {format:?} is invalid")))?;
+    Ok(text)
+}
+
+/// The parameters of Python's `json.dumps`.
+struct JsonStyle {
+    ensure_ascii: bool,
+    indent: Option<String>,
+    item_separator: String,
+    key_separator: String,
+    sort_keys: bool,
+}
+
+fn format_json(value: &Value, ensure_ascii: Option<Value>, keywords: Kwargs) -> Result<String, Error> {
+    let indent = match keywords.get::<Option<Value>>("indent")? {
+        Some(width) if width.is_integer() => Some(" ".repeat(u8::try_from(width)?.into())),
+        text => text.map(|text| text.to_string()),
+    };
+    let [item_separator, key_separator] = match keywords.get::<Option<Value>>("separators")? {
+        Some(pair) => [pair.get_item_by_index(0)?, pair.get_item_by_index(1)?].map(|text| text.to_string()),
+        None => [if indent.is_some() { "," } else { ", " }, ": "].map(str::to_owned),
+    };
+    let ensure_ascii = ensure_ascii.or(keywords.get("ensure_ascii")?).is_some_and(|flag| flag.is_true());
+    let sort_keys = keywords.get::<Option<Value>>("sort_keys")?.is_some_and(|flag| flag.is_true());
+    keywords.assert_all_used()?;
+    JsonStyle { ensure_ascii, indent, item_separator, key_separator, sort_keys }.format_value(value, 0)
+}
+
+impl JsonStyle {
+    fn format_value(&self, value: &Value, depth: usize) -> Result<String, Error> {
+        if depth > MAX_JSON_DEPTH {
+            return Err(create_error(format!("tojson: the nesting depth exceeds {MAX_JSON_DEPTH}")));
+        }
+        let is_map = match value.kind() {
+            ValueKind::Map => true,
+            ValueKind::Seq | ValueKind::Iterable => false,
+            _ => return self.format_scalar(value),
+        };
+        let mut items: Vec<Value> = value.try_iter()?.collect();
+        if is_map && self.sort_keys {
+            items.sort();
+        }
+        let format_line_break = |depth| match &self.indent {
+            Some(indent) if !items.is_empty() => format!("\n{}", indent.repeat(depth)),
+            _ => String::new(),
+        };
+        let format_item = |item: &Value| {
+            let mut text = format_line_break(depth + 1);
+            if is_map {
+                text = text + &self.format_scalar(&item.to_string().into())? + &self.key_separator;
+            }
+            Ok(text + &self.format_value(&if is_map { value.get_item(item)? } else { item.clone() }, depth + 1)?)
+        };
+        let lines = items.iter().map(format_item).collect::<Result<Vec<_>, Error>>()?;
+        let body = lines.join(&self.item_separator) + &format_line_break(depth);
+        Ok(if is_map { format!("{{{body}}}") } else { format!("[{body}]") })
+    }
+
+    fn format_scalar(&self, value: &Value) -> Result<String, Error> {
+        let text = serde_json::to_string(value).map_err(create_error)?;
+        let escape_unit = |unit: u16| match u8::try_from(unit) {
+            Ok(byte) if byte < 0x7f => char::from(byte).to_string(),
+            _ => format!("\\u{unit:04x}"),
+        };
+        Ok(if self.ensure_ascii { text.encode_utf16().map(escape_unit).collect() } else { text })
+    }
+}

@@ -1,0 +1,190 @@
+//! Combines the files of a Hugging Face tokenizer as `transformers` does.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Map, Value, json};
+
+use crate::error::{DataError, WithPath};
+use crate::manifest::TOKENIZER_FILE_NAME;
+use crate::source::read_text_file;
+use crate::tokenizer::TokenizerConfig;
+
+/// The optional files beside `tokenizer.json` that affect prompts and answers.
+pub const TOKENIZER_SETTINGS_FILE_NAMES: [&str; 5] = [
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "generation_config.json",
+    "config.json",
+    "chat_template.jinja",
+];
+
+/// A tokenizer class of `transformers` that replaces the pipeline of `tokenizer.json` with its own.
+#[derive(Clone, Copy)]
+enum TokenizerClass {
+    Llama,
+    Gpt2,
+}
+
+/// Returns the path of the `tokenizer.json` that `path` names or contains.
+pub(crate) fn resolve_tokenizer_path(path: &Path) -> PathBuf {
+    if path.is_dir() { path.join(TOKENIZER_FILE_NAME) } else { path.to_owned() }
+}
+
+/// Returns the `tokenizer.json` at `path` with the settings of its directory applied, and the remaining settings.
+pub(crate) fn read_tokenizer_files(path: &Path) -> Result<(String, TokenizerConfig), DataError> {
+    let text = read_text_file(path).with_path(path)?;
+    let original = parse_object(path, &text)?;
+    let [settings_path, map_path, generation_path, model_path, template_path] =
+        TOKENIZER_SETTINGS_FILE_NAMES.map(|name| path.with_file_name(name));
+    let (mut settings, model) = (read_optional_object(&settings_path)?, read_optional_object(&model_path)?);
+    let has_added_tokens = settings.get("added_tokens_decoder").is_some();
+    for (name, token) in list_entries(&read_optional_object(&map_path)?) {
+        if !has_added_tokens {
+            settings[name] = token.clone();
+        }
+    }
+
+    let mut definition = original.clone();
+    let class = TokenizerClass::detect_class(&settings, &model, &definition);
+    if let Some(class) = class {
+        class.replace_pipeline(&mut definition, &settings);
+    }
+    let mut special_tokens = collect_special_tokens(&settings, class);
+    register_added_tokens(&mut definition, &settings, &special_tokens);
+
+    let generation = if generation_path.exists() { read_optional_object(&generation_path)? } else { model };
+    let stop_tokens = &generation["eos_token_id"];
+    let stop_tokens = stop_tokens.as_array().map_or(std::slice::from_ref(stop_tokens), Vec::as_slice);
+    let template = match &settings["chat_template"] {
+        Value::Array(templates) => {
+            templates.iter().find(|entry| entry["name"] == "default").and_then(|entry| entry["template"].as_str())
+        }
+        template => template.as_str(),
+    };
+    let config = TokenizerConfig {
+        bos_token: special_tokens.remove("bos_token"),
+        eos_token: special_tokens.remove("eos_token"),
+        stop_tokens: stop_tokens.iter().filter_map(|token| token.as_u64()?.try_into().ok()).collect(),
+        chat_template: read_optional_text(&template_path)?.or(template.map(str::to_owned)),
+        special_tokens,
+    };
+    Ok((if definition == original { text } else { definition.to_string() }, config))
+}
+
+impl TokenizerClass {
+    fn detect_class(settings: &Value, model: &Value, definition: &Value) -> Option<Self> {
+        let name = settings["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str())?;
+        definition["model"].get("merges")?;
+        let is_byte_level =
+            ["pre_tokenizer", "decoder"].iter().any(|key| definition[key].to_string().contains("\"ByteLevel\""));
+        match name.trim_end_matches("Fast") {
+            "LlamaTokenizer" if !is_byte_level => Some(Self::Llama),
+            "GPT2Tokenizer" => Some(Self::Gpt2),
+            _ => None,
+        }
+    }
+
+    fn get_default_tokens(self) -> [(&'static str, &'static str); 3] {
+        match self {
+            Self::Llama => [("bos_token", "<s>"), ("eos_token", "</s>"), ("unk_token", "<unk>")],
+            Self::Gpt2 => ["bos_token", "eos_token", "unk_token"].map(|name| (name, "<|endoftext|>")),
+        }
+    }
+
+    fn replace_pipeline(self, definition: &mut Value, settings: &Value) {
+        let is_llama = matches!(self, Self::Llama);
+        let add_prefix_space = settings["add_prefix_space"].as_bool().unwrap_or(is_llama);
+        definition["normalizer"] = Value::Null;
+        for (key, value) in [("fuse_unk", is_llama), ("byte_fallback", is_llama), ("ignore_merges", false)] {
+            definition["model"][key] = value.into();
+        }
+        if !is_llama {
+            let byte_level = json!({
+                "type": "ByteLevel", "add_prefix_space": add_prefix_space, "trim_offsets": true, "use_regex": true
+            });
+            definition["pre_tokenizer"] = byte_level.clone();
+            definition["decoder"] = byte_level;
+            return;
+        }
+        let prepend_scheme = match (add_prefix_space, settings["legacy"] == true) {
+            (false, _) => "never",
+            (true, true) => "always",
+            (true, false) => "first",
+        };
+        definition["pre_tokenizer"] =
+            json!({"type": "Metaspace", "replacement": "▁", "prepend_scheme": prepend_scheme, "split": false});
+        let mut decoders = vec![
+            json!({"type": "Replace", "pattern": {"String": "▁"}, "content": " "}),
+            json!({"type": "ByteFallback"}),
+            json!({"type": "Fuse"}),
+        ];
+        decoders.extend(add_prefix_space.then(|| json!({"type": "Strip", "content": " ", "start": 1, "stop": 0})));
+        definition["decoder"] = json!({"type": "Sequence", "decoders": decoders});
+    }
+}
+
+/// Returns the text of each named special token, such as `pad_token`.
+fn collect_special_tokens(settings: &Value, class: Option<TokenizerClass>) -> BTreeMap<String, String> {
+    let defaults = class.into_iter().flat_map(TokenizerClass::get_default_tokens);
+    let defaults = defaults.filter(|(name, _)| settings.get(name).is_none());
+    let entries = list_entries(settings).filter(|(name, _)| name.ends_with("_token"));
+    let entries = entries.chain(list_entries(&settings["extra_special_tokens"]));
+    let tokens = entries.filter_map(|(name, token)| Some((name.clone(), get_token_text(token)?.to_owned())));
+    tokens.chain(defaults.map(|(name, text)| (name.to_owned(), text.to_owned()))).collect()
+}
+
+/// Adds to `added_tokens` the tokens that only `settings` declares, so that each is encoded as one token.
+fn register_added_tokens(definition: &mut Value, settings: &Value, special_tokens: &BTreeMap<String, String>) {
+    let mut tokens = definition["added_tokens"].as_array().cloned().unwrap_or_default();
+    let create_token = |id: u64, text: &str, flags: &Value| {
+        let is_special = flags["special"] == true;
+        json!({
+            "id": id, "content": text, "special": is_special, "single_word": flags["single_word"] == true,
+            "lstrip": flags["lstrip"] == true, "rstrip": flags["rstrip"] == true,
+            "normalized": flags["normalized"].as_bool().unwrap_or(!is_special),
+        })
+    };
+    for (id, flags) in list_entries(&settings["added_tokens_decoder"]) {
+        let (Ok(id), Some(text)) = (id.parse(), get_token_text(flags)) else { continue };
+        let token = tokens.iter().find(|token| token["content"] == text);
+        let id = token.map_or(&definition["model"]["vocab"][text], |token| &token["id"]).as_u64().unwrap_or(id);
+        tokens.retain(|token| token["content"] != text);
+        tokens.push(create_token(id, text, flags));
+    }
+    let lists = ["additional_special_tokens", "extra_special_tokens"].map(|key| settings[key].as_array());
+    let unnamed_tokens = lists.into_iter().flatten().flatten().filter_map(get_token_text);
+    for text in special_tokens.values().map(String::as_str).chain(unnamed_tokens) {
+        // A token outside the vocabulary has no embedding.
+        if let Some(id) = definition["model"]["vocab"][text].as_u64()
+            && tokens.iter().all(|token| token["content"] != text)
+        {
+            tokens.push(create_token(id, text, &json!({"special": true})));
+        }
+    }
+    if !tokens.is_empty() {
+        tokens.sort_by_key(|token| token["id"].as_u64());
+        definition["added_tokens"] = tokens.into();
+    }
+}
+
+fn get_token_text(token: &Value) -> Option<&str> {
+    token.as_str().or(token["content"].as_str())
+}
+
+fn list_entries(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    object.as_object().into_iter().flatten()
+}
+
+fn read_optional_text(path: &Path) -> Result<Option<String>, DataError> {
+    path.exists().then(|| read_text_file(path).with_path(path)).transpose()
+}
+
+fn read_optional_object(path: &Path) -> Result<Value, DataError> {
+    parse_object(path, read_optional_text(path)?.as_deref().unwrap_or("{}"))
+}
+
+fn parse_object(path: &Path, text: &str) -> Result<Value, DataError> {
+    let object = serde_json::from_str::<Map<String, Value>>(text);
+    object.map(Value::Object).map_err(|error| DataError::from_invalid_file(path, error))
+}
