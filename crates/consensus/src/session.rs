@@ -24,7 +24,7 @@ use crate::message::{Body, Request, Response};
 use crate::raft_network::ClientFactory;
 use crate::raft_server::RaftServer;
 use crate::state_machine::StateMachineAdapter;
-use crate::types::{Command, LogId, Metrics, Raft, RaftId, get_index, get_position, get_term};
+use crate::types::{Command, LogId, Metrics, Raft, RaftId, get_index, get_position, get_term, lock_mutex};
 use crate::{ConsensusError, PeerId, Role, VoteFloor};
 
 /// The leader drops proposals while this many entries are uncommitted.
@@ -145,6 +145,9 @@ impl<F: FileSystem> Session<'_, F> {
                 _ = ticks.tick() => {
                     let current_metrics = metrics.borrow_watched().clone();
                     self.handle_tick(&current_metrics).await?;
+                    if lock_mutex(&self.member.applier).take_compaction_request() {
+                        self.raft.trigger().snapshot().await.map_err(ConsensusError::from_runtime_error)?;
+                    }
                 }
                 result = metrics.changed() => {
                     let current_metrics = metrics.borrow_and_update();

@@ -26,6 +26,10 @@ pub trait StateMachine: Send + 'static {
     fn snapshot(&self) -> Vec<u8>;
     /// Replaces the state with a snapshot, or returns the reason why the snapshot is invalid.
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String>;
+    /// Returns true, once, after a command has removed data that must also leave the stored snapshot and log.
+    fn take_compaction_request(&mut self) -> bool {
+        false
+    }
 }
 
 /// Applies entries and reports each command once, even when a later session replays it.
@@ -57,6 +61,10 @@ impl Applier {
         self.applied = meta.clone();
         self.report_event(index, Event::Restored { index, snapshot: data.bytes.clone() });
         Ok(())
+    }
+
+    pub fn take_compaction_request(&mut self) -> bool {
+        self.state_machine.take_compaction_request()
     }
 
     fn apply_entry(&mut self, entry: Entry) -> Result<(), ConsensusError> {

@@ -14,19 +14,30 @@ use crate::driver::Driver;
 use crate::error::NodeError;
 
 /// Consensus keeps its own copy of the ledger, from which it takes snapshots.
-struct LedgerMachine(Ledger);
+struct LedgerMachine {
+    ledger: Ledger,
+    /// Set by a conversion, which removes data such as plaintext account names.
+    needs_compaction: bool,
+}
 
 impl StateMachine for LedgerMachine {
     fn apply(&mut self, index: u64, command: &[u8]) -> Result<(), String> {
-        self.0.apply_entry(index, command).map(drop).map_err(|error| error.to_string())
+        let protocol_version = self.ledger.get_protocol_version();
+        self.ledger.apply_entry(index, command).map_err(|error| error.to_string())?;
+        self.needs_compaction |= self.ledger.get_protocol_version() != protocol_version;
+        Ok(())
+    }
+
+    fn take_compaction_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_compaction)
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        self.0.to_bytes()
+        self.ledger.to_bytes()
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        self.0 = Ledger::from_bytes(snapshot).map_err(|error| error.to_string())?;
+        self.ledger = Ledger::from_bytes(snapshot).map_err(|error| error.to_string())?;
         Ok(())
     }
 }
@@ -53,7 +64,12 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
         };
         handle.send_input(Input::Consensus(event));
     };
-    Ok(Consensus::start(config, file_system, LedgerMachine(Ledger::new(genesis)), handle_event)?)
+    Ok(Consensus::start(
+        config,
+        file_system,
+        LedgerMachine { ledger: Ledger::new(genesis), needs_compaction: false },
+        handle_event,
+    )?)
 }
 
 /// Consensus uses the snapshot only before the generation's first election, and until then `ledger` is its first ledger.

@@ -226,9 +226,7 @@ fn upgrade_keeps_earnings_and_removes_names_from_ledger() {
     };
     assert_unchanged_usage();
     let (mut local, address) = spawn_serving_cluster(&workspace, "");
-    wait_until("no ledger to hold a name", || {
-        !list_files_with_name(&workspace, "cluster").iter().any(|path| path.ends_with("ledger.log"))
-    });
+    wait_until("no file to hold a name", || list_files_with_name(&workspace, "cluster").is_empty());
     assert_unchanged_usage();
 
     let (proposal, _) = sign_offline(&workspace, "account alice --api-key-file other.key");
