@@ -111,6 +111,9 @@ impl CorpusOptions {
         let manifest = self.prepare_dataset(output_directory)?;
         widen_vocabulary(config, &manifest)?;
         config.validate()?;
+        if self.corpus.is_empty() && !config.imported_digests.is_empty() && config.training.steps > 0 {
+            eprintln!("warning: without --corpus, the imported model is fine-tuned on the built-in sample");
+        }
         let (token_count, sequence_length) = (manifest.get_training_token_count(), config.model.sequence_length);
         ensure!(
             token_count > sequence_length as u64,

@@ -65,7 +65,7 @@ pub(crate) fn read_file<'a>(
     let (mut reader, mut first_lines) = (source::decode_text(open_stream()?), Vec::new());
     let format = match declared_format {
         Some(format) => format,
-        None => detect_format(&mut reader, &options.text_field, &mut first_lines).with_path(path)?,
+        None => detect_format(path, &mut reader, &options.text_field, &mut first_lines).with_path(path)?,
     };
     let reader = first_lines.as_slice().chain(reader);
     if format == Format::JsonLines {
@@ -76,9 +76,10 @@ pub(crate) fn read_file<'a>(
     Ok(format)
 }
 
-/// Recognizes JSON Lines by a first line that is an object with `text_field`, or by two lines that are objects. The
-/// bytes that it consumes are appended to `first_lines`.
-fn detect_format(reader: impl BufRead, text_field: &str, first_lines: &mut Vec<u8>) -> io::Result<Format> {
+/// Recognizes JSON Lines by a first line that is an object with `text_field`, or by two lines that are objects. In a
+/// `.jl` file an opening brace suffices, because Julia source never starts with one. The bytes that are consumed are
+/// appended to `first_lines`.
+fn detect_format(path: &Path, reader: impl BufRead, text_field: &str, first_lines: &mut Vec<u8>) -> io::Result<Format> {
     let (mut reader, mut object_count) = (reader.take(MAX_JSON_LINE_BYTES as u64), 0);
     loop {
         let line_start = first_lines.len();
@@ -87,6 +88,11 @@ fn detect_format(reader: impl BufRead, text_field: &str, first_lines: &mut Vec<u
         }
         let lines = first_lines[line_start..].split(|&byte| byte == b'\r');
         for line in lines.filter(|line| !line.trim_ascii().is_empty()) {
+            if line.trim_ascii_start().starts_with(b"{")
+                && source::get_format_extension(path).is_some_and(|extension| extension == "jl")
+            {
+                return Ok(Format::JsonLines);
+            }
             let Ok(serde_json::Value::Object(fields)) = serde_json::from_slice(line) else { return Ok(Format::Text) };
             object_count += 1;
             if fields.contains_key(text_field) || object_count == 2 {

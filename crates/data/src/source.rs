@@ -37,14 +37,18 @@ impl FromStr for Format {
     }
 }
 
-/// Returns the record format that the file's name declares, ignoring compression extensions and shard numbers as in
-/// `.jsonl.1` and `.jsonl-00000-of-00010.gz`.
-pub(crate) fn infer_record_format(path: &Path) -> Option<Format> {
+/// Returns the lowercase extension without compression extensions and shard numbers: `jsonl` for `.jsonl.1` and
+/// `.jsonl-00000-of-00010.gz`.
+pub(crate) fn get_format_extension(path: &Path) -> Option<String> {
     let name = path.file_name()?.to_string_lossy().to_ascii_lowercase();
     let extensions = name.split_once('.')?.1.rsplit('.');
     let mut words = extensions.filter_map(|extension| extension.split(|letter: char| !letter.is_alphabetic()).next());
-    match words.find(|word| !["", "gz", "gzip", "zst", "zstd"].contains(word))? {
-        // `.jl` is also Julia source, so such a file is recognized by its first line.
+    words.find(|word| !["", "gz", "gzip", "zst", "zstd"].contains(word)).map(str::to_owned)
+}
+
+/// Returns the record format that the file's name declares.
+pub(crate) fn infer_record_format(path: &Path) -> Option<Format> {
+    match get_format_extension(path)?.as_str() {
         "jsonl" | "ndjson" | "json" | "jsonlines" | "ldjson" => Some(Format::JsonLines),
         "parquet" | "parq" | "pq" => Some(Format::Parquet),
         _ => None,

@@ -141,6 +141,7 @@ fn malformed_record_names_its_file_and_line() {
     ] {
         assert_error_contains("corpus.jsonl", format!("{JSON_LINES}\r\n{line}\nlater error\n"), expected);
     }
+    assert_error_contains("corpus.jl", format!("{{\"text\": \n{JSON_LINES}"), "corpus.jl:1: EOF while parsing");
     assert_error_contains("corpus.txt", "a\nb\0c\n", "corpus.txt:2: found a NUL byte");
     assert_error_contains("corpus.parquet", encode_parquet("body", &[Some("a")], Compression::SNAPPY), "[\"body\"]");
 }
