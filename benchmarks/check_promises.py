@@ -100,6 +100,7 @@ class Clients:
                 is_broken = answer.error is not None and answer.error["code"] == "connection"
                 is_broken = is_broken and "ClientConnectorError" not in str(answer.error)
                 fields = asdict(answer) | {"versions": sorted(answer.versions), "token_times": None, "url": url}
+                fields["end_time"] = time.monotonic()
                 self.recorder.add_record("answer", member=member, request_id=request_id, is_broken=is_broken, **fields)
                 await asyncio.sleep(0.05 if answer.finish_reason else 0.5)
                 if answer.finish_reason or not is_retrying:

@@ -14,6 +14,7 @@ TOLERANCE = 1e-3
 LOSS_TOLERANCE = 0.002
 CONTROL_LOSS_TOLERANCE = 1e-5
 QUOTA_TOKENS = 600
+MIN_LEASE_SECONDS = 15
 REQUIRED_PROMISES = [
     "P1: a probe is at least as new as every earlier report",
     "P1: replicas export the same bytes",
@@ -68,6 +69,16 @@ def evaluate_model(model: Record, stages: list[dict[str, Array]], tokens: list[i
         rows = rows + (gate / (1 + np.exp(-gate)) * up) @ stage["down"]
         rows = rows @ stage["exit"] if "exit" in stage else rows
     return compute_log_softmax(normalize_rows(model, rows) @ stages[-1]["head"].T)
+
+
+def count_received_tokens(answers: list[Record], member: str) -> int:
+    """Return the sum, over the requests and steps of `member`, of the prompt and the longest received completion."""
+    counts: Counter[tuple[str, int]] = Counter()
+    for answer in answers:
+        if answer["member"] == member and answer["tokens"]:
+            key = answer["request_id"], answer["versions"][0][0]
+            counts[key] = max(counts[key], len(answer["request"]["prompt"]) + len(answer["tokens"]))
+    return counts.total()
 
 
 class Verdicts:
@@ -203,16 +214,34 @@ class Verdicts:
                 if request["temperature"] == 0:
                     self.require_close("P4: a greedy token is the best", rows.max(-1) - expected, TOLERANCE, answer)
 
+    def is_charge_due(self, answer_index: int) -> bool:
+        """Whether the answer finished, and its gateway's process granted a later reservation within the same lease."""
+        answer = self.records["answer"][answer_index]
+        for later in itertools.islice(self.records["answer"], answer_index + 1, None):
+            if not answer["finish_reason"] or later["end_time"] > answer["start_time"] + MIN_LEASE_SECONDS:
+                break
+            if later["url"] != answer["url"]:
+                continue
+            if later["error"] and later["error"]["code"] == "connection":
+                break
+            # A retry may get a stored answer, which needs no reservation.
+            if later["start_time"] > answer["end_time"] and later["tokens"] and not later["member"].startswith("retry"):
+                return True
+        return False
+
     def check_usage(self) -> None:
-        """A finished request is charged once. One whose connection broke may be; any other is not."""
+        """A request may be charged once for each step whose answer finished or lost its connection, and for no other.
+
+        A finished answer is charged unless its gateway was lost before the settlement.
+        """
+        due_answers = [answer for index, answer in enumerate(self.records["answer"]) if self.is_charge_due(index)]
+        written_answers = [
+            answer for answer in self.records["answer"] if answer["finish_reason"] or answer["is_broken"]
+        ]
         for usage in self.records["usage"]:
             for account in usage["members"]:
-                answers = [answer for answer in self.records["answer"] if answer["member"] == account["member"]]
-                finished = {a["request_id"]: a["request"] for a in answers if a["finish_reason"]}
-                broken = {a["request_id"]: a["request"] for a in answers if a["is_broken"]}
                 bounds = [
-                    sum(len(request["prompt"]) + request["max_tokens"] for request in requests.values())
-                    for requests in (finished, finished | broken)
+                    count_received_tokens(answers, account["member"]) for answers in (due_answers, written_answers)
                 ]
                 token_count = account["prompt_tokens"] + account["completion_tokens"]
                 kind = "equals the clients' record" if bounds[0] == bounds[1] else "is within the clients' bounds"

@@ -15,7 +15,8 @@ during the first traversal.
 Stop strings are text, and the cluster sees only tokens, so with speculation it may generate past a stop string. The
 gateway therefore reports how many tokens it consumed, exactly once, and that count is charged. My first interface
 reported it and moved on. A client could then hold a complete answer whose charge a coordinator crash lost. The last
-chunk now waits for the ledger's confirmation.
+chunk then waited for the ledger's confirmation, which billed answers that never arrived;
+[charging-after-delivery.md](charging-after-delivery.md) replaces this rule and the next.
 
 A retry with an `Idempotency-Key` is generated again, with a seed derived from the key. Storing answers would give the
 same text across steps too, but would put answers into the ledger or lose them with the gateway.

@@ -76,15 +76,17 @@ class LocalCluster:
 
 
 @contextmanager
-def run_cluster(directory: Path, step_count: int, *options: str) -> Iterator[LocalCluster]:
+def run_cluster(
+    directory: Path, step_count: int, *options: str, serving_config: str = "", rotation_interval: str = "2s"
+) -> Iterator[LocalCluster]:
     """Starts three stages of a small model, and yields once a step is saved and the API key exists."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     config_file, log_file, data_directory = directory / "config.toml", directory / "output.log", directory / "data"
-    config_file.write_text(SMALL_MODEL_CONFIG)
+    config_file.write_text(SMALL_MODEL_CONFIG + serving_config)
     command = [BINARY, "local", "--data-dir", str(data_directory), "--config", str(config_file), "--http", address]
     command += ["--stages", "3", "--replicas", "3", "--steps", str(step_count), "--batch-tokens", "1024"]
-    command += ["--rotation-interval", "2s", "--seed", "1", "--keep-running", *options]
+    command += ["--rotation-interval", rotation_interval, "--seed", "1", "--keep-running", *options]
     with log_file.open("ab") as log:
         process = subprocess.Popen(command, stdout=log, stderr=log)
     cluster = LocalCluster(data_directory, f"http://{address}", process, log_file)

@@ -1,12 +1,17 @@
 """The official `openai` client and curl, against a rotating cluster."""
 
+import asyncio
 import json
+import re
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import openai
 import pytest
+from completion_client import create_session
+from gateways import Account
 from local_cluster import LocalCluster, run_cluster
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -101,20 +106,65 @@ def test_errors_raise_the_client_exceptions(client: openai.OpenAI) -> None:
     with pytest.raises(openai.BadRequestError) as error:
         client.completions.create(model=MODEL, prompt="a", max_tokens=10_000)
     assert (error.value.code, error.value.param) == ("context_length_exceeded", "max_tokens")
+    assert error.value.response.headers["x-should-retry"] == "false"
+
+
+def test_context_overflow_matches_the_litellm_rule(client: openai.OpenAI) -> None:
+    """LiteLLM raises ContextWindowExceededError if the lowercase error contains this substring."""
+    with pytest.raises(openai.BadRequestError) as error:
+        client.chat.completions.create(model=MODEL, messages=[{"role": "user", "content": "a" * 1000}])
+    assert "this model's maximum context length is" in str(error.value).lower()
+
+
+def test_names_and_tool_calls_reach_the_prompt(client: openai.OpenAI) -> None:
+    def count_prompt_tokens(name: str, arguments: str) -> int:
+        call = {"id": "1", "type": "function", "function": {"name": "add", "arguments": arguments}}
+        messages: Any = [
+            {"role": "user", "name": name, "content": "Add"},
+            {"role": "assistant", "content": None, "refusal": None, "tool_calls": [call]},
+            {"role": "tool", "tool_call_id": "1", "content": "3"},
+        ]
+        usage = client.chat.completions.create(model=MODEL, messages=messages, max_tokens=1).usage
+        assert usage
+        return usage.prompt_tokens
+
+    token_count = count_prompt_tokens("a", "[]")
+    assert [count_prompt_tokens("abc", "[]"), count_prompt_tokens("a", "[1,2]")] == [token_count + 2, token_count + 3]
+
+
+@pytest.mark.usefixtures("client")
+def test_concurrent_large_prompts_use_bounded_memory(cluster: LocalCluster) -> None:
+    process_id = json.loads((cluster.data_directory / "nodes.json").read_text())[0]["pid"]
+
+    def read_resident_bytes() -> int:
+        return 1024 * int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0])
+
+    async def measure_peak_bytes() -> int:
+        body = json.dumps({"prompt": "a" * 510_000}).encode()
+        headers = {"Authorization": f"Bearer {cluster.read_api_key()}"}
+        peak_bytes = 0
+        async with create_session() as session:
+            requests = [session.post(f"{cluster.url}/v1/completions", data=body, headers=headers) for _ in range(1000)]
+            for response in asyncio.as_completed(requests):
+                assert (await (await response).json())["error"]["code"] == "context_length_exceeded"
+                peak_bytes = max(peak_bytes, read_resident_bytes())
+        return peak_bytes
+
+    initial_bytes = read_resident_bytes()
+    peak_bytes = asyncio.run(measure_peak_bytes())
+    print(f"resident memory: {initial_bytes >> 20} MiB before, {peak_bytes >> 20} MiB at the peak")
+    assert peak_bytes - initial_bytes < 150 << 20
 
 
 def test_retry_with_an_idempotency_key_is_charged_once(cluster: LocalCluster, client: openai.OpenAI) -> None:
-    def count_charged_tokens() -> int:
-        members = cluster.run_json_command("usage", "--json")["members"]
-        return sum(member["prompt_tokens"] + member["completion_tokens"] for member in members)
-
-    previous_count = count_charged_tokens()
+    account = Account(cluster, "local", cluster.read_api_key())
+    previous_count = account.wait_for_settlement()
     headers = {"Idempotency-Key": "first"}
     first, second = (complete_prompt(client, extra_headers=headers) for _ in range(2))
     assert (first.id, first.choices[0].text) == (second.id, second.choices[0].text)
     with pytest.raises(openai.ConflictError):
         complete_prompt(client, extra_headers=headers, seed=5)
-    assert count_charged_tokens() == previous_count + first.usage.total_tokens
+    assert account.wait_for_settlement() == previous_count + first.usage.total_tokens
 
 
 @pytest.mark.usefixtures("client")

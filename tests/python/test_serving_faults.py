@@ -42,6 +42,8 @@ class History:
     stages_by_step: dict[int, Stages] = field(default_factory=dict)
     other_epoch_stages: Stages = field(default_factory=list)
     usage_reports: list[Any] = field(default_factory=list)
+    # The interval in which a complete answer may have lost its charge to the crash of its gateway.
+    unsettled_interval: tuple[float, float] = (0, 0)
     # The saved epoch over time.
     epochs: list[tuple[float, int]] = field(default_factory=list)
 
@@ -154,6 +156,7 @@ class FaultInjector:
         coordinator = self.fetch_status()["coordinator"]
         coordinators = [node for node in self.nodes[0] if node["identity"] == coordinator]
         self.kill_nodes(coordinators)
+        self.history.unsettled_interval = (time.monotonic() - 1, time.monotonic() + 0.5)
         self.wait_for_completions()
         self.restart_nodes(coordinators)
         self.advance_step()
@@ -307,14 +310,25 @@ def test_answers_outlast_several_epochs(history: History) -> None:
     assert max(map(count_epochs, history.completions["busy"])) >= 3
 
 
+def compute_usage(attempts: list[Answer]) -> dict[str, int]:
+    """The complete attempts of one request pay once for each step."""
+    answers = {(id(answer.request), get_step(answer)): answer for answer in attempts}.values()
+    return {
+        "request_count": len(answers),
+        "prompt_tokens": sum(len(answer.request["prompt"]) for answer in answers),
+        "completion_tokens": sum(len(answer.tokens) for answer in answers),
+    }
+
+
 def test_usage_equals_client_records_within_quota(history: History) -> None:
     final_rows = {row["member"]: row for row in history.usage_reports[-1]["members"]}
-    for member, answers in history.completions.items():
-        prompt_tokens = sum(len(answer.request["prompt"]) for answer in answers)
-        completion_tokens = sum(len(answer.tokens) for answer in answers)
-        expected = (len(answers), prompt_tokens, completion_tokens, prompt_tokens + 4 * completion_tokens)
-        row = final_rows[member]
-        assert (row["request_count"], row["prompt_tokens"], row["completion_tokens"], row["charged_amount"]) == expected
+    start_time, end_time = history.unsettled_interval
+    for member, attempts in history.attempts.items():
+        complete = [answer for answer in attempts if answer.finish_reason]
+        settled = [answer for answer in complete if not start_time < answer.token_times[-1] < end_time]
+        minimum, maximum, row = compute_usage(settled), compute_usage(complete), final_rows[member]
+        assert all(minimum[name] <= row[name] <= maximum[name] for name in maximum), (minimum, row, maximum)
+        assert row["charged_amount"] == row["prompt_tokens"] + 4 * row["completion_tokens"]
     assert any(answer.status == 429 for answer in history.attempts["limited"])
     for row in (row for report in history.usage_reports for row in report["members"] if row["member"] == "limited"):
         assert row["prompt_tokens"] + row["completion_tokens"] + row["reserved_tokens"] <= TOKEN_QUOTA

@@ -1,5 +1,6 @@
 //! One answer in progress: turns the backend's tokens into text, and decides when the answer is complete.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,6 +8,7 @@ use shapeshift_data::{StreamDecoder, Tokenizer};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::backend::{Backend, GeneratedToken, GenerationRequest, Outcome, Refusal};
+use crate::delivery::{Delivery, UnflushedFrames};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
@@ -21,13 +23,14 @@ pub(crate) struct Delta {
     pub(crate) text_offset: usize,
     /// `stop` or `length` on the last token.
     pub(crate) finish_reason: Option<&'static str>,
+    /// The generation's outcome if this is the last delta that is written to the client.
+    pub(crate) outcome: Outcome,
 }
 
 /// Dropping an answer ends its generation, so a client that disconnects frees the cluster's resources.
 pub(crate) struct Answer {
-    backend: Arc<dyn Backend>,
+    pub(crate) delivery: Delivery,
     metrics: Arc<Metrics>,
-    generation_id: u64,
     tokens: UnboundedReceiver<Result<GeneratedToken, Refusal>>,
     token_timeout: Duration,
     max_token_count: usize,
@@ -38,8 +41,13 @@ pub(crate) struct Answer {
     version: Option<(u64, u64)>,
     token_count: usize,
     character_count: usize,
-    is_complete: bool,
-    has_failed: bool,
+    /// The number of characters in all deltas so far.
+    released_character_count: usize,
+    /// `token_count` and `character_count` after each token that produced text which is still withheld.
+    withheld_tokens: VecDeque<(usize, usize)>,
+    /// The number of tokens that the deltas so far convey in full.
+    released_token_count: usize,
+    includes_log_probabilities: bool,
 }
 
 impl Answer {
@@ -50,14 +58,14 @@ impl Answer {
         request: &CompletionRequest,
         tokenizer: Arc<Tokenizer>,
         token_timeout: Duration,
+        unflushed_frames: UnflushedFrames,
     ) -> Self {
         let context = if request.endpoint == Endpoint::Completion { &request.prompt[..] } else { &[] };
         Self {
-            generation_id: generation.generation_id,
+            delivery: Delivery::new(Arc::clone(&backend), generation.generation_id, unflushed_frames),
             max_token_count: generation.max_token_count,
             stop_tokens: generation.stop_tokens.clone(),
             tokens: backend.start_generation(generation),
-            backend,
             metrics,
             token_timeout,
             decoder: StreamDecoder::new(tokenizer, context),
@@ -65,8 +73,10 @@ impl Answer {
             version: None,
             token_count: 0,
             character_count: 0,
-            is_complete: false,
-            has_failed: false,
+            released_character_count: 0,
+            withheld_tokens: VecDeque::new(),
+            released_token_count: 0,
+            includes_log_probabilities: request.includes_log_probabilities,
         }
     }
 
@@ -77,24 +87,11 @@ impl Answer {
     /// Waits for the next token. It must not be called after an error or a delta with a `finish_reason`.
     pub(crate) async fn read_delta(&mut self) -> Result<Delta, ApiError> {
         let result = self.receive_token().await.and_then(|token| self.decode_token(token));
-        self.has_failed = result.is_err();
-        self.metrics.interrupted_answers.inc_by((self.has_failed && self.token_count > 0).into());
-        if result.as_ref().is_ok_and(|delta| delta.finish_reason.is_some()) {
-            self.settle_charge().await?;
+        if result.is_err() {
+            self.delivery.record_failure(self.token_count);
+            self.metrics.interrupted_answers.inc_by((self.token_count > 0).into());
         }
         result
-    }
-
-    /// Waits until the charge is committed, so that every answer reported as complete is in the member's usage.
-    async fn settle_charge(&mut self) -> Result<(), ApiError> {
-        self.is_complete = true;
-        let outcome = Outcome::Completed { token_count: self.token_count };
-        match tokio::time::timeout(self.token_timeout, self.backend.finish_generation(self.generation_id, outcome))
-            .await
-        {
-            Ok(Ok(result)) => Ok(result?),
-            _ => Err(ApiError::from_unavailable("the charge was not confirmed; retry with the same Idempotency-Key")),
-        }
     }
 
     async fn receive_token(&mut self) -> Result<GeneratedToken, ApiError> {
@@ -136,17 +133,26 @@ impl Answer {
         self.character_count += decoded.chars().count();
         let (text, has_stop_string) = self.stop_matcher.push_text(&decoded, is_last);
         let finish_reason = if is_stop_token || has_stop_string { Some("stop") } else { is_last.then_some("length") };
-        Ok(Delta { token, text, text_offset, finish_reason })
+        let outcome = match finish_reason {
+            Some(_) => Outcome::Completed { token_count: self.token_count },
+            // The log-probabilities name every token, even one whose text is withheld.
+            None if self.includes_log_probabilities => Outcome::Cancelled { token_count: self.token_count },
+            None => Outcome::Cancelled { token_count: self.count_released_tokens(&decoded, &text) },
+        };
+        Ok(Delta { token, text, text_offset, finish_reason, outcome })
     }
-}
 
-impl Drop for Answer {
-    fn drop(&mut self) {
-        if !self.is_complete {
-            let token_count = self.token_count;
-            let outcome =
-                if self.has_failed { Outcome::Failed { token_count } } else { Outcome::Cancelled { token_count } };
-            drop(self.backend.finish_generation(self.generation_id, outcome));
+    /// Updates and returns `released_token_count` after a token that produced `decoded_text` and `released_text`.
+    fn count_released_tokens(&mut self, decoded_text: &str, released_text: &str) -> usize {
+        if !decoded_text.is_empty() {
+            self.withheld_tokens.push_back((self.token_count, self.character_count));
         }
+        self.released_character_count += released_text.chars().count();
+        while let Some((token_count, _)) =
+            self.withheld_tokens.pop_front_if(|(_, character_count)| *character_count <= self.released_character_count)
+        {
+            self.released_token_count = token_count;
+        }
+        self.released_token_count
     }
 }

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use shapeshift_data::Tokenizer;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::oneshot;
+
+/// The pending result of [`Backend::authenticate`].
+pub type Authentication<'a> = BoxFuture<'a, Result<(), Refusal>>;
 
 /// A source of tokens. No method may block.
 pub trait Backend: Send + Sync + 'static {
@@ -12,17 +15,16 @@ pub trait Backend: Send + Sync + 'static {
     fn get_model(&self) -> Result<ServedModel, Refusal>;
 
     /// Checks that `api_key` exists. It is called before the request body is read.
-    fn authenticate(&self, api_key: &str) -> Result<(), Refusal>;
+    fn authenticate(&self, api_key: &str) -> Authentication<'_>;
 
     /// Starts generating. The channel carries tokens of one version until `max_token_count` tokens or a stop token
     /// were sent, so it never holds more than `max_token_count` items. An `Err`, or closing the channel early, fails
     /// the request.
     fn start_generation(&self, request: GenerationRequest) -> UnboundedReceiver<Result<GeneratedToken, Refusal>>;
 
-    /// Ends a generation. It is called exactly once for each call of `start_generation`. The backend cancels any
-    /// remaining work and settles the charge. For `Outcome::Completed` the gateway withholds the end of the answer until
-    /// the channel confirms that the charge is committed; an `Err`, or closing the channel, fails the request.
-    fn finish_generation(&self, generation_id: u64, outcome: Outcome) -> oneshot::Receiver<Result<(), Refusal>>;
+    /// Ends a generation. It is called exactly once for each call of `start_generation`, after the last write to the
+    /// client. The backend cancels any remaining work and settles the charge.
+    fn finish_generation(&self, generation_id: u64, outcome: Outcome);
 }
 
 /// The model behind the API.
@@ -81,9 +83,9 @@ pub struct GeneratedToken {
 /// sent when a stop string matched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// The answer is complete, and `token_count` is its `usage.completion_tokens`.
+    /// The whole answer was written to the client, and `token_count` is its `usage.completion_tokens`.
     Completed { token_count: usize },
-    /// The client disconnected or stopped reading.
+    /// The client disconnected or stopped reading after `token_count` tokens were written to it.
     Cancelled { token_count: usize },
     /// The client received an error after `token_count` tokens were generated.
     Failed { token_count: usize },
@@ -98,7 +100,7 @@ pub enum Refusal {
     /// Status 400.
     #[error("{0}")]
     InvalidRequest(String),
-    /// Status 409: the `Idempotency-Key` belongs to another request, or to one that is still running.
+    /// Status 409: the `Idempotency-Key` belongs to another request.
     #[error("{0}")]
     IdempotencyConflict(String),
     /// Status 429, which a retry does not fix: the balance or quota is too low.

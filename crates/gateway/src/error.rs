@@ -38,6 +38,11 @@ impl ApiError {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable", message)
     }
 
+    /// Whether an immediate retry of the same request would get the same error.
+    fn is_permanent(&self) -> bool {
+        !matches!(self.code, "request_timeout" | "rate_limit_exceeded" | "service_unavailable" | "internal_error")
+    }
+
     pub(crate) fn to_json(&self) -> Value {
         let error_type = match self.status {
             _ if self.code == "insufficient_quota" => self.code,
@@ -68,14 +73,16 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let mut response = (self.status, Json(self.to_json())).into_response();
         let headers = response.headers_mut();
+        if self.is_permanent() {
+            // OpenAI's clients retry every 409 and 429 unless this header forbids it.
+            headers.insert("x-should-retry", HeaderValue::from_static("false"));
+        }
         match self.status {
             StatusCode::UNAUTHORIZED => {
                 headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
             }
             _ if self.code == "insufficient_quota" => {
                 headers.insert(header::RETRY_AFTER, HeaderValue::from(60));
-                // OpenAI's clients retry every 429 unless this header forbids it.
-                headers.insert("x-should-retry", HeaderValue::from_static("false"));
             }
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
                 // The jitter keeps clients that were refused together from returning together.

@@ -5,9 +5,12 @@
 
 mod answer;
 mod backend;
+mod body;
 mod dashboard;
+mod delivery;
 mod error;
 mod history;
+mod messages;
 mod metrics;
 pub mod overview;
 mod parameters;
@@ -17,5 +20,5 @@ mod routes;
 mod server;
 mod stop;
 
-pub use backend::{Backend, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
+pub use backend::{Authentication, Backend, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
 pub use server::{GatewayConfig, serve};

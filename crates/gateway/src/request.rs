@@ -1,10 +1,11 @@
 //! Validates and tokenizes a completion request.
 
 use serde::Deserialize;
-use shapeshift_data::{ChatMessage, Tokenizer};
+use shapeshift_data::Tokenizer;
 
 use crate::backend::ServedModel;
 use crate::error::ApiError;
+use crate::messages::take_messages;
 use crate::parameters::Parameters;
 
 /// OpenAI's default for `/v1/completions`. A chat's default is the rest of the context.
@@ -62,25 +63,6 @@ struct StreamOptions {
     include_usage: Option<bool>,
 }
 
-#[derive(Deserialize)]
-struct Message {
-    role: String,
-    content: Content,
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Content {
-    Text(String),
-    Parts(Vec<ContentPart>),
-}
-
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "lowercase")]
-enum ContentPart {
-    Text { text: String },
-}
-
 impl CompletionRequest {
     pub(crate) fn parse_body(endpoint: Endpoint, body: &[u8], model: &ServedModel) -> Result<Self, ApiError> {
         let mut parameters = Parameters::parse_body(body)?;
@@ -134,35 +116,6 @@ fn take_prompt(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Vec
     Ok(tokens)
 }
 
-fn take_messages(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Vec<u32>, ApiError> {
-    let messages: Vec<Message> =
-        parameters.take_required("messages", "an array of objects with a role and text content")?;
-    if messages.is_empty() {
-        return Err(ApiError::for_invalid_value("messages", "messages is empty, expected at least one message"));
-    }
-    let messages = messages.into_iter().enumerate().map(convert_message).collect::<Result<Vec<_>, _>>()?;
-    tokenizer.encode_chat(&messages).map_err(|error| ApiError::for_invalid_value("messages", error))
-}
-
-fn convert_message((index, message): (usize, Message)) -> Result<ChatMessage, ApiError> {
-    let role = match message.role.as_str() {
-        "developer" => "system".to_owned(),
-        "system" | "user" | "assistant" => message.role,
-        role => {
-            let name = format!("messages[{index}].role");
-            let message = format!("{name} is \"{role:.40}\", expected system, developer, user or assistant");
-            return Err(ApiError::for_invalid_value(&name, message));
-        }
-    };
-    let content = match message.content {
-        Content::Text(text) => text,
-        Content::Parts(parts) => {
-            parts.into_iter().map(|ContentPart::Text { text }| text).collect::<Vec<_>>().join("\n")
-        }
-    };
-    Ok(ChatMessage::from_text(role, content))
-}
-
 fn take_stop_strings(parameters: &mut Parameters) -> Result<Vec<String>, ApiError> {
     let mut stop_strings = match parameters.take_optional("stop", "a string or an array of strings")? {
         Some(Stop::Single(stop)) => vec![stop],
@@ -201,8 +154,9 @@ fn take_max_token_count(
         Endpoint::Chat => available_count.max(1),
     });
     if token_count > available_count {
+        // LiteLLM detects this error by the words up to "is".
         let message = format!(
-            "the model's maximum context length is {} tokens, but the request needs {prompt_length} for {prompt_name} \
+            "This model's maximum context length is {} tokens, but the request needs {prompt_length} for {prompt_name} \
              and {token_count} for max_tokens",
             model.context_length
         );

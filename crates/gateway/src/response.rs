@@ -3,14 +3,16 @@
 use std::convert::Infallible;
 use std::slice;
 
-use axum::Json;
+use axum::body::Body;
+use axum::http::header;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
+use http_body_util::BodyExt;
 use serde_json::{Value, json};
 
 use crate::answer::{Answer, Delta};
-use crate::backend::ServedModel;
+use crate::backend::{Outcome, ServedModel};
 use crate::error::ApiError;
 use crate::request::{CompletionRequest, Endpoint};
 
@@ -37,7 +39,14 @@ impl Responder {
         }
         body["choices"] = json!([self.format_choice(&deltas, true)]);
         body["usage"] = self.format_usage(deltas.len());
-        Ok(Json(body).into_response())
+        let (text, outcome) = (body.to_string(), Outcome::Completed { token_count: deltas.len() });
+        let headers =
+            [(header::CONTENT_TYPE, "application/json".to_owned()), (header::CONTENT_LENGTH, text.len().to_string())];
+        let body = Body::from(text).map_frame(move |frame| {
+            answer.delivery.register_frame(outcome);
+            frame
+        });
+        Ok((headers, Body::new(body)).into_response())
     }
 
     /// A complete stream ends with `[DONE]`. A failed one ends with an error event, and has no `finish_reason`.
@@ -50,6 +59,7 @@ impl Responder {
             };
             Some(match result {
                 Ok(delta) => {
+                    answer.delivery.register_frame(delta.outcome);
                     let events = responder.format_events(&delta, answer.get_token_count());
                     (events, delta.finish_reason.is_none().then_some((responder, answer, None)))
                 }

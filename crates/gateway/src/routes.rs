@@ -4,19 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router, middleware};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use axum::{Extension, Json, Router, middleware};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::answer::Answer;
 use crate::backend::{Backend, GenerationRequest, ServedModel};
+use crate::body::BodyReader;
+use crate::delivery::UnflushedFrames;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
@@ -30,6 +31,7 @@ struct ApiState {
     backend: Arc<dyn Backend>,
     metrics: Arc<Metrics>,
     config: GatewayConfig,
+    body_reader: BodyReader,
     start_time: u64,
     next_generation_id: AtomicU64,
     tokenization_permits: Arc<Semaphore>,
@@ -47,12 +49,15 @@ pub(crate) fn create_router(
         backend,
         metrics: Arc::clone(&metrics),
         config,
+        body_reader: BodyReader::new(config),
         start_time: get_unix_time(),
         next_generation_id: AtomicU64::new(0),
         tokenization_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_TOKENIZATIONS)),
     };
     let route_completions = |endpoint| {
-        post(move |state, api_key, headers, body| create_completion(endpoint, state, api_key, headers, body))
+        post(move |state, api_key, frames, headers, body| {
+            create_completion(endpoint, state, api_key, frames, headers, body)
+        })
     };
     Router::new()
         .route("/v1/completions", route_completions(Endpoint::Completion))
@@ -89,7 +94,7 @@ impl FromRequestParts<Arc<ApiState>> for ApiKey {
             let message = "the API key is missing, expected the header \"Authorization: Bearer KEY\"";
             return Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message));
         };
-        state.backend.authenticate(api_key.trim())?;
+        state.backend.authenticate(api_key.trim()).await?;
         Ok(Self(api_key.trim().to_owned()))
     }
 }
@@ -115,24 +120,26 @@ async fn create_completion(
     endpoint: Endpoint,
     State(state): SharedState,
     ApiKey(api_key): ApiKey,
+    Extension(unflushed_frames): Extension<UnflushedFrames>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let body = read_body(body, &state.config).await?;
+    let body = state.body_reader.read_body(body, &api_key).await?;
     let model = state.backend.get_model()?;
     let permit = Arc::clone(&state.tokenization_permits).acquire_owned().await.map_err(ApiError::from_internal)?;
     let parser_model = model.clone();
     let parser = tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        CompletionRequest::parse_body(endpoint, &body, &parser_model)
+        CompletionRequest::parse_body(endpoint, body.get_bytes(), &parser_model)
     });
     let request = parser.await.map_err(ApiError::from_internal)??;
-    let request_id = derive_request_id(&api_key, &headers);
+    let idempotent_request_id = derive_request_id(&api_key, &headers);
+    let request_id = idempotent_request_id.unwrap_or_else(rand::random);
     let generation = GenerationRequest {
         generation_id: state.next_generation_id.fetch_add(1, Ordering::Relaxed),
         api_key,
         request_id,
-        has_idempotency_key: headers.contains_key("idempotency-key"),
+        has_idempotency_key: idempotent_request_id.is_some(),
         request_digest: request.digest,
         prompt: request.prompt.clone(),
         max_token_count: request.max_token_count,
@@ -143,35 +150,22 @@ async fn create_completion(
     };
     let (backend, metrics, tokenizer) =
         (Arc::clone(&state.backend), Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
-    let answer =
-        Answer::start_generation(backend, metrics, generation, &request, tokenizer, state.config.token_timeout);
+    let answer = Answer::start_generation(
+        backend,
+        metrics,
+        generation,
+        &request,
+        tokenizer,
+        state.config.token_timeout,
+        unflushed_frames,
+    );
     Responder { request, request_id, model, created: get_unix_time() }.create_response(answer).await
 }
 
-async fn read_body(body: Body, config: &GatewayConfig) -> Result<Bytes, ApiError> {
-    let GatewayConfig { max_request_bytes, client_timeout, .. } = *config;
-    match tokio::time::timeout(client_timeout, Limited::new(body, max_request_bytes).collect()).await {
-        Ok(Ok(collected)) => Ok(collected.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => {
-            let message = format!("the body exceeds max_request_bytes {max_request_bytes}");
-            Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message))
-        }
-        Ok(Err(error)) => Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_body", error)),
-        Err(_) => {
-            let message = format!("the body did not arrive within client_timeout {client_timeout:?}");
-            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message))
-        }
-    }
-}
-
 /// Scopes `Idempotency-Key` to the API key, so that members cannot collide with each other.
-fn derive_request_id(api_key: &str, headers: &HeaderMap) -> [u8; 32] {
-    match headers.get("idempotency-key").filter(|key| !key.is_empty()) {
-        Some(key) => {
-            blake3::keyed_hash(&blake3::derive_key("shapeshift request ID", api_key.as_bytes()), key.as_bytes()).into()
-        }
-        None => rand::random(),
-    }
+fn derive_request_id(api_key: &str, headers: &HeaderMap) -> Option<[u8; 32]> {
+    let key = headers.get("idempotency-key").filter(|key| !key.is_empty())?;
+    Some(blake3::keyed_hash(&blake3::derive_key("shapeshift request ID", api_key.as_bytes()), key.as_bytes()).into())
 }
 
 fn get_unix_time() -> u64 {

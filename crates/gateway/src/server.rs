@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
@@ -16,6 +19,7 @@ use tokio_io_timeout::TimeoutStream;
 
 use crate::backend::Backend;
 use crate::dashboard::Dashboard;
+use crate::delivery::{ClientStream, UnflushedFrames};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::overview::Overview;
@@ -23,8 +27,8 @@ use crate::routes;
 
 /// Connections over a limit get a 503 response. Beyond this many at once, they are closed without one.
 const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
-/// Bounds a request's headers, and the response bytes buffered for a slow client.
-const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+/// Bounds a request's headers, the read-ahead of a waiting body, and the response bytes buffered for a slow client.
+const CONNECTION_BUFFER_BYTES: usize = 16 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -99,7 +103,12 @@ async fn serve_connection(stream: TcpStream, router: Router, client_timeout: Dur
     if let Err(error) = stream.set_nodelay(true) {
         tracing::debug!(%error, "failed to set TCP_NODELAY");
     }
-    let mut stream = TimeoutStream::new(stream);
+    let (router, unflushed_frames) = (TowerToHyperService::new(router), UnflushedFrames::default());
+    let mut stream = TimeoutStream::new(ClientStream { socket: stream, unflushed_frames: unflushed_frames.clone() });
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(unflushed_frames.clone());
+        router.call(request)
+    });
     stream.set_write_timeout(Some(client_timeout));
     let mut stream = std::pin::pin!(stream);
     let connection = http1::Builder::new()
@@ -107,7 +116,7 @@ async fn serve_connection(stream: TcpStream, router: Router, client_timeout: Dur
         .header_read_timeout(client_timeout)
         .max_buf_size(CONNECTION_BUFFER_BYTES)
         .keep_alive(keep_alive)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(&mut stream), service);
     if let Err(error) = connection.await {
         tracing::debug!(%error, "an HTTP connection ended with an error");
         return;

@@ -89,7 +89,8 @@ async fn invalid_parameter_is_named_and_never_reaches_the_backend() {
         ("echo", json!(true), "unsupported_parameter"),
         ("top_k", json!(40), "unsupported_parameter"),
         ("messages", json!([]), "invalid_value"),
-        ("messages", json!([{"role": "tool", "content": "a"}]), "invalid_value"),
+        ("messages", json!([{"role": "critic", "content": "a"}]), "invalid_value"),
+        ("messages", json!([{"role": "assistant", "audio": {"id": "a"}}]), "unsupported_parameter"),
         ("messages", json!([{"role": "user", "content": [{"type": "image_url"}]}]), "invalid_value"),
     ] {
         let (path, mut request) = if name == "messages" {
@@ -102,6 +103,7 @@ async fn invalid_parameter_is_named_and_never_reaches_the_backend() {
         let error = &response.parse_json()["error"];
         assert_eq!((response.status, &error["code"]), (400, &json!(expected_code)), "{error}");
         assert!(error["param"].as_str().unwrap().starts_with(name), "{error}");
+        assert!(response.headers.contains("x-should-retry: false"), "{}", response.headers);
     }
     assert!(server.backend.requests.lock().unwrap().is_empty());
 }

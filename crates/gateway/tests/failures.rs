@@ -15,13 +15,21 @@ fn create_stalled_backend(text: &str) -> ScriptedBackend {
     ScriptedBackend { open_channels: Some(Default::default()), ..ScriptedBackend::from_text(text) }
 }
 
+impl Server {
+    async fn wait_for_request(&self) {
+        while self.backend.requests.lock().unwrap().is_empty() {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn refusal_is_an_http_error_even_for_a_stream() {
     for (refusal, expected_status, expected_header) in [
         (Refusal::Unavailable("reason".into()), 503, "retry-after: "),
         (Refusal::RateLimited("reason".into()), 429, "retry-after: "),
         (Refusal::InsufficientQuota("reason".into()), 429, "x-should-retry: false"),
-        (Refusal::IdempotencyConflict("reason".into()), 409, "application/json"),
+        (Refusal::IdempotencyConflict("reason".into()), 409, "x-should-retry: false"),
     ] {
         let backend = ScriptedBackend { script: vec![Err(refusal)], ..Default::default() };
         let server = Server::start_gateway(backend, GatewayConfig::default()).await;
@@ -44,16 +52,11 @@ async fn interrupted_answer_is_never_reported_as_complete() {
     for (backend, expected_message, expected_outcome) in [
         (ScriptedBackend::from_text("ab"), "interrupted after 2 tokens", failed),
         (create_stalled_backend("ab"), "token_timeout", failed),
-        (append_result(Err(refusal.clone())), "stage 5 is missing", failed),
+        (append_result(Err(refusal)), "stage 5 is missing", failed),
         (
             append_result(Ok(GeneratedToken { token: 99, log_probability: 0.0, step: 7, epoch: 4 })),
             "(7, 4), expected (7, 3)",
             failed,
-        ),
-        (
-            ScriptedBackend { settlement_refusal: Some(refusal), ..ScriptedBackend::from_text("abc") },
-            "stage 5 is missing",
-            Outcome::Completed { token_count: 3 },
         ),
     ] {
         let server =
@@ -71,17 +74,45 @@ async fn interrupted_answer_is_never_reported_as_complete() {
 }
 
 #[tokio::test]
-async fn disconnect_cancels_the_generation() {
-    for is_streaming in [false, true] {
-        let server = Server::start_gateway(create_stalled_backend("ab"), GatewayConfig::default()).await;
-        let body = json!({"prompt": "a", "stream": is_streaming}).to_string();
-        let connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body).await;
-        while server.backend.requests.lock().unwrap().is_empty() {
-            tokio::task::yield_now().await;
-        }
+async fn disconnect_cancels_the_generation_and_counts_only_written_tokens() {
+    for (text, body, token_count) in [
+        ("ab", json!({"prompt": "a"}), 0),
+        ("ab", json!({"prompt": "a", "stream": true}), 2),
+        ("aEN", json!({"prompt": "a", "stream": true, "stop": "END"}), 1),
+        ("aEN", json!({"prompt": "a", "stream": true, "stop": "END", "logprobs": 0}), 3),
+        ("EEE", json!({"prompt": "a", "stream": true, "stop": "END"}), 2),
+    ] {
+        let server = Server::start_gateway(create_stalled_backend(text), GatewayConfig::default()).await;
+        let connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body.to_string()).await;
+        server.wait_for_request().await;
         drop(connection);
-        assert_eq!(server.wait_for_outcomes().await, [Outcome::Cancelled { token_count: 2 }]);
+        assert_eq!(server.wait_for_outcomes().await, [Outcome::Cancelled { token_count }], "{body}");
     }
+}
+
+#[tokio::test]
+async fn answer_that_completes_just_after_the_disconnect_is_not_counted() {
+    for is_streaming in [false, true] {
+        let server = Server::start_gateway(create_stalled_backend(""), GatewayConfig::default()).await;
+        let body = json!({"prompt": "a", "max_tokens": 1, "stream": is_streaming}).to_string();
+        let connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body).await;
+        server.wait_for_request().await;
+        drop(connection);
+        let token = ScriptedBackend::from_text("a").script.remove(0);
+        server.backend.open_channels.as_ref().unwrap().lock().unwrap()[0].send(token).unwrap();
+        assert_eq!(server.wait_for_outcomes().await, [Outcome::Cancelled { token_count: 0 }]);
+    }
+}
+
+#[tokio::test]
+async fn stalled_uploads_do_not_delay_small_requests() {
+    let config = GatewayConfig::default();
+    let server = Server::start_gateway(ScriptedBackend::from_text("a"), config).await;
+    let head =
+        format!("POST /v1/completions HTTP/1.0\r\n{AUTHORIZATION}Content-Length: {}\r\n\r\n", config.max_request_bytes);
+    let uploads = futures_util::future::join_all((0..20).map(|_| server.send_raw(&head))).await;
+    assert_eq!(server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 1})).await.status, 200);
+    assert!(uploads.iter().all(|upload| upload.try_read(&mut [0]).is_err()));
 }
 
 #[tokio::test]

@@ -18,6 +18,9 @@ pub enum Feature {
     Accounting,
     /// Open members count toward no quorum, and their number is bounded.
     VettedQuorums,
+    /// A retry under an idempotency key is free only at the step of the charged answer, and concurrent attempts share
+    /// one reservation.
+    StepBoundReceipts,
 }
 
 impl Feature {

@@ -6,10 +6,12 @@ use std::sync::{Arc, Mutex};
 use serde_json::Value;
 use shapeshift_data::Tokenizer;
 use shapeshift_gateway::overview::{MemberOverview, MemberState, Overview, StageOverview};
-use shapeshift_gateway::{Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
+use shapeshift_gateway::{
+    Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
 pub type TokenResult = Result<GeneratedToken, Refusal>;
 
@@ -20,7 +22,6 @@ pub struct ScriptedBackend {
     pub context_length: Option<usize>,
     /// If set, token channels stay open after the script.
     pub open_channels: Option<Mutex<Vec<mpsc::UnboundedSender<TokenResult>>>>,
-    pub settlement_refusal: Option<Refusal>,
     pub requests: Mutex<Vec<GenerationRequest>>,
     pub outcomes: watch::Sender<Vec<Outcome>>,
 }
@@ -40,8 +41,8 @@ impl Backend for ScriptedBackend {
         Ok(ServedModel { name: "org/model".into(), context_length, tokenizer: Arc::new(Tokenizer::for_bytes()) })
     }
 
-    fn authenticate(&self, api_key: &str) -> Result<(), Refusal> {
-        api_key.starts_with("key").then_some(()).ok_or(Refusal::InvalidApiKey)
+    fn authenticate(&self, api_key: &str) -> Authentication<'_> {
+        Box::pin(std::future::ready(api_key.starts_with("key").then_some(()).ok_or(Refusal::InvalidApiKey)))
     }
 
     fn start_generation(&self, request: GenerationRequest) -> mpsc::UnboundedReceiver<TokenResult> {
@@ -54,11 +55,8 @@ impl Backend for ScriptedBackend {
         receiver
     }
 
-    fn finish_generation(&self, _: u64, outcome: Outcome) -> oneshot::Receiver<Result<(), Refusal>> {
+    fn finish_generation(&self, _: u64, outcome: Outcome) {
         self.outcomes.send_modify(|outcomes| outcomes.push(outcome));
-        let (sender, receiver) = oneshot::channel();
-        sender.send(self.settlement_refusal.clone().map_or(Ok(()), Err)).unwrap();
-        receiver
     }
 }
 

@@ -3,18 +3,20 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
-use shapeshift_gateway::{Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
+use shapeshift_gateway::{
+    Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel,
+};
 use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
 use shapeshift_protocol::serving::{self, Payer, Sampling, ServingError, ServingRequest, ServingResponse};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Inference;
+use super::replay::ReplayCache;
 use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::overview::create_overview;
@@ -24,18 +26,17 @@ const MODEL_NAME: &str = "shapeshift";
 /// A burst of connections beyond the backlog would wait a second for retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
-/// How long the end of an answer waits for its charge, for example while stage 0 has no majority.
-const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long an unknown API key waits for the current ledger, for example while stage 0 has no majority.
+const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 type TokenSender = mpsc::UnboundedSender<Result<GeneratedToken, Refusal>>;
-/// How the HTTP layer ended a generation, and where it awaits the settlement.
-type Ending = (Outcome, oneshot::Sender<Result<(), Refusal>>);
 
 struct ClusterBackend {
     inference: Arc<Inference>,
-    /// Until the ledger names this process, it may be too old to hold a valid key.
-    is_registered: AtomicBool,
-    endings: Mutex<HashMap<u64, oneshot::Sender<Ending>>>,
+    /// The local ledger holds every entry that was committed before this time.
+    synchronization_time: tokio::sync::Mutex<Option<Instant>>,
+    outcomes: Mutex<HashMap<u64, oneshot::Sender<Outcome>>>,
+    replay_cache: Arc<Mutex<ReplayCache>>,
 }
 
 impl Inference {
@@ -64,16 +65,16 @@ impl Inference {
         let (sender, overview) = watch::channel(Overview::default());
         let backend = Arc::new(ClusterBackend {
             inference: self.clone(),
-            is_registered: AtomicBool::new(false),
-            endings: Mutex::default(),
+            synchronization_time: tokio::sync::Mutex::default(),
+            outcomes: Mutex::default(),
+            replay_cache: Arc::default(),
         });
         let read_state = |driver: &mut Driver| {
             let status = driver.get_status();
-            (status.status.is_registered, create_overview(status, driver.node.get_ledger()))
+            create_overview(status, driver.node.get_ledger())
         };
         let refresh_snapshot = async {
-            while let Ok((is_registered, overview)) = self.handle.call_driver(read_state).await {
-                backend.is_registered.store(is_registered, Ordering::Relaxed);
+            while let Ok(overview) = self.handle.call_driver(read_state).await {
                 sender.send_replace(overview);
                 tokio::time::sleep(SNAPSHOT_INTERVAL).await;
             }
@@ -89,10 +90,10 @@ impl Inference {
         self: Arc<Self>,
         request: GenerationRequest,
         tokens: TokenSender,
-        mut ending: oneshot::Receiver<Ending>,
+        mut outcome: oneshot::Receiver<Outcome>,
+        replay_cache: Arc<Mutex<ReplayCache>>,
     ) -> Result<(), ServingError> {
-        let idempotency =
-            request.has_idempotency_key.then(|| Idempotency::new(&request.request_id, &request.request_digest));
+        let idempotency = compute_idempotency(&request);
         let mut pending = self.submit_request(ServingRequest::Generate(serving::GenerationRequest {
             prompt: request.prompt,
             max_token_count: request.max_token_count,
@@ -102,13 +103,16 @@ impl Inference {
             ngrams: self.get_run()?.get_ngrams().await,
             payer: Some(Payer { key_hash: KeyHash::from_api_key(&request.api_key), idempotency }),
         }));
+        let mut answer = Vec::new();
         let forward_tokens = async {
             loop {
                 match pending.receive_response().await {
                     Ok(ServingResponse::Tokens { position, tokens: samples, .. }) => {
                         for serving::SampledToken { token, log_probability } in samples {
                             let (step, epoch) = (position.step, position.epoch);
-                            let _ = tokens.send(Ok(GeneratedToken { token, log_probability, step, epoch }));
+                            let token = GeneratedToken { token, log_probability, step, epoch };
+                            answer.push(token);
+                            let _ = tokens.send(Ok(token));
                         }
                     }
                     Ok(_) => {}
@@ -116,22 +120,30 @@ impl Inference {
                 }
             }
         };
-        let ending = tokio::select! {
-            result = &mut ending => result,
-            () = forward_tokens => ending.await,
+        let outcome = tokio::select! {
+            result = &mut outcome => result,
+            () = forward_tokens => outcome.await,
         };
-        let Ok((outcome, confirmation)) = ending else { return Ok(()) };
-        let delivered_tokens = match outcome {
-            Outcome::Completed { token_count } | Outcome::Cancelled { token_count } => token_count,
-            Outcome::Failed { .. } => 0,
-        };
-        let _ = confirmation.send(match tokio::time::timeout(SETTLEMENT_TIMEOUT, pending.settle_charge(delivered_tokens)).await {
-            Ok(result) => result.map_err(convert_error),
-            Err(_) => Err(Refusal::Unavailable(format!(
-                "the ledger did not confirm the charge within {SETTLEMENT_TIMEOUT:?} and may still commit it; a retry \
-                 with the same Idempotency-Key is not charged again"
-            ))),
-        });
+        if let (Ok(Outcome::Completed { token_count }), Some(idempotency)) = (&outcome, idempotency) {
+            replay_cache.lock().insert_answer(idempotency, &answer[..*token_count]);
+        }
+        if let Ok(Outcome::Completed { token_count } | Outcome::Cancelled { token_count }) = outcome {
+            pending.send_finish(token_count);
+        }
+        Ok(())
+    }
+}
+
+impl ClusterBackend {
+    /// Waits until the local ledger holds every entry that is committed now. Concurrent callers share one barrier.
+    async fn synchronize_ledger(&self) -> Result<(), ServingError> {
+        let call_time = Instant::now();
+        let mut synchronization_time = self.synchronization_time.lock().await;
+        if *synchronization_time < Some(call_time) {
+            let start_time = Instant::now();
+            self.inference.submit_request(ServingRequest::Synchronize).receive_response().await?;
+            *synchronization_time = Some(start_time);
+        }
         Ok(())
     }
 }
@@ -143,28 +155,47 @@ impl Backend for ClusterBackend {
         Ok(ServedModel { name: MODEL_NAME.to_owned(), context_length, tokenizer: run.dataset.get_tokenizer() })
     }
 
-    fn authenticate(&self, api_key: &str) -> Result<(), Refusal> {
-        match self.inference.keys.lock().contains_key(&KeyHash::from_api_key(api_key)) {
-            true => Ok(()),
-            false if self.is_registered.load(Ordering::Relaxed) => Err(Refusal::InvalidApiKey),
-            false => Err(convert_error(ServingError::NotGateway)),
-        }
+    fn authenticate(&self, api_key: &str) -> Authentication<'_> {
+        let key_hash = KeyHash::from_api_key(api_key);
+        let is_known = move || self.inference.keys.lock().contains_key(&key_hash);
+        Box::pin(async move {
+            if !is_known() {
+                let result = tokio::time::timeout(SYNCHRONIZATION_TIMEOUT, self.synchronize_ledger()).await;
+                let describe_timeout = |_| {
+                    Refusal::Unavailable(format!(
+                        "the API key is not in this gateway's ledger, which could not be synchronized within \
+                         {SYNCHRONIZATION_TIMEOUT:?}"
+                    ))
+                };
+                result.map_err(describe_timeout)?.map_err(convert_error)?;
+            }
+            is_known().then_some(()).ok_or(Refusal::InvalidApiKey)
+        })
     }
 
     fn start_generation(&self, request: GenerationRequest) -> mpsc::UnboundedReceiver<Result<GeneratedToken, Refusal>> {
-        let ((token_sender, tokens), (ending_sender, ending)) = (mpsc::unbounded_channel(), oneshot::channel());
-        self.endings.lock().insert(request.generation_id, ending_sender);
-        tokio::spawn(self.inference.clone().run_generation(request, token_sender, ending));
+        let (token_sender, tokens) = mpsc::unbounded_channel();
+        if let Some(idempotency) = compute_idempotency(&request)
+            && let Some(answer) = self.replay_cache.lock().get_answer(&idempotency)
+        {
+            answer.iter().for_each(|token| drop(token_sender.send(Ok(*token))));
+            return tokens;
+        }
+        let (outcome_sender, outcome) = oneshot::channel();
+        self.outcomes.lock().insert(request.generation_id, outcome_sender);
+        tokio::spawn(self.inference.clone().run_generation(request, token_sender, outcome, self.replay_cache.clone()));
         tokens
     }
 
-    fn finish_generation(&self, generation_id: u64, outcome: Outcome) -> oneshot::Receiver<Result<(), Refusal>> {
-        let (sender, confirmation) = oneshot::channel();
-        if let Some(ending) = self.endings.lock().remove(&generation_id) {
-            let _ = ending.send((outcome, sender));
+    fn finish_generation(&self, generation_id: u64, outcome: Outcome) {
+        if let Some(sender) = self.outcomes.lock().remove(&generation_id) {
+            let _ = sender.send(outcome);
         }
-        confirmation
     }
+}
+
+fn compute_idempotency(request: &GenerationRequest) -> Option<Idempotency> {
+    request.has_idempotency_key.then(|| Idempotency::new(&request.request_id, &request.request_digest))
 }
 
 fn convert_error(error: ServingError) -> Refusal {
@@ -173,6 +204,7 @@ fn convert_error(error: ServingError) -> Refusal {
         ServingError::InvalidRequest(_) => Refusal::InvalidRequest(message),
         ServingError::Metering(MeteringError::UnknownKey) => Refusal::InvalidApiKey,
         ServingError::Metering(MeteringError::IdempotencyKeyReused) => Refusal::IdempotencyConflict(message),
+        ServingError::Metering(error) if error.is_transient() => Refusal::RateLimited(message),
         ServingError::Metering(_) => Refusal::InsufficientQuota(message),
         ServingError::MemberLimit { .. } => Refusal::RateLimited(message),
         _ => Refusal::Unavailable(message),

@@ -2,6 +2,7 @@
 //! validation.
 
 mod backend;
+mod replay;
 mod terminal;
 
 use std::collections::{BTreeMap, HashMap};
@@ -161,13 +162,7 @@ impl PendingRequest {
         }
     }
 
-    /// Ends the request and waits until the ledger has charged for `delivered_tokens`.
-    async fn settle_charge(mut self, delivered_tokens: usize) -> Result<(), ServingError> {
-        self.send_finish(delivered_tokens);
-        while self.receive_response().await? != ServingResponse::Settled {}
-        Ok(())
-    }
-
+    /// Ends the request. The state machine then has the ledger charge for `delivered_tokens`.
     fn send_finish(&mut self, delivered_tokens: usize) {
         if !std::mem::replace(&mut self.is_finished, true) {
             let request = ServingRequest::Finish { delivered_tokens };

@@ -80,13 +80,15 @@ impl Inference {
     async fn start_answer(self: &Arc<Self>, request: PromptRequest) -> Result<Answer, NodeError> {
         let run = self.get_run()?;
         let tokenizer = run.dataset.get_tokenizer();
+        let is_chat = matches!(request.prompt, Prompt::Chat(_));
         let prompt = match request.prompt {
             Prompt::Text(text) => tokenizer.encode(&text)?,
             Prompt::Tokens(tokens) => tokens,
             Prompt::Chat(content) => tokenizer.encode_chat(&[ChatMessage::from_text("user", content)])?,
         };
         let free_token_count = run.config.model.sequence_length.saturating_sub(prompt.len()).max(1);
-        let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, &prompt));
+        let context = if is_chat { &[] } else { &prompt[..] };
+        let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, context));
         let pending = self.submit_request(ServingRequest::Generate(GenerationRequest {
             prompt,
             max_token_count: request.max_token_count.min(free_token_count),

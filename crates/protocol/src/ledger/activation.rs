@@ -35,6 +35,7 @@ impl Ledger {
             Feature::Accounting => self.convert_accounts(self.history_digest),
             Feature::VettedQuorums => self.record_provisional_members(),
             Feature::CompressedEntries => {}
+            Feature::StepBoundReceipts => {}
         }
     }
 }

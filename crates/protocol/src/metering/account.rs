@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use super::charge::SharedHold;
+
 /// The hash of an API key. The ledger never holds the key itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyHash(pub [u8; 32]);
@@ -16,7 +18,7 @@ impl KeyHash {
 }
 
 /// Identifies the retries of one request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Idempotency {
     /// Hash of the `Idempotency-Key` header.
     pub key: [u8; 16],
@@ -105,6 +107,9 @@ pub struct Account {
     /// The part of the balance held by requests in progress.
     pub reserved_amount: u64,
     pub(super) receipts: Receipts,
+    /// By idempotency key, for the keys that have attempts in progress.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(super) shared_holds: BTreeMap<[u8; 16], SharedHold>,
 }
 
 /// What has been charged under each recent idempotency key.
@@ -118,6 +123,9 @@ pub(super) struct Receipts {
 pub(super) struct Receipt {
     pub fingerprint: [u8; 8],
     pub charged_tokens: TokenCounts,
+    /// The step that produced the charged answer. `None` before `Feature::StepBoundReceipts`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub step: Option<u64>,
 }
 
 impl Receipts {
@@ -129,14 +137,13 @@ impl Receipts {
         self.by_key.get(&idempotency.key)
     }
 
-    /// Adds `tokens` to the receipt of `idempotency`, and returns whether the receipt is new.
-    pub fn record_charge(&mut self, idempotency: Idempotency, tokens: TokenCounts) -> bool {
-        let is_new = !self.by_key.contains_key(&idempotency.key);
+    /// Replaces the receipt of `idempotency`, and returns whether it had none.
+    pub fn set_receipt(&mut self, idempotency: Idempotency, step: Option<u64>, charged_tokens: TokenCounts) -> bool {
+        let receipt = Receipt { fingerprint: idempotency.fingerprint, charged_tokens, step };
+        let is_new = self.by_key.insert(idempotency.key, receipt).is_none();
         if is_new {
             self.insertion_order.push_back(idempotency.key);
         }
-        let empty = Receipt { fingerprint: idempotency.fingerprint, charged_tokens: TokenCounts::default() };
-        self.by_key.entry(idempotency.key).or_insert(empty).charged_tokens.add_counts(tokens);
         is_new
     }
 

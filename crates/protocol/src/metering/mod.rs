@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 pub use account::{Account, Idempotency, KeyHash, Prices, TokenCounts};
-pub use charge::{Reservation, ReservationRequest};
+pub use charge::{AvailableVersions, Reservation, ReservationRequest};
 pub use command::{AccountUpdate, MeteringCommand, format_unix_time};
 pub use credit::Credit;
 pub use name::{NameSealer, SealedName, normalize_name, validate_name};
@@ -91,6 +91,14 @@ pub enum MeteringError {
     /// The ledger is full.
     #[error("the ledger holds at most {MAX_ACCOUNT_COUNT} accounts and {MAX_KEY_COUNT} API keys")]
     CapacityExceeded,
+    /// The balance and the quota would cover the request without the member's other reservations.
+    #[error(
+        "the member's requests in progress hold {reserved_amount} of its balance and {reserved_tokens} tokens of its quota"
+    )]
+    FundsReserved { reserved_amount: u64, reserved_tokens: u64 },
+    /// An attempt under the same idempotency key uses a step that this one cannot get.
+    #[error("an earlier attempt with the same Idempotency-Key is still in progress at step {step}")]
+    AttemptInProgress { step: u64 },
 }
 
 /// Accounts, prices and credit.

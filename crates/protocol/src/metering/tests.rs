@@ -3,6 +3,7 @@ use proptest::prelude::*;
 use super::charge::MAX_RECEIPT_COUNT;
 use super::*;
 use crate::identity::PublicKey;
+use crate::version::Position;
 
 /// Creates an account whose API key equals its name.
 fn add_account(metering: &mut Metering, member: &str, deposit: u64, token_quota: Option<u64>) {
@@ -26,15 +27,23 @@ fn create_request(member: &str, prompt: u64, completion: u64, idempotency_key: O
     }
 }
 
+impl Metering {
+    /// Reserves while `step` is the newest version and step 0 is pinned.
+    fn reserve_at_step(&mut self, step: u64, request: &ReservationRequest) -> Result<Reservation, MeteringError> {
+        let [pinned, newest] = [0, step].map(|step| Position { step, epoch: 0 });
+        self.reserve_tokens(request, Some(&AvailableVersions { newest, pinned: [pinned].into() }))
+    }
+}
+
 fn charge_request(metering: &mut Metering, request: &ReservationRequest, completion_tokens: Option<u64>) -> u64 {
-    let reservation = metering.reserve_tokens(request).unwrap();
+    let reservation = metering.reserve_at_step(0, request).unwrap();
     metering.settle_reservation(reservation, completion_tokens)
 }
 
 #[test]
 fn charge_actual_tokens_at_reserved_prices() {
     let mut metering = create_metering(1000, None);
-    let reservation = metering.reserve_tokens(&create_request("alice", 10, 50, None)).unwrap();
+    let reservation = metering.reserve_at_step(0, &create_request("alice", 10, 50, None)).unwrap();
     metering.prices = Prices { prompt: 100, completion: 100 };
     metering.settle_reservation(reservation, Some(5));
     let usage = &metering.create_report().members[0];
@@ -46,7 +55,7 @@ fn charge_actual_tokens_at_reserved_prices() {
 fn leave_state_unchanged_after_refusal_or_failure() {
     let mut metering = create_metering(100, Some(40));
     let before = metering.clone();
-    let mut reserve = |member, completion| metering.reserve_tokens(&create_request(member, 10, completion, None));
+    let mut reserve = |member, completion| metering.reserve_at_step(0, &create_request(member, 10, completion, None));
     assert_eq!(reserve("bob", 1), Err(MeteringError::UnknownKey));
     assert_eq!(reserve("alice", 31), Err(MeteringError::QuotaExceeded { required_tokens: 41, available_tokens: 40 }));
     let expected = MeteringError::InsufficientBalance { required_amount: 130, available_amount: 100 };
@@ -63,16 +72,54 @@ fn charge_retries_for_longest_completion_only() {
     assert_eq!(charges, [13, 17, 0, 0]);
     assert_eq!(metering.create_report().members[0].request_count, 1);
     let other_request = create_request("alice", 11, 20, Some("a"));
-    assert_eq!(metering.reserve_tokens(&other_request), Err(MeteringError::IdempotencyKeyReused));
+    assert_eq!(metering.reserve_at_step(0, &other_request), Err(MeteringError::IdempotencyKeyReused));
 }
 
 #[test]
-fn charge_concurrent_requests_under_one_key_by_fingerprint() {
+fn replay_concurrent_requests_under_one_key_by_version_1_rules() {
     let mut metering = create_metering(1000, None);
     let reservations =
-        [10, 10, 11].map(|prompt| metering.reserve_tokens(&create_request("alice", prompt, 5, Some("a"))));
+        [10, 10, 11].map(|prompt| metering.reserve_tokens(&create_request("alice", prompt, 5, Some("a")), None));
     let charges = reservations.map(|reservation| metering.settle_reservation(reservation.unwrap(), Some(5)));
     assert_eq!(charges, [15, 0, 16]);
+}
+
+#[test]
+fn charge_retry_that_another_step_answers() {
+    let mut metering = create_metering(60, None);
+    let request = create_request("alice", 10, 5, Some("a"));
+    let charges = [1, 1, 2, 2].map(|step| {
+        let reservation = metering.reserve_at_step(step, &request).unwrap();
+        metering.settle_reservation(reservation, Some(5))
+    });
+    assert_eq!(charges, [15, 0, 15, 0]);
+    let expected = MeteringError::InsufficientBalance { required_amount: 30, available_amount: 0 };
+    assert_eq!(metering.reserve_at_step(3, &request), Err(expected));
+}
+
+#[test]
+fn share_step_and_hold_between_concurrent_attempts() {
+    let mut metering = create_metering(30, None);
+    let request = create_request("alice", 10, 5, Some("a"));
+    let [first, second, third] = [0, 1, 2].map(|step| metering.reserve_at_step(step, &request).unwrap());
+    assert_eq!(third.position, first.position);
+    let mut reserve = |prompt, key| metering.reserve_at_step(2, &create_request("alice", prompt, 5, Some(key)));
+    assert_eq!(reserve(9, "a"), Err(MeteringError::IdempotencyKeyReused));
+    assert_eq!(reserve(9, "b"), Err(MeteringError::FundsReserved { reserved_amount: 30, reserved_tokens: 15 }));
+    assert_eq!(metering.settle_reservation(second, Some(2)), 12);
+    assert_eq!(metering.settle_reservation(first, None), 0);
+    assert_eq!(metering.accounts["alice"].reserved_amount, 12);
+    assert_eq!(metering.settle_reservation(third, Some(5)), 3);
+    let account = &metering.accounts["alice"];
+    assert_eq!((account.balance, account.reserved_amount, account.shared_holds.len()), (0, 0, 0));
+}
+
+#[test]
+fn bound_attempts_that_keep_old_version_pinned() {
+    let mut metering = create_metering(30, None);
+    let request = create_request("alice", 10, 5, Some("a"));
+    let error = (0..100).find_map(|step| metering.reserve_at_step(step, &request).err());
+    assert_eq!(error, Some(MeteringError::AttemptInProgress { step: 0 }));
 }
 
 #[test]
@@ -116,13 +163,13 @@ fn divide_revenue_by_weighted_work() {
 proptest! {
     #[test]
     fn never_exceed_quota_or_balance(
-        operations in prop::collection::vec((1..4u64, 1..20u64, prop::option::of("[ab]"), prop::option::of(0..30u64), 0..8usize), 0..60),
+        operations in prop::collection::vec((1..4u64, 1..20u64, prop::option::of("[ab]"), prop::option::of(0..30u64), 0..8usize, 0..3u64), 0..60),
         deposit in 0..600u64,
     ) {
         let mut metering = create_metering(deposit, Some(120));
         let mut reservations = Vec::new();
-        for (prompt, limit, key, completion, settled_index) in operations {
-            reservations.extend(metering.reserve_tokens(&create_request("alice", prompt, limit, key.as_deref())));
+        for (prompt, limit, key, completion, settled_index, step) in operations {
+            reservations.extend(metering.reserve_at_step(step, &create_request("alice", prompt, limit, key.as_deref())));
             if settled_index < reservations.len() {
                 metering.settle_reservation(reservations.swap_remove(settled_index), completion);
             }

@@ -20,8 +20,11 @@ pub enum ServingRequest {
     /// Answered by `Tokens` until one is final, or until `Failed`. The caller must then send `Finish`.
     Generate(GenerationRequest),
     /// Ends the request with the same number, at any time. `delivered_tokens` is the number of generated tokens that
-    /// the client received; zero makes the request free. Answered by `Settled` or `Failed`.
+    /// were written to the client; zero makes the request free. Answered by `Settled` or `Failed`.
     Finish { delivered_tokens: usize },
+    /// A read barrier. Answered by `Failed`, or by `Settled` once this gateway's ledger holds every entry that was
+    /// committed before the request.
+    Synchronize,
 }
 
 /// A response to the request with the same number.
@@ -34,7 +37,7 @@ pub enum ServingResponse {
         tokens: Vec<SampledToken>,
         is_final: bool,
     },
-    /// The ledger has committed the charge, if there is one.
+    /// The ledger has committed the charge or the barrier, if there is one.
     Settled,
     /// The request has ended, free of charge.
     Failed(ServingError),

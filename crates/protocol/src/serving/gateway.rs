@@ -14,7 +14,7 @@ use super::worker::Worker;
 use super::{send_message, send_response};
 use crate::context::Context;
 use crate::ledger::MemberId;
-use crate::metering::{ReservationRequest, TokenCounts};
+use crate::metering::{MeteringError, ReservationRequest, TokenCounts};
 use crate::version::Position;
 
 /// Prompt activations in flight. It is half the bandwidth-delay product of 32 hops at 100 Mbit/s and 80 ms, so that
@@ -53,6 +53,11 @@ impl Gateway {
             ServingRequest::Generate(request) => self.admit_generation(context, request_id, request),
             ServingRequest::Finish { delivered_tokens } => {
                 return self.finish_request(context, request_id, delivered_tokens);
+            }
+            ServingRequest::Synchronize if !context.is_registered() => Err(ServingError::NotGateway),
+            ServingRequest::Synchronize => {
+                self.lease.barrier_requests.insert(request_id);
+                return;
             }
         };
         match admitted {
@@ -101,7 +106,7 @@ impl Gateway {
         self.admit_task(context, request_id, task, reservation)
     }
 
-    /// Refuses at once what the local ledger or the gateway's capacity rules out.
+    /// Refuses at once what a missing stage or the gateway's capacity rules out.
     fn admit_task(
         &self,
         context: &Context,
@@ -115,7 +120,6 @@ impl Gateway {
             if !context.is_registered() {
                 return Err(ServingError::NotGateway);
             }
-            ledger.metering.check_reservation(reservation)?;
             let member_hash = blake3::hash(ledger.metering.get_member(&reservation.key_hash)?.as_bytes());
             client_id = member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte));
             let has_no_replica = |stage_index: &usize| ledger.get_available_replicas(*stage_index).next().is_none();
@@ -138,7 +142,7 @@ impl Gateway {
         Ok(Request {
             task,
             phase: Phase::AwaitingPin,
-            billing: reservation.map_or(Billing::Unmetered, Billing::Unreserved),
+            billing: reservation.map(|request| Billing { request, is_reserved: false }),
             client_id,
             weight,
             progress_time: context.now,
@@ -149,11 +153,12 @@ impl Gateway {
     }
 
     fn finish_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
+        self.lease.barrier_requests.remove(&request_id);
         let Some(request) = self.requests.get_mut(&request_id) else {
             return send_response(context, request_id, ServingResponse::Settled);
         };
         let token_count = delivered_tokens.min(request.task.count_generated_tokens());
-        if request.billing != Billing::Reserved || token_count == 0 {
+        if !request.is_reserved() || token_count == 0 {
             return self.end_request(context, request_id, ServingResponse::Settled);
         }
         request.phase = Phase::Settling(token_count as u64);
@@ -269,6 +274,7 @@ impl Gateway {
             && request.task.count_generated_tokens() == 0
         {
             request.phase = Phase::AwaitingPin;
+            request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
             request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
             (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
         }
@@ -299,7 +305,11 @@ impl Gateway {
             let error = match (request.phase, request.last_failure) {
                 _ if context.now - request.progress_time <= timeout => return None,
                 (Phase::AwaitingFinish | Phase::Settling(_), _) => return None,
-                (Phase::AwaitingPin, None) => ServingError::PinTimeout { timeout },
+                (Phase::AwaitingPin, None) => {
+                    let billing = request.billing.as_ref();
+                    let error = billing.and_then(|billing| context.ledger.find_reservation_error(&billing.request));
+                    error.filter(MeteringError::is_transient).map_or(ServingError::PinTimeout { timeout }, Into::into)
+                }
                 (_, cause) => ServingError::ProgressTimeout { timeout, cause: cause.unwrap_or(Failure::Timeout) },
             };
             Some((*request_id, error))

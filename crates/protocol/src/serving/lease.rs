@@ -2,14 +2,16 @@
 //!
 //! One update is in flight at a time and carries everything that accumulated meanwhile: pins, reservations and
 //! settlements. A request takes its version from an update that was created after it arrived, so it never gets a
-//! version older than one that was already saved, unless both serving versions are in use.
+//! version older than one that was already saved, unless both serving versions are in use. For the same reason an
+//! update is a read barrier: a request is refused for its balance or quota only by a ledger that is newer than it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::api::{ServingError, ServingResponse};
 use super::ledger::{Lease, LeaseCommand, LeaseUpdate, Settlement, Validation};
-use super::request::{Billing, Phase, Request};
+use super::request::{Phase, Request};
+use super::send_response;
 use crate::context::Context;
 use crate::ledger::{Command, MemberId};
 
@@ -19,6 +21,10 @@ const ACQUISITION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// Another gateway expires a lease that has not changed for this long.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(40);
+/// The same for a gateway that the ledger lists as unavailable, whose reservations delay its clients' retries.
+const UNAVAILABLE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// The least time before an update that is only a barrier, which bounds the entries that refused requests cause.
+const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the size of one ledger entry.
 const MAX_UPDATE_REQUEST_COUNT: usize = 512;
 
@@ -26,6 +32,8 @@ const MAX_UPDATE_REQUEST_COUNT: usize = 512;
 pub(super) struct LeaseHolder {
     /// A measurement that the ledger has not recorded yet.
     pub validation: Option<Validation>,
+    /// The `Synchronize` requests that await an update.
+    pub barrier_requests: BTreeSet<u64>,
     pending: Option<PendingUpdate>,
     update_time: Option<Instant>,
     acquisition_retry_time: Option<Instant>,
@@ -37,6 +45,7 @@ struct PendingUpdate {
     number: u64,
     update: LeaseUpdate,
     acquiring_requests: Vec<u64>,
+    barrier_requests: BTreeSet<u64>,
     proposal_time: Option<Instant>,
 }
 
@@ -44,7 +53,7 @@ impl LeaseHolder {
     /// Applies the outcome of the pending update to `requests`, and returns the requests that end, with their response.
     pub fn resolve_update(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         requests: &mut BTreeMap<u64, Request>,
     ) -> Vec<(u64, ServingResponse)> {
         let mut endings = Vec::new();
@@ -54,27 +63,38 @@ impl LeaseHolder {
             self.validation.take_if(|validation| Some(*validation) == pending.update.validation);
             let settlements = pending.update.settlements.iter().filter(|entry| entry.completion_tokens.is_some());
             endings.extend(settlements.map(|settlement| (settlement.request_id, ServingResponse::Settled)));
+            for request_id in pending.barrier_requests.into_iter().filter(|id| self.barrier_requests.remove(id)) {
+                send_response(context, request_id, ServingResponse::Settled);
+            }
             for request_id in pending.acquiring_requests {
                 let Some(request) = requests.get_mut(&request_id) else { continue };
-                if let Billing::Unreserved(reservation) = &request.billing {
-                    if !lease.reservations.contains_key(&request_id) {
-                        // If the reservation would succeed by now, the next update repeats it.
-                        let error = context.ledger.metering.check_reservation(reservation).err();
+                let reservation = lease.reservations.get(&request_id);
+                if let Some(billing) = &mut request.billing {
+                    billing.is_reserved = reservation.is_some();
+                    if !billing.is_reserved {
+                        // If the reservation can still succeed, a later update repeats it.
+                        let error = context.ledger.find_reservation_error(&billing.request);
+                        let error = error.filter(|error| !error.is_transient());
                         endings.extend(error.map(|error| (request_id, ServingResponse::Failed(error.into()))));
                         continue;
                     }
-                    request.billing = Billing::Reserved;
                 }
-                match lease.granted_pins.get(&request.task.get_purpose()) {
-                    Some(position) => request.phase = Phase::Running(*position),
+                let granted_position = lease.granted_pins.get(&request.task.get_purpose()).copied();
+                match reservation.and_then(|reservation| reservation.position).or(granted_position) {
+                    Some(position) => {
+                        request.phase = Phase::Running(position);
+                        // The wait for funds does not count toward the first traversal's timeout.
+                        if request.last_failure.is_none() {
+                            request.progress_time = context.now;
+                        }
+                    }
                     None => self.acquisition_retry_time = Some(context.now + ACQUISITION_RETRY_INTERVAL),
                 }
             }
         }
         // `endings` is applied in order, so a request that was settled above is not reported as expired.
         let expired_requests = requests.iter().filter(|(request_id, request)| {
-            let has_lost_reservation =
-                request.billing == Billing::Reserved && !lease.reservations.contains_key(request_id);
+            let has_lost_reservation = request.is_reserved() && !lease.reservations.contains_key(request_id);
             let purpose = request.task.get_purpose();
             has_lost_reservation
                 || matches!(request.phase, Phase::Running(position) if !lease.pins.contains(&(purpose, position)))
@@ -114,33 +134,47 @@ impl LeaseHolder {
         for (request_id, request) in requests {
             match request.phase {
                 Phase::AwaitingPin if can_acquire && acquiring_requests.len() < MAX_UPDATE_REQUEST_COUNT => {
-                    acquiring_requests.push(*request_id);
-                    update.acquired_purposes.insert(request.task.get_purpose());
-                    if let Billing::Unreserved(reservation) = &request.billing {
-                        update.reservations.push((*request_id, reservation.clone()));
+                    let reservation = request.billing.as_ref().map(|billing| &billing.request);
+                    match reservation.and_then(|reservation| context.ledger.find_reservation_error(reservation)) {
+                        // This update releases the reservation for the request's previous version.
+                        _ if lease.reservations.contains_key(request_id) => continue,
+                        Some(error) if error.is_transient() => continue,
+                        // The request only needs the barrier.
+                        Some(_) => {}
+                        None => {
+                            update.acquired_purposes.insert(request.task.get_purpose());
+                            update
+                                .reservations
+                                .extend(reservation.map(|reservation| (*request_id, reservation.clone())));
+                        }
                     }
+                    acquiring_requests.push(*request_id);
                 }
                 Phase::Running(position) => drop(used_pins.insert((request.task.get_purpose(), position))),
                 _ => {}
             }
         }
         update.released_pins = lease.pins.difference(&used_pins).copied().collect();
-        let create_settlement = |&request_id: &u64| match requests.get(&request_id) {
-            None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new() }),
-            Some(Request { phase: Phase::Settling(token_count), route, .. }) => {
-                Some(Settlement { request_id, completion_tokens: Some(*token_count), route: route.clone() })
-            }
-            Some(_) => None,
-        };
+        let create_settlement =
+            |&request_id: &u64| match requests.get(&request_id).filter(|request| request.is_reserved()) {
+                None => Some(Settlement { request_id, completion_tokens: None, route: Vec::new() }),
+                Some(Request { phase: Phase::Settling(token_count), route, .. }) => {
+                    Some(Settlement { request_id, completion_tokens: Some(*token_count), route: route.clone() })
+                }
+                Some(_) => None,
+            };
         update.settlements =
             lease.reservations.keys().filter_map(create_settlement).take(MAX_UPDATE_REQUEST_COUNT).collect();
-        let needs_renewal =
-            !lease.is_empty() && self.update_time.is_none_or(|time| context.now - time >= RENEWAL_INTERVAL);
+        let has_elapsed = |interval| self.update_time.is_none_or(|time| context.now - time >= interval);
+        let needs_renewal = !lease.is_empty() && has_elapsed(RENEWAL_INTERVAL);
+        let needs_barrier =
+            !(acquiring_requests.is_empty() && self.barrier_requests.is_empty()) && has_elapsed(BARRIER_INTERVAL);
         let number = lease.next_number;
-        (needs_renewal || update != idle_update).then_some(PendingUpdate {
+        (needs_renewal || needs_barrier || update != idle_update).then(|| PendingUpdate {
             number,
             update,
             acquiring_requests,
+            barrier_requests: self.barrier_requests.clone(),
             proposal_time: None,
         })
     }
@@ -152,7 +186,9 @@ impl LeaseHolder {
             .retain(|gateway, (number, _)| leases.get(gateway).is_some_and(|lease| lease.next_number == *number));
         for (&gateway, lease) in leases.iter().filter(|(_, lease)| !lease.is_empty()) {
             let (number, change_time) = self.observed_leases.entry(gateway).or_insert((lease.next_number, context.now));
-            if gateway != context.member_id && context.now - *change_time >= EXPIRY_TIMEOUT {
+            let timeout =
+                if context.ledger.is_available(gateway) { EXPIRY_TIMEOUT } else { UNAVAILABLE_EXPIRY_TIMEOUT };
+            if gateway != context.member_id && context.now - *change_time >= timeout {
                 *change_time += RENEWAL_INTERVAL;
                 context.propose(Command::Lease(LeaseCommand { gateway, number: *number, update: None }));
             }

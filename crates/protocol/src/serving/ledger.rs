@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Refusal};
-use crate::metering::{Reservation, ReservationRequest};
+use crate::metering::{AvailableVersions, MeteringError, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
 
 /// The most versions that are pinned for one purpose.
@@ -110,13 +110,31 @@ impl ServingLedger {
         self.leases.get(&gateway).is_some_and(|lease| lease.pins.iter().any(|pin| pin.1 == position))
     }
 
-    fn get_positions(&self, purpose: Purpose) -> BTreeSet<Position> {
-        let pins = self.leases.values().flat_map(|lease| &lease.pins);
+    /// Returns the versions that `leases` and `other_pins` pin for `purpose`.
+    fn get_positions(&self, purpose: Purpose, other_pins: &BTreeSet<(Purpose, Position)>) -> BTreeSet<Position> {
+        let pins = self.leases.values().flat_map(|lease| &lease.pins).chain(other_pins);
         pins.filter(|pin| pin.0 == purpose).map(|pin| pin.1).collect()
     }
 }
 
+/// Returns `saved_position` if there is room to pin it, and otherwise the newer of `pinned_positions`.
+fn select_position(saved_position: Position, pinned_positions: &BTreeSet<Position>) -> Position {
+    let has_room = pinned_positions.contains(&saved_position) || pinned_positions.len() < MAX_PINNED_VERSION_COUNT;
+    pinned_positions.last().copied().filter(|_| !has_room).unwrap_or(saved_position)
+}
+
 impl Ledger {
+    /// Returns the error with which the ledger would refuse `request` now.
+    pub(super) fn find_reservation_error(&self, request: &ReservationRequest) -> Option<MeteringError> {
+        self.metering.check_reservation(request, self.get_available_versions(&BTreeSet::new()).as_ref()).err()
+    }
+
+    fn get_available_versions(&self, other_pins: &BTreeSet<(Purpose, Position)>) -> Option<AvailableVersions> {
+        let saved_position = self.get_saved_position().filter(|_| self.is_active(Feature::StepBoundReceipts))?;
+        let pinned = self.serving.get_positions(Purpose::Generation, other_pins);
+        Some(AvailableVersions { newest: select_position(saved_position, &pinned), pinned })
+    }
+
     pub(crate) fn apply_lease_command(&mut self, command: &LeaseCommand) -> Result<(), Refusal> {
         let LeaseCommand { gateway, number, update } = command;
         let is_authorized = |update: &LeaseUpdate| {
@@ -162,16 +180,14 @@ impl Ledger {
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
         let Some(saved) = &self.saved else { return };
         for &purpose in &update.acquired_purposes {
-            let mut positions = self.serving.get_positions(purpose);
-            positions.extend(lease.pins.iter().filter(|pin| pin.0 == purpose).map(|pin| pin.1));
-            let position = if positions.contains(&saved.position) || positions.len() < MAX_PINNED_VERSION_COUNT {
-                self.serving.versions.insert(saved.position, saved.stages.iter().map(|stage| stage.digest).collect());
-                Some(saved.position)
-            } else {
-                positions.pop_last().filter(|_| purpose == Purpose::Generation)
-            };
-            lease.pins.extend(position.map(|position| (purpose, position)));
-            lease.granted_pins.extend(position.map(|position| (purpose, position)));
+            let position = select_position(saved.position, &self.serving.get_positions(purpose, &lease.pins));
+            if position == saved.position {
+                self.serving.versions.insert(position, saved.stages.iter().map(|stage| stage.digest).collect());
+            } else if purpose == Purpose::Scoring {
+                continue;
+            }
+            lease.pins.insert((purpose, position));
+            lease.granted_pins.insert(purpose, position);
         }
     }
 
@@ -185,11 +201,15 @@ impl Ledger {
                 }
             }
         }
+        let versions = self.get_available_versions(&lease.pins);
         for (request_id, request) in &update.reservations {
             if lease.reservations.len() < 2 * self.get_config().serving.max_request_count
                 && !lease.reservations.contains_key(request_id)
-                && let Ok(reservation) = self.metering.reserve_tokens(request)
+                && let Ok(reservation) = self.metering.reserve_tokens(request, versions.as_ref())
             {
+                // A retry shares the version of an attempt in progress, which another gateway may have pinned.
+                let position = reservation.position.filter(|position| self.serving.versions.contains_key(position));
+                lease.pins.extend(position.map(|position| (Purpose::Generation, position)));
                 lease.reservations.insert(*request_id, reservation);
             }
         }

@@ -11,7 +11,8 @@ use crate::version::Position;
 pub(super) struct Request {
     pub task: Task,
     pub phase: Phase,
-    pub billing: Billing,
+    /// `None` if the request is not metered.
+    pub billing: Option<Billing>,
     /// Requests of one client share its part of the gateway's capacity.
     pub client_id: u64,
     /// The part of the gateway's capacity that the request holds, in bytes of cache.
@@ -36,9 +37,14 @@ pub(super) enum Phase {
     Settling(u64),
 }
 
-#[derive(PartialEq)]
-pub(super) enum Billing {
-    Unmetered,
-    Unreserved(ReservationRequest),
-    Reserved,
+pub(super) struct Billing {
+    pub request: ReservationRequest,
+    /// Whether the ledger has granted `request` for the current version.
+    pub is_reserved: bool,
+}
+
+impl Request {
+    pub fn is_reserved(&self) -> bool {
+        self.billing.as_ref().is_some_and(|billing| billing.is_reserved)
+    }
 }

@@ -1,4 +1,5 @@
 mod cluster;
+mod retries;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -214,8 +215,8 @@ fn share_quota_between_gateways_and_credit_route() {
     let mut cluster = Cluster::new(ServingConfig::default());
     cluster.add_account("alice", Some(30));
     let request_ids = [0, 1, 2].map(|index| cluster.submit_request(index, create_paid_generation("alice", 10, None)));
-    let error = MeteringError::QuotaExceeded { required_tokens: 14, available_tokens: 2 };
-    assert_eq!(cluster.wait_for_last_response(request_ids[2]), ServingResponse::Failed(error.into()));
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.responses[&request_ids[2]], []);
     for (gateway_index, delivered_tokens) in [(0, 10), (1, 3)] {
         cluster.wait_for_answer(request_ids[gateway_index]);
         assert_eq!(
@@ -223,6 +224,8 @@ fn share_quota_between_gateways_and_credit_route() {
             ServingResponse::Settled
         );
     }
+    let error = MeteringError::QuotaExceeded { required_tokens: 14, available_tokens: 9 };
+    assert_eq!(cluster.wait_for_last_response(request_ids[2]), ServingResponse::Failed(error.into()));
     let report = cluster.ledger.metering.create_report();
     let usage = &report.members[0];
     assert_eq!(

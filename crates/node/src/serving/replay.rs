@@ -1,0 +1,53 @@
+//! The recent complete answers of this gateway, from which a retry gets the same answer after training has advanced.
+
+use std::collections::{HashMap, VecDeque};
+
+use shapeshift_gateway::GeneratedToken;
+use shapeshift_protocol::metering::Idempotency;
+
+const MAX_ANSWER_COUNT: usize = 16_384;
+/// 12 MiB.
+const MAX_TOKEN_COUNT: usize = 1 << 19;
+
+#[derive(Default)]
+pub(super) struct ReplayCache {
+    answers: HashMap<Idempotency, Box<[GeneratedToken]>>,
+    insertion_order: VecDeque<Idempotency>,
+    token_count: usize,
+}
+
+impl ReplayCache {
+    pub fn get_answer(&self, idempotency: &Idempotency) -> Option<&[GeneratedToken]> {
+        self.answers.get(idempotency).map(Box::as_ref)
+    }
+
+    /// Stores the first answer for `idempotency`, and evicts the oldest answers that exceed the bounds.
+    pub fn insert_answer(&mut self, idempotency: Idempotency, tokens: &[GeneratedToken]) {
+        self.answers.entry(idempotency).or_insert_with(|| {
+            self.insertion_order.push_back(idempotency);
+            self.token_count += tokens.len();
+            tokens.into()
+        });
+        while (self.answers.len() > MAX_ANSWER_COUNT || self.token_count > MAX_TOKEN_COUNT)
+            && let Some(oldest) = self.insertion_order.pop_front().and_then(|key| self.answers.remove(&key))
+        {
+            self.token_count -= oldest.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_first_answer_and_evict_oldest() {
+        let tokens = vec![GeneratedToken { token: 1, log_probability: 0.0, step: 0, epoch: 0 }; MAX_TOKEN_COUNT / 2];
+        let keys = [1, 2, 3].map(|byte| Idempotency::new(&[byte; 32], b"body"));
+        let mut cache = ReplayCache::default();
+        keys.iter().for_each(|key| cache.insert_answer(*key, &tokens));
+        cache.insert_answer(keys[2], &tokens[..1]);
+        let lengths = keys.map(|key| cache.get_answer(&key).map(<[_]>::len));
+        assert_eq!(lengths, [None, Some(tokens.len()), Some(tokens.len())]);
+    }
+}

@@ -1,0 +1,53 @@
+//! Retries under one idempotency key, and the read barrier.
+
+use super::*;
+
+fn create_retry() -> ServingRequest {
+    create_paid_generation("alice", 60, Some(Idempotency::new(&[7; 32], b"body")))
+}
+
+#[test]
+fn give_retry_version_and_quota_of_attempt_at_stopped_gateway() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(64));
+    let first_id = cluster.submit_request(0, create_retry());
+    cluster.run_until(|cluster| !cluster.responses[&first_id].is_empty());
+    cluster.stopped_nodes.insert(0);
+    cluster.save_version();
+    let retry_id = cluster.submit_request(1, create_retry());
+    assert_eq!(cluster.verify_answer(retry_id).step, 0);
+    assert_eq!(cluster.finish_request(1, retry_id, 60), ServingResponse::Settled);
+
+    cluster.run_until(|cluster| cluster.ledger.serving.get_pinned_versions(0).count() == 0);
+    let late_id = cluster.submit_request(1, create_retry());
+    let error = MeteringError::QuotaExceeded { required_tokens: 64, available_tokens: 0 };
+    assert_eq!(cluster.wait_for_last_response(late_id), ServingResponse::Failed(error.into()));
+}
+
+#[test]
+fn bind_receipt_to_version_that_replaces_lost_one() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", Some(64));
+    let first_id = cluster.submit_request(0, create_retry());
+    cluster.run_until(|cluster| cluster.find_busy_nodes(0).contains(&0));
+    let newest_position = cluster.save_version();
+    (2 * REPLICA_COUNT..3 * REPLICA_COUNT).for_each(|node_index| cluster.restart_node(node_index));
+    assert_eq!(cluster.verify_answer(first_id), newest_position);
+    assert_eq!(cluster.finish_request(0, first_id, 60), ServingResponse::Settled);
+    let retry_id = cluster.submit_request(1, create_retry());
+    assert_eq!(cluster.verify_answer(retry_id), newest_position);
+}
+
+#[test]
+fn complete_barrier_only_after_commit() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.is_consensus_down = true;
+    let request_id = cluster.submit_request(0, ServingRequest::Synchronize);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.responses[&request_id], []);
+    cluster.is_consensus_down = false;
+    assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Settled);
+    let ledger_index = cluster.ledger.index;
+    cluster.assert_idle();
+    assert_eq!(cluster.ledger.index, ledger_index);
+}
