@@ -29,7 +29,11 @@ def corrupt_weights(node: Any, export_file: Path) -> None:
     with open(f"/proc/{node['pid']}/mem", "r+b", buffering=0) as memory:
         for address_range, permissions, *_ in mappings:
             start, end = (int(address, 16) for address in address_range.split("-"))
-            contents = os.pread(memory.fileno(), end - start, start) if permissions == "rw-p" else b""
+            try:
+                contents = os.pread(memory.fileno(), end - start, start) if permissions == "rw-p" else b""
+            except OSError:
+                # The node has unmapped the range since `mappings` was read.
+                continue
             for match in re.finditer(re.escape(pattern), contents):
                 os.pwrite(memory.fileno(), struct.pack("<f", math.nan) * PATTERN_VALUE_COUNT, start + match.start())
 

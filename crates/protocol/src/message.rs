@@ -84,6 +84,7 @@ impl Message {
             Self::Seed(SeedMessage::Seed { boundary_index, .. }) => Some(Audience::Boundary(*boundary_index)),
             Self::Transfer(_) => Some(Audience::OwnStage),
             Self::Serving(ServingMessage::Batch(_)) => Some(Audience::NextStage),
+            Self::Serving(ServingMessage::TokenBatch(_)) => Some(Audience::OwnStage),
             Self::Serving(ServingMessage::Targets { .. }) => Some(Audience::LastStage),
             Self::Serving(ServingMessage::Results { .. }) => Some(Audience::FirstStage),
             Self::Serving(_) => None,

@@ -9,6 +9,8 @@ use super::ledger::{Purpose, Validation};
 use super::message::{ChunkResult, Failure, ServingMessage, StreamId};
 use super::pacing::Pacing;
 use super::request::{Billing, Phase, Request};
+use super::router::Router;
+use super::suspects::Suspects;
 use super::task::{InvalidResult, Task};
 use super::worker::Worker;
 use super::{send_message, send_response};
@@ -35,6 +37,9 @@ pub(super) struct Gateway {
     stream_count: u64,
     lease: LeaseHolder,
     pacing: Pacing,
+    suspects: Suspects,
+    /// Routes the streams that start while this node is a suspect.
+    pub token_router: Option<Router>,
     pub failover_count: u64,
 }
 
@@ -218,7 +223,8 @@ impl Gateway {
             {
                 Ok(response) => response,
                 Err(InvalidResult) => {
-                    let failure = Failure::InvalidData { stage_index: context.ledger.get_stage_count() - 1 };
+                    let stage_index = context.ledger.get_stage_count() - 1;
+                    let failure = Failure::InvalidResult { stage_index, suspects: [sender; 2] };
                     return self.handle_failure(context, result.stream_number, failure);
                 }
             };
@@ -265,6 +271,13 @@ impl Gateway {
         let Some(request) = self.requests.get_mut(&request_id) else { return };
         request.last_failure = Some(failure);
         self.failover_count += 1;
+        if let Failure::InvalidResult { suspects, .. } = failure
+            && suspects.iter().all(|suspect| context.ledger.members.contains_key(suspect))
+            && self.suspects.record_failure(suspects, context.now)
+        {
+            // The next route differs, so it needs no backoff.
+            return;
+        }
         let stream = &mut request.task.streams[stream_index];
         stream.schedule_retry(context.now);
         let is_version_stale =
@@ -289,6 +302,8 @@ impl Gateway {
     /// Fails overdue streams and ends the requests that make no progress.
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.lease.expire_leases(context);
+        self.suspects.remove_expired(context.now);
+        self.token_router.iter_mut().for_each(|router| router.handle_tick(context));
         let result_timeout = self.pacing.get_result_timeout(context.ledger.get_stage_count());
         let is_overdue = |(request_id, stream_index): &(u64, usize)| {
             let stream = &self.requests[request_id].task.streams[*stream_index];
@@ -321,6 +336,7 @@ impl Gateway {
 
     /// Sends whatever has become possible. It follows every input.
     pub fn advance_requests(&mut self, context: &mut Context, worker: &mut Worker) {
+        self.token_router.iter_mut().for_each(|router| router.close_streams(context, &self.closed_streams));
         worker.close_streams(context, &std::mem::take(&mut self.closed_streams));
         self.lease.propose_update(context, &self.requests);
         self.send_chunks(context, worker);
@@ -384,13 +400,19 @@ impl Gateway {
         // The incarnation is random, so a restarted gateway does not meet its predecessor's caches.
         let new_id =
             StreamId { gateway: context.member_id, number: context.incarnation.wrapping_add(self.stream_count) };
-        let chunk = task.create_chunk(stream_index, new_id, context, draft_limit);
+        let mut chunk = task.create_chunk(stream_index, new_id, context, draft_limit);
         if chunk.index == 0 {
+            chunk.suspects = self.suspects.list_penalties();
             self.stream_count += 1;
             self.open_streams.insert(new_id.number, location);
         }
         let token_count = chunk.token_count as usize;
-        worker.submit_chunk(context, *position, chunk);
+        let is_routed = self.token_router.as_ref().is_some_and(|router| router.has_hop(chunk.stream));
+        if is_routed || chunk.get_penalty(context.member_id) > 0 {
+            self.token_router.get_or_insert_with(Router::for_tokens).send_chunks(context, *position, vec![chunk]);
+        } else {
+            worker.submit_chunk(context, *position, chunk);
+        }
         (token_count, task.streams[stream_index].count_unsent_tokens(context.now) > 0)
     }
 }

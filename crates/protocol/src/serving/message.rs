@@ -57,6 +57,8 @@ pub enum ServingMessage {
         stream_number: u64,
         failure: Failure,
     },
+    /// From a gateway that is a suspect to the replica of stage 0 that computes in its place.
+    TokenBatch(Batch),
 }
 
 /// Chunks of one version that take the same hop. An empty batch only asks for a receipt.
@@ -86,11 +88,23 @@ pub struct Chunk {
     pub output: OutputKind,
     /// In chunk 0, the members that have computed it. Each one is appended by its successor, not by itself.
     pub route: Vec<MemberId>,
+    /// In chunk 0, the replicas that the route should avoid, with their penalties.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub suspects: Vec<(MemberId, u32)>,
     /// Little-endian f32 activations; inside a gateway, before stage 0, u32 tokens.
     pub payload: Bytes,
 }
 
 impl Chunk {
+    /// Whether `payload`, which must hold activations, is finite.
+    pub(super) fn has_finite_activations(&self) -> bool {
+        self.payload.as_chunks().0.iter().all(|bytes| f32::from_le_bytes(*bytes).is_finite())
+    }
+
+    pub(super) fn get_penalty(&self, member_id: MemberId) -> u32 {
+        self.suspects.iter().find(|(suspect, _)| *suspect == member_id).map_or(0, |(_, penalty)| *penalty)
+    }
+
     pub(super) fn get_row_count(&self) -> usize {
         self.token_count as usize + self.draft_parents.len()
     }
@@ -115,8 +129,11 @@ pub enum Failure {
     MissingCache { stage_index: usize },
     #[error("a replica of stage {stage_index} has no room in its queue or its cache memory")]
     Overloaded { stage_index: usize },
-    #[error("stage {stage_index} received or computed malformed or non-finite values")]
+    #[error("stage {stage_index} received a malformed chunk")]
     InvalidData { stage_index: usize },
     #[error("the pipeline returned no result")]
     Timeout,
+    /// `suspects` are the member that computed the result and the one that sent its input, the likely cause first.
+    #[error("a replica of stage {stage_index} computed malformed or non-finite values")]
+    InvalidResult { stage_index: usize, suspects: [MemberId; 2] },
 }

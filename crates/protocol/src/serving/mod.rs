@@ -18,6 +18,7 @@ mod probe;
 mod request;
 mod router;
 mod stream;
+mod suspects;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -86,14 +87,25 @@ impl Serving {
         let Some(sender_stage) = context.ledger.get_member_stage(sender) else { return };
         let is_from_previous_stage = sender_stage + 1 == context.stage_index;
         let is_from_last_stage = sender_stage + 1 == context.ledger.get_stage_count();
+        let is_within_first_stage = sender_stage == 0 && context.stage_index == 0;
         match message {
+            ServingMessage::TokenBatch(batch) if is_within_first_stage => {
+                self.worker.handle_batch(context, sender, batch)
+            }
             ServingMessage::Batch(batch) if is_from_previous_stage => self.worker.handle_batch(context, sender, batch),
-            ServingMessage::Close(streams) if is_from_previous_stage => {
+            ServingMessage::Close(streams) if is_from_previous_stage || is_within_first_stage => {
                 self.worker.handle_close(context, sender, streams)
             }
             ServingMessage::Receipt { batch_numbers, refusals, load_microseconds } => {
                 let load = Duration::from_micros(load_microseconds.into());
-                self.worker.router.handle_receipt(context, sender, &batch_numbers, refusals, load);
+                let router = if is_within_first_stage {
+                    self.gateway.token_router.as_mut()
+                } else {
+                    Some(&mut self.worker.router)
+                };
+                if let Some(router) = router {
+                    router.handle_receipt(context, sender, &batch_numbers, refusals, load);
+                }
             }
             ServingMessage::Targets { stream_number, targets } => {
                 self.worker.handle_targets(context, StreamId { gateway: sender, number: stream_number }, targets);

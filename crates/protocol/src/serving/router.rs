@@ -1,4 +1,4 @@
-//! Sends a node's computed chunks to the next stage.
+//! Sends a node's computed chunks to the next stage, or a suspect gateway's tokens to another replica of stage 0.
 //!
 //! Each node chooses the next hop of a new stream itself, because only it knows the latency and liveness of its links.
 //! A stream whose first chunk is refused or unanswered moves to another replica; any later break goes to the gateway,
@@ -32,6 +32,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Router {
+    /// Whether the chunks hold tokens, which stay in stage 0.
+    carries_tokens: bool,
     hops: BTreeMap<StreamId, Hop>,
     peers: BTreeMap<MemberId, PeerState>,
     unanswered_batches: BTreeMap<u64, SentBatch>,
@@ -64,13 +66,25 @@ struct SentBatch {
 }
 
 impl Router {
+    pub fn for_tokens() -> Self {
+        Self { carries_tokens: true, ..Self::default() }
+    }
+
+    pub fn has_hop(&self, stream: StreamId) -> bool {
+        self.hops.contains_key(&stream)
+    }
+
+    fn get_target_stage(&self, context: &Context) -> usize {
+        if self.carries_tokens { 0 } else { context.stage_index + 1 }
+    }
+
     /// Sends each chunk on its stream's hop, in one batch per replica.
     pub fn send_chunks(&mut self, context: &mut Context, position: Position, chunks: Vec<Chunk>) {
-        let failure = Failure::Unreachable { stage_index: context.stage_index + 1 };
+        let failure = Failure::Unreachable { stage_index: self.get_target_stage(context) };
         let mut batches: BTreeMap<MemberId, Vec<Chunk>> = BTreeMap::new();
         for chunk in chunks {
             if chunk.index == 0 && !self.hops.contains_key(&chunk.stream) {
-                self.choose_hop(context, chunk.stream, BTreeSet::new(), failure);
+                self.choose_hop(context, &chunk, BTreeSet::new(), failure);
             }
             if let Some(hop) = self.hops.get(&chunk.stream) {
                 batches.entry(hop.peer).or_default().push(chunk);
@@ -78,7 +92,7 @@ impl Router {
         }
         // Idle alternatives get an empty batch, so that their latency, load and liveness are known when needed.
         if !batches.is_empty() {
-            for peer in list_candidates(context) {
+            for peer in list_candidates(context, self.get_target_stage(context)) {
                 let send_time = self.peers.entry(peer).or_default().send_time;
                 if send_time.is_none_or(|time| context.now - time >= POLL_INTERVAL) {
                     batches.entry(peer).or_default();
@@ -89,7 +103,8 @@ impl Router {
             let number = self.next_batch_number;
             self.next_batch_number += 1;
             self.peers.entry(peer).or_default().send_time = Some(context.now);
-            send_message(context, peer, ServingMessage::Batch(Batch { number, position, chunks: chunks.clone() }));
+            let create_message = if self.carries_tokens { ServingMessage::TokenBatch } else { ServingMessage::Batch };
+            send_message(context, peer, create_message(Batch { number, position, chunks: chunks.clone() }));
             self.unanswered_batches.insert(number, SentBatch { peer, send_time: context.now, position, chunks });
         }
     }
@@ -102,7 +117,7 @@ impl Router {
         let gateways = ledger.serving.leases.iter().filter(|(_, lease)| !lease.pins.is_empty());
         let mut peers: Vec<MemberId> = gateways.map(|(gateway, _)| *gateway).collect();
         if !peers.is_empty() && context.stage_index + 1 < ledger.get_stage_count() {
-            peers = list_candidates(context);
+            peers = list_candidates(context, self.get_target_stage(context));
         }
         peers.retain(|_| ledger.is_replica(context.member_id));
         for peer in peers {
@@ -164,7 +179,7 @@ impl Router {
         };
         let batches = self.unanswered_batches.iter();
         let overdue_keys: Vec<u64> = batches.filter(|(_, batch)| is_overdue(batch)).map(|(key, _)| *key).collect();
-        let failure = Failure::Unreachable { stage_index: context.stage_index + 1 };
+        let failure = Failure::Unreachable { stage_index: self.get_target_stage(context) };
         for key in &overdue_keys {
             self.peers.entry(self.unanswered_batches[key].peer).or_default().is_silent = true;
         }
@@ -197,9 +212,9 @@ impl Router {
             let mut failed_peers = self.hops.remove(&stream).map(|hop| hop.failed_peers).unwrap_or_default();
             failed_peers.insert(peer);
             send_message(context, peer, ServingMessage::Close(vec![stream]));
-            if chunks.first().is_some_and(|chunk| chunk.index == 0) {
+            if let Some(first_chunk) = chunks.first().filter(|chunk| chunk.index == 0) {
                 send_message(context, stream.gateway, ServingMessage::Rerouted { stream_number: stream.number });
-                self.choose_hop(context, stream, failed_peers, failure);
+                self.choose_hop(context, first_chunk, failed_peers, failure);
                 resent_chunks.extend(chunks.into_iter().filter(|_| self.hops.contains_key(&stream)));
             } else {
                 report_failure(context, stream, failure);
@@ -212,11 +227,13 @@ impl Router {
     fn choose_hop(
         &mut self,
         context: &mut Context,
-        stream: StreamId,
+        first_chunk: &Chunk,
         failed_peers: BTreeSet<MemberId>,
         failure: Failure,
     ) {
-        let (unknown_state, candidates) = (PeerState::default(), list_candidates(context));
+        let stream = first_chunk.stream;
+        let (unknown_state, candidates) =
+            (PeerState::default(), list_candidates(context, self.get_target_stage(context)));
         let get_cost = |peer: &MemberId| {
             let state = self.peers.get(peer).unwrap_or(&unknown_state);
             let has_refused = state.refusal_time.is_some_and(|time| context.now - time < AVOIDANCE_DURATION);
@@ -224,13 +241,14 @@ impl Router {
             let delay = context.get_round_trip_time(*peer) / 2 + state.load;
             (
                 is_unreachable || state.is_silent,
+                first_chunk.get_penalty(*peer),
                 has_refused,
                 !context.ledger.is_available(*peer),
                 !candidates.contains(peer),
                 delay,
             )
         };
-        let replicas = &context.ledger.replicas[context.stage_index + 1];
+        let replicas = &context.ledger.replicas[self.get_target_stage(context)];
         let Some(peer) = replicas.difference(&failed_peers).copied().min_by_key(get_cost) else {
             return report_failure(context, stream, failure);
         };
@@ -239,11 +257,11 @@ impl Router {
     }
 }
 
-/// Returns consecutive available replicas of the next stage, starting at this node's own relative rank, so that every
+/// Returns consecutive available replicas of a stage, starting at this node's own relative rank, so that every
 /// one of them is the candidate of equally many nodes.
-fn list_candidates(context: &Context) -> Vec<MemberId> {
+fn list_candidates(context: &Context, stage_index: usize) -> Vec<MemberId> {
     let own_replicas = &context.ledger.replicas[context.stage_index];
-    let mut candidates: Vec<_> = context.ledger.get_available_replicas(context.stage_index + 1).collect();
+    let mut candidates: Vec<_> = context.ledger.get_available_replicas(stage_index).collect();
     let start_index = own_replicas.range(..context.member_id).count() * candidates.len() / own_replicas.len().max(1);
     candidates.rotate_left(start_index);
     candidates.truncate(CANDIDATE_COUNT);

@@ -90,6 +90,7 @@ impl Stream {
             draft_parents: tree.as_ref().map(|tree| tree.parents.clone()).unwrap_or_default(),
             output,
             route: Vec::new(),
+            suspects: Vec::new(),
             payload: tokens.flat_map(|token| token.to_le_bytes()).collect(),
         };
         attempt.sent_token_count = token_range.end;

@@ -10,6 +10,7 @@ use super::config::{get_cache_bytes, get_message_row_count, get_row_bytes};
 use super::message::{Batch, Chunk, ChunkResult, Failure, OutputKind, ServingMessage, StreamId};
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
+use super::suspects::MAX_SUSPECT_COUNT;
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::version::{Digest, Position, Version};
@@ -95,7 +96,7 @@ impl Worker {
         self.close_streams(context, &abandoned);
     }
 
-    /// Handles a batch from a member of the previous stage.
+    /// Handles a batch from a member of the previous stage or, in stage 0, from a gateway.
     pub fn handle_batch(&mut self, context: &mut Context, sender: MemberId, batch: Batch) {
         self.admit_batch(context, sender, batch, context.now);
         self.start_job(context);
@@ -151,7 +152,7 @@ impl Worker {
         let opens_stream = batch.chunks.iter().any(|chunk| chunk.index == 0);
         for mut chunk in batch.chunks {
             let stream = chunk.stream;
-            if chunk.index == 0 {
+            if chunk.index == 0 && context.stage_index > 0 {
                 chunk.route.push(sender);
             }
             if let Err(failure) = self.admit_chunk(context, sender, batch.position, chunk) {
@@ -195,6 +196,7 @@ impl Worker {
             || chunk.draft_parents.iter().enumerate().any(|(index, parent)| usize::from(*parent) > index)
             || chunk.payload.len() != chunk.get_row_count() * row_bytes
             || chunk.route.len() > stage_index
+            || chunk.suspects.len() > MAX_SUSPECT_COUNT
             || context.ledger.get_member_stage(chunk.stream.gateway) != Some(0)
             || matches!(chunk.output, OutputKind::Samples(sampling) if !sampling.is_valid())
         {
@@ -326,7 +328,12 @@ impl Worker {
                     self.close_streams(context, &[chunk.stream]);
                 }
                 InferenceOutput::Invalid => {
-                    report_failure(context, chunk.stream, Failure::InvalidData { stage_index: context.stage_index });
+                    let sender = self.streams.get(&chunk.stream).map_or(context.member_id, |stream| stream.sender);
+                    let (stage_index, mut suspects) = (context.stage_index, [context.member_id, sender]);
+                    if stage_index > 0 && !chunk.has_finite_activations() {
+                        suspects.reverse();
+                    }
+                    report_failure(context, chunk.stream, Failure::InvalidResult { stage_index, suspects });
                     self.close_streams(context, &[chunk.stream]);
                 }
             }

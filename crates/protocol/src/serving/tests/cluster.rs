@@ -35,12 +35,14 @@ pub struct Cluster {
     pub delivered_messages: Vec<(usize, ServingMessage)>,
     /// Stopped nodes keep their messages for when they resume.
     pub stopped_nodes: BTreeSet<usize>,
+    /// Nodes that send NaN in place of their activations and log-probabilities.
+    pub faulty_nodes: BTreeSet<usize>,
     pub is_consensus_down: bool,
     versions: BTreeMap<Position, Vec<Arc<StageState>>>,
     backend: CpuBackend,
     /// The digest and the handle of each stage of the saved version.
     saved_states: Vec<(Digest, StateId)>,
-    now: Instant,
+    pub now: Instant,
     next_request_id: u64,
 }
 
@@ -69,6 +71,19 @@ fn create_node(node_index: usize, now: Instant) -> TestNode {
         environment.gate.certify_stage(create_key(index).get_public_key(), index / REPLICA_COUNT);
     }
     TestNode { serving: Serving::default(), environment, inbox: VecDeque::new() }
+}
+
+fn corrupt_values(message: &mut ServingMessage) {
+    match message {
+        ServingMessage::Batch(batch) => {
+            batch.chunks.iter_mut().for_each(|chunk| chunk.payload = vec![u8::MAX; chunk.payload.len()].into());
+        }
+        ServingMessage::Results { results, .. } => {
+            let samples = results.iter_mut().flat_map(|result| &mut result.tokens);
+            samples.for_each(|sample| sample.log_probability = f32::NAN);
+        }
+        _ => {}
+    }
 }
 
 impl Cluster {
@@ -110,6 +125,7 @@ impl Cluster {
             responses: BTreeMap::new(),
             delivered_messages: Vec::new(),
             stopped_nodes: BTreeSet::new(),
+            faulty_nodes: BTreeSet::new(),
             is_consensus_down: false,
             versions: BTreeMap::new(),
             backend: CpuBackend::default(),
@@ -272,7 +288,10 @@ impl Cluster {
             environment.loopback.drain(..).map(|message| Output::Send { peer, message }).collect();
         for output in std::mem::take(&mut environment.outputs).into_iter().chain(own_messages) {
             match output {
-                Output::Send { peer, message: Message::Serving(message) } => {
+                Output::Send { peer, message: Message::Serving(mut message) } => {
+                    if self.faulty_nodes.contains(&node_index) {
+                        corrupt_values(&mut message);
+                    }
                     let recipient = self.ledger.find_member_id(&peer).unwrap();
                     self.nodes[recipient.0 as usize].inbox.push_back((MemberId(node_index as u32), message));
                 }

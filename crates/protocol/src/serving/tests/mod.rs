@@ -1,4 +1,5 @@
 mod cluster;
+mod faulty_replicas;
 mod retries;
 
 use std::sync::Arc;
