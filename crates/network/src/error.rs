@@ -27,9 +27,12 @@ impl NetworkError {
 /// The reason why a peer and this node refuse each other's messages.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Incompatibility {
-    /// The protocol versions differ.
-    #[error("the peer requires protocol version {required}, but this node has protocol version {local}")]
-    ProtocolVersion { required: u32, local: u32 },
+    /// This node's newest protocol version is below the peer's oldest.
+    #[error("the peer requires protocol version {required}, but this node supports versions up to {local}")]
+    OutdatedNode { required: u32, local: u32 },
+    /// The peer's newest protocol version is below this node's oldest.
+    #[error("the peer must be upgraded: it supports protocol versions up to {remote}, but {required} is required")]
+    OutdatedPeer { required: u32, remote: u32 },
     /// The peers belong to different runs.
     #[error("the peer belongs to run {}, but this node belongs to run {}", hex::encode(.remote), hex::encode(.local))]
     Run { remote: [u8; 32], local: [u8; 32] },

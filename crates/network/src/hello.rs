@@ -11,16 +11,18 @@ pub(crate) const MAX_HELLO_BYTES: usize = 256;
 /// Later protocol versions may only append fields, so that every version can report a mismatch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    protocol_version: u32,
+    pub min_version: u32,
     run_id: [u8; 32],
     /// The Unix time of the process's start in microseconds. It orders processes that use the same key.
     pub start_time: u64,
+    max_version: u32,
 }
 
 impl Hello {
     pub fn new(config: &NetworkConfig) -> Self {
         let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Self { protocol_version: config.protocol_version, run_id: config.run_id, start_time }
+        let (min_version, max_version) = config.protocol_versions.clone().into_inner();
+        Self { min_version, run_id: config.run_id, start_time, max_version }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -28,16 +30,35 @@ impl Hello {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        // Version 1 sends no `max_version`. After a longer hello, the appended byte is ignored.
+        postcard::from_bytes(&[bytes, &[1]].concat()).ok()
     }
 
     pub fn find_incompatibility(&self, remote: &Self) -> Option<Incompatibility> {
-        if remote.protocol_version != self.protocol_version {
-            Some(Incompatibility::ProtocolVersion { required: remote.protocol_version, local: self.protocol_version })
-        } else if remote.run_id != self.run_id {
+        if remote.run_id != self.run_id {
             Some(Incompatibility::Run { remote: remote.run_id, local: self.run_id })
+        } else if remote.min_version > self.max_version {
+            Some(Incompatibility::OutdatedNode { required: remote.min_version, local: self.max_version })
+        } else if remote.max_version < self.min_version {
+            Some(Incompatibility::OutdatedPeer { required: self.min_version, remote: remote.max_version })
         } else {
             None
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hello_extends_the_bytes_of_version_1() {
+        let hello = Hello { min_version: 2, run_id: [7; 32], start_time: 9, max_version: 4 };
+        assert_eq!(hello.encode(), [&[2][..], &[7; 32], &[9, 4]].concat());
+        let old_hello = Hello::decode(&[&[1][..], &[7; 32], &[9]].concat()).unwrap();
+        assert_eq!(
+            hello.find_incompatibility(&old_hello),
+            Some(Incompatibility::OutdatedPeer { required: 2, remote: 1 })
+        );
     }
 }

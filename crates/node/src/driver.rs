@@ -148,6 +148,9 @@ impl Driver {
             (links, self.state.incompatibility) = self.transport.sample_links();
             self.handle_input(links);
             self.state.run_log.handle_tick(&self.node, self.identity);
+            if let Some(ledger) = self.node.get_ledger() {
+                self.transport.network.require_protocol_version(ledger.get_protocol_version());
+            }
             let addresses = self.transport.network.get_local_addresses();
             if addresses != self.addresses {
                 tracing::info!(?addresses, "addresses changed");

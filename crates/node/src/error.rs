@@ -66,7 +66,7 @@ impl NodeError {
             Self::Exited(ExitReason::Fenced) => 10,
             Self::Exited(ExitReason::Removed) => 11,
             Self::Exited(ExitReason::Refused(_)) => 12,
-            Self::Exited(ExitReason::Outdated(_)) => 13,
+            Self::Exited(ExitReason::Outdated(_)) | Self::Start(StartError::Outdated(_)) => 13,
             Self::Start(StartError::StoredLedger(
                 DecodeError::UnsupportedProtocolVersion(_) | DecodeError::UnsupportedVersion(_),
             )) => 13,

@@ -13,7 +13,8 @@ use crate::rolling_file::{LineFollower, RollingFile};
 
 /// The size of each of the two history files.
 const MAX_HISTORY_BYTES: u64 = 8 << 20;
-const FORMAT_VERSION: u32 = 1;
+/// The `format_version` of the records that this build writes and can check.
+pub const HISTORY_FORMAT_VERSION: u32 = 1;
 /// One in this many records names the owner, so that a rolled history still does.
 const OWNER_PERIOD: u64 = 1000;
 
@@ -79,8 +80,13 @@ impl HistoryWriter {
     pub fn append_event(&mut self, event: Event) {
         let owner = self.owner.filter(|_| self.record_count.is_multiple_of(OWNER_PERIOD));
         let lost_event_count = NonZeroU64::new(self.lost_event_count);
-        let record =
-            HistoryRecord { format_version: FORMAT_VERSION, time: get_unix_seconds(), owner, lost_event_count, event };
+        let record = HistoryRecord {
+            format_version: HISTORY_FORMAT_VERSION,
+            time: get_unix_seconds(),
+            owner,
+            lost_event_count,
+            event,
+        };
         if let Ok(mut line) = serde_json::to_vec(&record) {
             line.push(b'\n');
             match self.file.write_all(&line) {

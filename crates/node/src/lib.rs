@@ -18,6 +18,7 @@ mod handle;
 mod history;
 mod import;
 mod overview;
+mod protocol_version;
 mod recording;
 mod resources;
 mod rolling_file;
@@ -33,8 +34,9 @@ pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError
 pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeMetrics, NodeStatus};
-pub use history::{HistoryOwner, HistoryReader, HistoryRecord, get_unix_seconds};
+pub use history::{HISTORY_FORMAT_VERSION, HistoryOwner, HistoryReader, HistoryRecord, get_unix_seconds};
 pub use import::get_stage_file_name;
+pub use protocol_version::get_max_protocol_version;
 pub use recording::{Record, read_recording};
 pub use resources::get_peak_memory_bytes;
 pub use rolling_file::RollingFile;

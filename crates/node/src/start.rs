@@ -9,10 +9,10 @@ use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_network::{Network, NetworkConfig, is_emulated_address, is_relay_url};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::admission::InvitationToken;
+use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::io::NodeOptions;
-use shapeshift_protocol::message::PROTOCOL_VERSION;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 
@@ -25,6 +25,7 @@ use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 use crate::history::{HistoryWriter, get_unix_seconds};
+use crate::protocol_version::get_max_protocol_version;
 use crate::recording::Recorder;
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
@@ -90,6 +91,7 @@ impl StartedNode {
             invitation,
             addresses: addresses.clone(),
             entropy: rand::random(),
+            max_protocol_version: get_max_protocol_version()?,
             unix_time: Duration::from_secs_f64(get_unix_seconds()),
             tape_byte_limit: get_tape_byte_limit(&settings.limits),
         };
@@ -171,7 +173,8 @@ impl StartOptions {
             is_relay_only: settings.is_relay_only,
             emulated_link: link.or(default_link),
             upload_limit_bits_per_second: settings.limits.upload_bits_per_second,
-            ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, PROTOCOL_VERSION)
+            protocol_versions: BASE_PROTOCOL_VERSION..=get_max_protocol_version()?,
+            ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, BASE_PROTOCOL_VERSION)
         })
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use shapeshift_consensus::Consensus;
-use shapeshift_network::{Incoming, Network, Priority};
+use shapeshift_network::{Incoming, Incompatibility, Network, Priority};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{self, Input, LinkState};
@@ -120,6 +120,10 @@ impl Transport {
                 unreachable_duration: link.unreachable_duration,
                 is_relayed: link.is_relayed,
                 is_superseded: link.is_superseded,
+                required_protocol_version: match link.incompatibility {
+                    Some(Incompatibility::OutdatedNode { required, .. }) => Some(required),
+                    _ => None,
+                },
             };
             (PublicKey(peer), state)
         });

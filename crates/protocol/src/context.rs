@@ -11,6 +11,7 @@ use shapeshift_model::compute::{Job, JobError};
 use crate::admission::Gate;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
+use crate::feature::{UnsupportedProtocolVersion, check_protocol_version};
 use crate::identity::{PublicKey, SecretKey};
 use crate::io::{JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, StorageRequest, Task};
 use crate::ledger::{Command, Ledger, MemberId};
@@ -32,6 +33,7 @@ pub(crate) struct Environment {
     last_busy_times: BTreeMap<PublicKey, Instant>,
     pub uplink_bytes_per_second: Option<u64>,
     pub tape_byte_limit: usize,
+    pub max_protocol_version: u32,
     pub rejected_message_count: u64,
     pub outputs: VecDeque<Output>,
     /// Messages that this node has sent to itself.
@@ -58,6 +60,7 @@ impl Environment {
             last_busy_times: BTreeMap::new(),
             uplink_bytes_per_second: None,
             tape_byte_limit: options.tape_byte_limit,
+            max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -67,6 +70,21 @@ impl Environment {
             next_request_id: 0,
             finished_request_id: 0,
         }
+    }
+
+    /// Checks that this node supports the protocol version of an authentic `ledger`.
+    pub fn check_ledger_version(&self, ledger: &Ledger) -> Result<(), UnsupportedProtocolVersion> {
+        check_protocol_version(ledger.get_protocol_version(), self.max_protocol_version)
+    }
+
+    /// Checks that no trusted peer has refused this node as too old. Any other peer could stop nodes by lying.
+    pub fn check_peer_versions(
+        &self,
+        is_trusted: impl Fn(&PublicKey) -> bool,
+    ) -> Result<(), UnsupportedProtocolVersion> {
+        let mut versions =
+            self.links.iter().filter_map(|(peer, link)| link.required_protocol_version.filter(|_| is_trusted(peer)));
+        versions.try_for_each(|version| check_protocol_version(version, self.max_protocol_version))
     }
 
     pub fn get_unix_time(&self) -> Duration {

@@ -14,10 +14,9 @@ use crate::feature::UnsupportedProtocolVersion;
 
 /// Postcard, which has no tags. Only [`crate::migration`] reads it.
 pub(crate) const POSITIONAL_FORMAT: u8 = 1;
-const TAGGED_FORMAT: u8 = 2;
-/// The tagged encoding in a zstd frame.
+pub(crate) const TAGGED_FORMAT: u8 = 2;
+/// A record of the tagged encoding after [`crate::compression`].
 pub(crate) const COMPRESSED_FORMAT: u8 = 3;
-const COMPRESSION_LEVEL: i32 = 3;
 
 /// Bytes that are not a valid message or record.
 #[derive(Debug, thiserror::Error)]
@@ -41,8 +40,7 @@ pub enum DecodeError {
 }
 
 impl DecodeError {
-    pub(crate) fn check_size(bytes: &[u8], max_byte_count: usize) -> Result<(), Self> {
-        let byte_count = bytes.len();
+    pub(crate) fn check_size(byte_count: usize, max_byte_count: usize) -> Result<(), Self> {
         if byte_count <= max_byte_count { Ok(()) } else { Err(Self::Oversized { byte_count, max_byte_count }) }
     }
 }
@@ -105,16 +103,6 @@ pub fn decode_versioned<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> 
         }
         (version, _) => Err(DecodeError::UnsupportedVersion(version)),
     }
-}
-
-/// Returns `header`, followed by the compressed `content`.
-pub(crate) fn compress_bytes(header: u8, content: &[u8]) -> Vec<u8> {
-    let frame = zstd::bulk::compress(content, COMPRESSION_LEVEL).expect("the compression level is valid");
-    [&[header], frame.as_slice()].concat()
-}
-
-pub(crate) fn decompress_bytes(frame: &[u8], max_byte_count: usize) -> Result<Vec<u8>, DecodeError> {
-    Ok(zstd::bulk::decompress(frame, max_byte_count)?)
 }
 
 /// Serde adapter for `Option<Option<T>>`, whose `None` and `Some(None)` would both be MessagePack's nil. It wraps the

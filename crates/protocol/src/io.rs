@@ -42,6 +42,8 @@ pub struct NodeOptions {
     pub unix_time: Duration,
     /// The memory for forward results that await their backward pass. Beyond it they are recomputed.
     pub tape_byte_limit: usize,
+    /// The newest protocol version that the node accepts, at most [`crate::feature::PROTOCOL_VERSION`].
+    pub max_protocol_version: u32,
 }
 
 /// Replaces the random initial weights of this node's stage.
@@ -111,6 +113,8 @@ pub struct LinkState {
     pub is_relayed: bool,
     /// The peer says that it now sends to a newer process with this node's identity.
     pub is_superseded: bool,
+    /// The run's protocol version according to a peer that refuses this node as too old.
+    pub required_protocol_version: Option<u32>,
 }
 
 /// An output of the consensus module, which runs on the members of stage 0.

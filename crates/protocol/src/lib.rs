@@ -4,6 +4,7 @@
 //! real sockets and disks and in the simulator. `docs/architecture.md` describes the protocol.
 
 pub mod admission;
+pub mod compression;
 pub mod config;
 mod context;
 pub mod control;

@@ -1,18 +1,22 @@
 //! Messages between nodes. The transport authenticates the sender and binds each connection to one run and
-//! one `PROTOCOL_VERSION`.
+//! a range of protocol versions.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::{AdmissionMessage, Audience};
+use crate::compression::{compress_record, decompress_record};
 use crate::control::ControlMessage;
-use crate::encoding::{DecodeError, append_tagged, split_header};
+use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, encode_versioned, split_header};
 pub use crate::feature::PROTOCOL_VERSION;
 use crate::io::Priority;
 use crate::ledger::{FeedMessage, Ledger};
 use crate::replica::{SeedMessage, StepBody, StepMessage, TensorKind, TransferMessage};
 use crate::serving::ServingMessage;
 
+/// The transport's limit, which also applies after decompression.
+const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// Covers the field names of a tensor message, so that its buffer is allocated once.
 const TAG_CAPACITY: usize = 512;
 
@@ -28,16 +32,17 @@ pub enum Message {
 }
 
 impl Message {
-    /// Returns the variant's index, followed by the tagged encoding of its content.
+    /// Returns the variant's index, followed by its content as a record. Tensors and seeds are never compressed.
     pub fn encode(&self) -> Bytes {
         match self {
-            Self::Control(content) => encode_variant(0, content),
-            Self::Feed(content) => encode_variant(1, content),
+            Self::Control(content) => compress_variant(0, content),
+            Self::Feed(content) => compress_variant(1, content),
             Self::Step(content) => encode_variant(2, content),
             Self::Seed(content) => encode_variant(3, content),
             Self::Transfer(content) => encode_variant(4, content),
-            Self::Admission(content) => encode_variant(5, content),
-            Self::Serving(content) => encode_variant(6, content),
+            Self::Admission(content) => compress_variant(5, content),
+            Self::Serving(content @ ServingMessage::Batch(_)) => encode_variant(6, content),
+            Self::Serving(content) => compress_variant(6, content),
         }
     }
 
@@ -49,12 +54,12 @@ impl Message {
         let (variant_index, content) = split_header(bytes)?;
         match variant_index {
             0 => decode_variant(content, 2 << 20).map(Self::Control),
-            1 => decode_variant(content, usize::MAX).map(Self::Feed),
-            2 => decode_variant(content, usize::MAX).map(Self::Step),
-            3 => decode_variant(content, usize::MAX).map(Self::Seed),
+            1 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Feed),
+            2 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Step),
+            3 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Seed),
             4 => decode_variant(content, 8 << 20).map(Self::Transfer),
-            5 => decode_variant(content, usize::MAX).map(Self::Admission),
-            6 => decode_variant(content, usize::MAX).map(Self::Serving),
+            5 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Admission),
+            6 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Serving),
             _ => Err(DecodeError::UnsupportedVersion(variant_index)),
         }
     }
@@ -96,13 +101,19 @@ impl Message {
 fn encode_variant(variant_index: u8, content: &impl Serialize) -> Bytes {
     let value_byte_count = postcard::experimental::serialized_size(content).expect("messages are serializable");
     let mut bytes = Vec::with_capacity(value_byte_count + TAG_CAPACITY);
-    bytes.push(variant_index);
+    bytes.extend([variant_index, TAGGED_FORMAT]);
     append_tagged(bytes, content).into()
 }
 
-fn decode_variant<'a, T: Deserialize<'a>>(content: &'a [u8], max_byte_count: usize) -> Result<T, DecodeError> {
-    DecodeError::check_size(content, max_byte_count)?;
-    Ok(rmp_serde::from_slice(content)?)
+fn compress_variant(variant_index: u8, content: &impl Serialize) -> Bytes {
+    [&[variant_index], compress_record(encode_versioned(content)).as_slice()].concat().into()
+}
+
+fn decode_variant<T: DeserializeOwned>(content: &[u8], max_byte_count: usize) -> Result<T, DecodeError> {
+    match split_header(&decompress_record(content, max_byte_count)?)? {
+        (TAGGED_FORMAT, content) => Ok(rmp_serde::from_slice(content)?),
+        (version, _) => Err(DecodeError::UnsupportedVersion(version)),
+    }
 }
 
 #[cfg(test)]

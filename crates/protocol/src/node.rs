@@ -11,6 +11,7 @@ use crate::admission::{
 use crate::context::Environment;
 use crate::control::read_stored_hint;
 use crate::encoding::DecodeError;
+use crate::feature::UnsupportedProtocolVersion;
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, FOLLOWER_TICK_INTERVAL, Input, NodeOptions, Output, StoredContents, TICK_INTERVAL};
 use crate::ledger::{Ledger, read_endorsed_ledger};
@@ -28,6 +29,8 @@ pub enum StartError {
     StoredLedger(#[from] DecodeError),
     #[error(transparent)]
     StoredRecord(#[from] RecordError),
+    #[error(transparent)]
+    Outdated(#[from] UnsupportedProtocolVersion),
     #[error(transparent)]
     Invitation(#[from] InvitationError),
     #[error("the invitation is for run {invitation_run_id}, but this node belongs to run {run_id}")]
@@ -60,6 +63,7 @@ impl Node {
         let mut environment = Environment::new(&options, now);
         let ledger =
             read_endorsed_ledger(&contents)?.or_else(|| options.genesis.map(|genesis| Ledger::new(genesis).into()));
+        ledger.iter().try_for_each(|stored| environment.check_ledger_version(&stored.ledger))?;
         let identity = environment.public_key;
         let stored_invitation = read_stored_invitation(&contents)?;
         let stored_terms = stored_invitation.as_ref().map(InvitationToken::get_terms);

@@ -149,6 +149,11 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         match input {
             Input::Tick => {
+                let ledger = context.ledger;
+                let is_voter = |peer: &PublicKey| ledger.find_member_id(peer).is_some_and(|id| ledger.is_voter(id));
+                if let Err(error) = context.environment.check_peer_versions(is_voter) {
+                    return self.exit(environment, error.into());
+                }
                 let has_contact = self.group.has_coordinator_contact(context.now);
                 if self.clone_detector.check_supersession(context, has_contact) {
                     return self.exit(environment, ExitReason::Fenced);
@@ -348,6 +353,9 @@ impl Participant {
     }
 
     fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
+        if let Err(error) = environment.check_ledger_version(&endorsed.ledger) {
+            return self.exit(environment, error.into());
+        }
         let is_new_generation = endorsed.ledger.get_generation_number() != self.get_ledger().get_generation_number();
         if self.process.feed.install_ledger(environment, endorsed) {
             self.coordinator.take_if(|_| is_new_generation);
@@ -449,6 +457,8 @@ impl Participant {
         let mut report = self.replica.get_report(context);
         report.registration.clone_from(&self.registration);
         report.health.is_current &= self.admission.has_access(context.ledger, context.member_id);
+        let max_version = context.environment.max_protocol_version;
+        report.newer_protocol_version = (max_version > context.ledger.get_protocol_version()).then_some(max_version);
         report.health.is_leaving = self.leave_deadline.is_some();
         let has_contact = self.group.has_coordinator_contact(context.now);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);

@@ -24,6 +24,9 @@ pub struct Status {
     pub download: Option<DownloadProgress>,
     pub rejected_message_count: u64,
     pub ledger_index: u64,
+    /// The protocol version that the run has activated.
+    #[serde(default)]
+    pub protocol_version: u32,
     /// Whether the initial weights are saved.
     pub is_initialized: bool,
     pub saved_step: u64,
@@ -91,6 +94,7 @@ impl Status {
         let stages: Vec<_> = (0..ledger.get_stage_count()).map(|index| get_stage_status(ledger, index)).collect();
         Self {
             ledger_index: ledger.index,
+            protocol_version: ledger.get_protocol_version(),
             is_initialized: ledger.saved.is_some(),
             saved_step,
             saved_tokens: saved_step * ledger.get_config().training.batch_tokens as u64,

@@ -22,6 +22,7 @@ mod network;
 mod open_members;
 mod planted_bug;
 mod rollback;
+mod samples;
 mod scenario;
 mod voter;
 mod world;
@@ -35,6 +36,7 @@ pub use self::decoders::{draw_mutated_sample, run_decoders};
 pub use self::invalid_input::{broadcast_message, simulate_invalid_input};
 pub use self::lying_member::simulate_lying_member;
 pub use self::planted_bug::PlantedBug;
+pub use self::samples::{GOLDEN_FILE_PATH, Sample, SampleKind, collect_samples};
 use self::world::World;
 
 /// How to run a seed.

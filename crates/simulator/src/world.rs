@@ -188,6 +188,7 @@ impl World {
             return;
         }
         let options = NodeOptions {
+            max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             secret_key: machine.secret_key.clone(),
             genesis: (index < VOTER_COUNT).then(|| self.scenario.genesis.clone()),
             invitation: machine.invitation.clone(),

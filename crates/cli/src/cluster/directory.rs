@@ -17,6 +17,7 @@ pub struct ClusterDirectory(pub PathBuf);
 
 /// The contents of `cluster.json`.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Manifest {
     pub format_version: u32,
     /// The value of `--seed`.
@@ -31,6 +32,7 @@ pub struct Manifest {
 
 /// What a cluster remembers of one identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NodeRecord {
     /// Fixed for a first voter, whose address the genesis names, and kept for the others.
     pub port: u16,

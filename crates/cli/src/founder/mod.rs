@@ -48,8 +48,8 @@ pub fn create_genesis(
     voters: Vec<Contact>,
     dataset_digest: [u8; 32],
 ) -> anyhow::Result<Genesis> {
-    let genesis =
-        Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce: generate_random_bytes()? });
+    let contents = GenesisContents { config, founders, voters, dataset_digest, nonce: generate_random_bytes()? };
+    let genesis = Genesis::with_protocol_version(contents, shapeshift_node::get_max_protocol_version()?);
     validate_genesis(&genesis)?;
     Ok(genesis)
 }

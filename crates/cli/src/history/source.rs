@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use shapeshift_node::{HistoryOwner, HistoryReader, HistoryRecord};
+use shapeshift_node::{HISTORY_FORMAT_VERSION, HistoryOwner, HistoryReader, HistoryRecord};
 use shapeshift_protocol::Event;
 
 /// How many levels below `--data-dir` are searched.
@@ -46,7 +46,14 @@ pub fn read_histories(directory: &Path) -> anyhow::Result<Vec<History>> {
     for path in paths {
         std::fs::File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let name = path.strip_prefix(directory).unwrap_or(&path).display().to_string();
-        histories.extend(History::new(name, HistoryReader::new(&path).read_new_records()));
+        let records = HistoryReader::new(&path).read_new_records();
+        for version in records.iter().map(|record| record.format_version) {
+            ensure!(
+                version == HISTORY_FORMAT_VERSION,
+                "{name} has format_version {version}, expected {HISTORY_FORMAT_VERSION}"
+            );
+        }
+        histories.extend(History::new(name, records));
     }
     ensure!(!histories.is_empty(), "--data-dir {} contains no history of an admitted node", directory.display());
     Ok(histories)

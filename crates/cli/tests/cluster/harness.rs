@@ -126,14 +126,14 @@ impl Workspace {
     }
 
     /// `arguments` are separated by spaces. `SHAPESHIFT_BINARY` selects another build, such as a release.
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let binary_path = std::env::var_os("SHAPESHIFT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_shapeshift").into());
         let mut command = Command::new(binary_path);
         command.args(arguments.split_whitespace()).current_dir(self.0.path()).stdin(Stdio::null());
         command
     }
 
-    fn spawn_command(&self, mut command: Command) -> Process {
+    pub fn spawn_command(&self, mut command: Command) -> Process {
         let (file, output_path): (File, _) = tempfile::NamedTempFile::new_in(self.0.path()).unwrap().keep().unwrap();
         let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
         Process { child, output_path }

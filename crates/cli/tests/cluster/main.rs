@@ -19,5 +19,6 @@ mod secrets;
 mod service;
 mod test_peer;
 mod training;
+mod upgrades;
 mod user_files;
 mod volunteer;

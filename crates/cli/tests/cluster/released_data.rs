@@ -109,3 +109,32 @@ fn finished_cluster_of_version_1_opens_whole() {
 fn crashed_cluster_of_version_1_opens_whole() {
     open_fixture("crashed", "resume");
 }
+
+#[test]
+fn file_of_an_unknown_version_is_refused_and_kept() {
+    let (_lock, workspace) = extract_fixture("finished");
+    let (node, local) = ("node --data-dir cluster/node-000", "local --data-dir cluster");
+    let json_version = [r#""format_version": 1"#, r#""format_version": 99"#];
+    for (name, [marker, newer_marker], command, expected_text) in [
+        ("cluster.json", json_version, local, "format_version 99"),
+        ("dataset/manifest.json", json_version, local, "format_version is 99"),
+        ("genesis.json", [r#""nonce""#, r#""protocol_version": 99, "nonce""#], local, "protocol version 99"),
+        ("node-000/node.json", json_version, node, "format_version is 99"),
+        ("node-000/identity.key", ["secret1_", "secret2_"], "keygen --show cluster/node-000/identity.key", "secret1_"),
+        (
+            "node-000/events.jsonl",
+            [r#"_version":1"#, r#"_version":99"#],
+            "check-history --data-dir cluster",
+            "version 99",
+        ),
+    ] {
+        let path = workspace.get_path("cluster").join(name);
+        let text = std::fs::read_to_string(&path).unwrap();
+        let newer_text = text.replace(marker, newer_marker);
+        assert_ne!(newer_text, text, "{name}");
+        std::fs::write(&path, &newer_text).unwrap();
+        workspace.assert_failure(command, expected_text);
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), newer_text);
+        std::fs::write(&path, text).unwrap();
+    }
+}

@@ -123,8 +123,10 @@ impl Applicant {
     }
 
     pub fn handle_tick(&mut self, environment: &mut Environment) {
+        let version_check = environment.check_peer_versions(|peer| self.contacts.contains(peer));
         match self.progress {
             Progress::Exited => {}
+            _ if let Err(error) = version_check => self.exit(environment, error.into()),
             Progress::Refused { error, deadline, .. } if environment.now >= deadline => {
                 self.exit(environment, ExitReason::Refused(error));
             }
@@ -168,6 +170,9 @@ impl Applicant {
                 let ledger = Ledger::from_bytes(&snapshot.bytes).ok()?;
                 ledger.find_member_id(&environment.public_key)?;
                 match snapshot.verify(&ledger, self.run_id, None, &mut environment.gate) {
+                    Ok(()) if let Err(error) = environment.check_ledger_version(&ledger) => {
+                        self.exit(environment, error.into())
+                    }
                     Ok(()) => return Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }),
                     Err(error) => environment.reject_message(peer, error),
                 }

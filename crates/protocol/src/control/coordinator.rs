@@ -10,10 +10,10 @@ use super::StageReport;
 use super::certificates::CertificatePool;
 use super::membership::{Membership, ReceivedReport};
 use super::schedule::Schedule;
+use super::upgrade::Upgrade;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
-use crate::feature::PROTOCOL_VERSION;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, Output};
 use crate::ledger::{Command, Ledger, MemberId, Registration};
@@ -34,6 +34,7 @@ pub(crate) struct Coordinator {
     certificates: CertificatePool,
     schedule: Schedule,
     planner: Planner,
+    upgrade: Upgrade,
     lead_report_times: BTreeMap<MemberId, Instant>,
     registrations: BTreeMap<MemberId, Registration>,
     queued_commands: Vec<Command>,
@@ -51,6 +52,7 @@ impl Coordinator {
             certificates: CertificatePool::default(),
             schedule: Schedule::new(ledger, now, last_rotation_time),
             planner: Planner::default(),
+            upgrade: Upgrade::default(),
             lead_report_times: BTreeMap::new(),
             registrations: BTreeMap::new(),
             queued_commands: Vec::new(),
@@ -144,9 +146,6 @@ impl Coordinator {
             );
             entry.extend(plan.map(Command::SetPlan));
         }
-        if entry.is_empty() && commands.is_empty() && ledger.get_protocol_version() < PROTOCOL_VERSION {
-            commands.push(Command::ActivateProtocolVersion(PROTOCOL_VERSION));
-        }
         entry.append(&mut commands);
         let registrations = std::mem::take(&mut self.registrations).into_values();
         entry.extend(registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger)));
@@ -156,6 +155,9 @@ impl Coordinator {
             let byte_count = encode_versioned(command).len();
             byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
         }));
+        // The other commands were decided under the present rules, so the activation comes last.
+        let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
+        entry.extend(self.upgrade.decide_version(ledger, now, members).map(Command::ActivateProtocolVersion));
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
             let request = ConsensusRequest::Propose(ledger.encode_entry(&entry).into());

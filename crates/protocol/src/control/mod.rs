@@ -14,6 +14,7 @@ mod membership;
 mod outage;
 mod schedule;
 mod stage_group;
+mod upgrade;
 mod witnesses;
 
 use std::time::Duration;
@@ -79,6 +80,9 @@ pub struct MemberReport {
     pub health: Health,
     /// Available members to which messages are undeliverable.
     pub unreachable_members: Vec<MemberId>,
+    /// The newest protocol version that the member supports, if that is above the run's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newer_protocol_version: Option<u32>,
     pub performance: Performance,
 }
 
@@ -136,6 +140,9 @@ pub struct MemberSummary {
     pub health: Health,
     /// The version at `StageReport::saved_position` is on the member's disk.
     pub holds_saved_version: bool,
+    /// The newest protocol version that the member supports, if that is above the run's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newer_protocol_version: Option<u32>,
     pub performance: Performance,
 }
 

@@ -155,6 +155,7 @@ impl LedgerFeed {
         for entry in entries {
             let results = self.ledger.apply_entry(entry.index, &entry.bytes);
             let results = results.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
+            environment.check_ledger_version(&self.ledger)?;
             for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
                 has_voter_change |= command.changes_voters(&self.ledger);
                 observe_command(&self.ledger, command);

@@ -11,6 +11,8 @@ mod compact;
 mod endorsement;
 mod entry_format;
 mod feed;
+#[cfg(test)]
+mod format_tests;
 mod plan;
 mod quorum;
 mod stored;

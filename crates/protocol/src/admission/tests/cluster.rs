@@ -37,6 +37,7 @@ pub struct TestNode {
     /// The stages that have sent this node state, tensors or seeds, with the message counts.
     pub restricted_counts: BTreeMap<usize, usize>,
     pub sent_byte_count: usize,
+    pub max_protocol_version: u32,
     /// The highest index and term that the present process has passed to consensus as witnessed.
     pub witnessed: (u64, u64),
     known_term: u64,
@@ -67,7 +68,13 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts the first voters.
     pub fn start(config: RunConfig) -> Self {
+        Self::start_with_version(config, crate::feature::PROTOCOL_VERSION)
+    }
+
+    /// Starts the first voters of a run in `protocol_version`, which is also the newest that its nodes support.
+    pub fn start_with_version(config: RunConfig, protocol_version: u32) -> Self {
         let mut run = TestRun::new(config, 0);
+        run.genesis = crate::Genesis::with_protocol_version((**run.genesis).clone(), protocol_version).into();
         let mut draw_tokens = |count| (0..count).map(|_| run.rng.random_range(0..VOCABULARY_SIZE)).collect();
         let mut cluster = Self {
             dataset: Arc::new(Dataset::from_tokens(draw_tokens(2000), draw_tokens(100))),
@@ -128,6 +135,7 @@ impl TestCluster {
             rejections: Vec::new(),
             restricted_counts: BTreeMap::new(),
             sent_byte_count: 0,
+            max_protocol_version: self.run.genesis.get_protocol_version(),
             witnessed: (0, 0),
             known_term: 0,
         });
@@ -140,9 +148,8 @@ impl TestCluster {
         self.leader.take_if(|leader| *leader == index);
     }
 
-    pub fn restart_node(&mut self, index: usize) {
-        self.stop_node(index);
-        let node = &mut self.nodes[index];
+    pub fn create_process(&mut self, index: usize) -> Result<Node, crate::StartError> {
+        let node = &self.nodes[index];
         let options = NodeOptions {
             secret_key: node.key.clone(),
             genesis: (index < self.run.voters.len()).then(|| self.run.genesis.clone()),
@@ -151,9 +158,16 @@ impl TestCluster {
             entropy: self.run.rng.random(),
             unix_time: self.elapsed,
             tape_byte_limit: usize::MAX,
+            max_protocol_version: node.max_protocol_version,
         };
         let contents = StoredContents { files: node.disk.files.clone(), logs: node.disk.logs.clone() };
-        node.process = Some(Node::new(options, contents, self.origin + self.elapsed).unwrap());
+        Node::new(options, contents, self.origin + self.elapsed)
+    }
+
+    pub fn restart_node(&mut self, index: usize) {
+        self.stop_node(index);
+        self.nodes[index].process = Some(self.create_process(index).unwrap());
+        let node = &mut self.nodes[index];
         (node.exit_reason, node.witnessed, node.known_term) = (None, (0, 0), 0);
         self.execute_outputs(index);
     }

@@ -3,6 +3,7 @@
 mod cluster;
 mod coalition;
 mod containment;
+mod control_bytes;
 mod equivocation;
 mod founders;
 mod joining;
@@ -14,3 +15,4 @@ mod resources;
 mod run;
 mod striping;
 mod surge;
+mod upgrades;

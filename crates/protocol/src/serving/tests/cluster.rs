@@ -58,6 +58,7 @@ fn create_key(node_index: usize) -> SecretKey {
 
 fn create_node(node_index: usize, now: Instant) -> TestNode {
     let options = NodeOptions {
+        max_protocol_version: crate::feature::PROTOCOL_VERSION,
         secret_key: create_key(node_index),
         genesis: None,
         invitation: None,

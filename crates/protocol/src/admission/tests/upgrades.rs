@@ -1,0 +1,101 @@
+//! Clusters whose nodes support different protocol versions, and data that a node cannot read.
+
+use std::time::Duration;
+
+use serde_json::json;
+
+use super::cluster::TestCluster;
+use super::run::create_config;
+use crate::admission::FounderAction;
+use crate::encoding::encode_versioned;
+use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, UnsupportedProtocolVersion};
+use crate::io::{ConsensusEvent, ExitReason};
+use crate::ledger::Entry;
+use crate::{Input, read_stored_ledger};
+
+const OUTDATED: ExitReason = ExitReason::Outdated(UnsupportedProtocolVersion {
+    run_version: PROTOCOL_VERSION,
+    max_version: BASE_PROTOCOL_VERSION,
+});
+
+/// Returns the cluster and the replicas of each of its two stages.
+fn form_old_cluster() -> (TestCluster, [Vec<usize>; 2]) {
+    let mut cluster = TestCluster::start_with_version(create_config(2, 5), BASE_PROTOCOL_VERSION);
+    cluster.complete_formation();
+    let replicas = [0, 1].map(|stage_index| cluster.list_replicas(stage_index));
+    (cluster, replicas)
+}
+
+fn upgrade_nodes(cluster: &mut TestCluster, indices: &[usize]) {
+    for &index in indices {
+        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
+        cluster.restart_node(index);
+        cluster.wait_until(|cluster| cluster.is_serving(index));
+    }
+}
+
+#[test]
+fn version_activates_as_soon_as_the_last_member_supports_it() {
+    let (mut cluster, [first, second]) = form_old_cluster();
+    upgrade_nodes(&mut cluster, &[&first, &second[1..]].concat());
+    cluster.wait_for_steps(3);
+    assert_eq!(cluster.ledger.get_protocol_version(), BASE_PROTOCOL_VERSION);
+    upgrade_nodes(&mut cluster, &second[..1]);
+    cluster.wait_for_steps(3);
+    assert_eq!(cluster.ledger.get_protocol_version(), PROTOCOL_VERSION);
+    assert!((0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
+}
+
+#[test]
+fn version_needs_a_spare_replica_in_every_stage_and_stops_old_nodes_after_the_grace_period() {
+    let (mut cluster, [first, second]) = form_old_cluster();
+    cluster.execute_action(0, FounderAction::Pause);
+    upgrade_nodes(&mut cluster, &[&first, &second[2..]].concat());
+    cluster.run_for(Duration::from_secs(3700));
+    assert_eq!(cluster.ledger.get_protocol_version(), BASE_PROTOCOL_VERSION);
+
+    upgrade_nodes(&mut cluster, &second[1..2]);
+    cluster.run_for(Duration::from_secs(3550));
+    assert_eq!(cluster.ledger.get_protocol_version(), BASE_PROTOCOL_VERSION);
+    assert_eq!(cluster.wait_for_exit(second[0]), OUTDATED);
+
+    cluster.restart_node(second[0]);
+    assert_eq!(cluster.wait_for_exit(second[0]), OUTDATED);
+    let joiner = cluster.invite_node(true);
+    assert_eq!(cluster.wait_for_exit(joiner), OUTDATED);
+    upgrade_nodes(&mut cluster, &[second[0], joiner]);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn committed_entry_with_anything_unknown_stops_the_node_and_is_not_applied() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    for (bytes, expected_text) in [
+        (encode_versioned(&json!([{"Split": {"stage_index": 1}}])), "unknown variant `Split`"),
+        (encode_versioned(&json!([{"Abort": {"attempt": 0, "cause": 1}}])), "field \"cause\" is unknown"),
+        (encode_versioned(&json!([{"ActivateProtocolVersion": 1000}])), "the run uses protocol version 1000"),
+        (vec![9, 0], "format version 9 is unknown"),
+    ] {
+        let previous_index = cluster.get_status(1).ledger_index;
+        let entry = Entry { previous_index, index: previous_index + 1, bytes: bytes.into() };
+        cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
+        let reason = cluster.nodes[1].exit_reason.as_ref().unwrap().to_string();
+        assert!(reason.contains(expected_text), "{reason}");
+        assert_eq!(read_stored_ledger(&cluster.nodes[1].disk).unwrap().unwrap().index, previous_index);
+        cluster.restart_node(1);
+    }
+}
+
+#[test]
+fn record_of_an_unknown_format_in_any_log_prevents_the_start() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let stage_log_name = format!("stage-0-0-{}.log", "0".repeat(64));
+    let names = ["ledger.log", "invitation.log", "certificate.log", "assignments.log", &stage_log_name];
+    for name in names {
+        cluster.nodes[4].disk.logs.entry(name.to_owned()).or_default().push(vec![9, 0].into());
+        let error = cluster.create_process(4).err().unwrap().to_string();
+        assert!(error.contains("format version 9 is unknown"), "{name}: {error}");
+        cluster.nodes[4].disk.logs.get_mut(name).unwrap().pop();
+    }
+}
