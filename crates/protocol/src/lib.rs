@@ -4,20 +4,15 @@
 //! real sockets and disks and in the simulator. `docs/architecture.md` describes the protocol.
 
 pub mod admission;
-pub mod compression;
 pub mod config;
 mod context;
 pub mod control;
-pub mod encoding;
 pub mod event;
-pub mod feature;
 pub mod genesis;
-pub mod identity;
 pub mod io;
 pub mod ledger;
 pub mod message;
 pub mod metering;
-mod migration;
 mod node;
 mod participant;
 mod planning;
@@ -25,7 +20,6 @@ pub mod replica;
 pub mod serving;
 pub mod status;
 mod stored_records;
-pub mod version;
 
 pub use config::RunConfig;
 pub use event::Event;
@@ -37,4 +31,6 @@ pub use ledger::{Ledger, read_stored_ledger};
 pub use message::Message;
 pub use node::{Node, StartError};
 pub use replica::restore_stored_version;
+use shapeshift_formats::migration;
+pub use shapeshift_formats::{compression, encoding, feature, identity, version};
 pub use status::Status;

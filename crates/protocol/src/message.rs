@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::{AdmissionMessage, Audience};
 use crate::compression::{compress_record, decompress_record};
 use crate::control::ControlMessage;
-use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, encode_versioned, split_header};
+use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, decode_known_fields, encode_versioned, split_header};
 pub use crate::feature::PROTOCOL_VERSION;
 use crate::io::Priority;
 use crate::ledger::{FeedMessage, Ledger};
@@ -110,10 +110,7 @@ fn compress_variant(variant_index: u8, content: &impl Serialize) -> Bytes {
 }
 
 fn decode_variant<T: DeserializeOwned>(content: &[u8], max_byte_count: usize) -> Result<T, DecodeError> {
-    match split_header(&decompress_record(content, max_byte_count)?)? {
-        (TAGGED_FORMAT, content) => Ok(rmp_serde::from_slice(content)?),
-        (version, _) => Err(DecodeError::UnsupportedVersion(version)),
-    }
+    decode_known_fields(&decompress_record(content, max_byte_count)?)
 }
 
 #[cfg(test)]

@@ -1,7 +1,5 @@
 //! The run's protocol version, and the conversion of the ledger's state when it rises.
 
-use strum::VariantArray;
-
 use super::{Ledger, Refusal};
 use crate::feature::Feature;
 
@@ -20,11 +18,9 @@ impl Ledger {
         if version <= active_version {
             return Err(Refusal::OutdatedProtocolVersion { version, active_version });
         }
-        for &feature in Feature::VARIANTS {
-            if (active_version + 1..=version).contains(&feature.get_protocol_version()) {
-                self.protocol_version = feature.get_protocol_version();
-                self.convert_state(feature);
-            }
+        for feature in Feature::list_added_between(active_version, version) {
+            self.protocol_version = feature.get_protocol_version();
+            self.convert_state(feature);
         }
         Ok(())
     }

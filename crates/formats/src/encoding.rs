@@ -14,7 +14,7 @@ use crate::feature::UnsupportedProtocolVersion;
 
 /// Postcard, which has no tags. Only [`crate::migration`] reads it.
 pub(crate) const POSITIONAL_FORMAT: u8 = 1;
-pub(crate) const TAGGED_FORMAT: u8 = 2;
+pub const TAGGED_FORMAT: u8 = 2;
 /// A record of the tagged encoding after [`crate::compression`].
 pub(crate) const COMPRESSED_FORMAT: u8 = 3;
 
@@ -40,7 +40,7 @@ pub enum DecodeError {
 }
 
 impl DecodeError {
-    pub(crate) fn check_size(byte_count: usize, max_byte_count: usize) -> Result<(), Self> {
+    pub fn check_size(byte_count: usize, max_byte_count: usize) -> Result<(), Self> {
         if byte_count <= max_byte_count { Ok(()) } else { Err(Self::Oversized { byte_count, max_byte_count }) }
     }
 }
@@ -51,7 +51,7 @@ pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 }
 
 /// Appends the tagged encoding of `value` to `bytes`. Byte arrays, such as keys and digests, become byte strings.
-pub(crate) fn append_tagged<T: Serialize + ?Sized>(mut bytes: Vec<u8>, value: &T) -> Vec<u8> {
+pub fn append_tagged<T: Serialize + ?Sized>(mut bytes: Vec<u8>, value: &T) -> Vec<u8> {
     let mut serializer = rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_bytes(BytesMode::ForceAll);
     value.serialize(&mut serializer).expect("protocol types are serializable");
     bytes
@@ -85,7 +85,7 @@ fn find_unknown_field(stored: &ValueRef, known: &ValueRef) -> Option<String> {
 }
 
 /// Splits off the byte that names the encoding of a record or the kind of a message.
-pub(crate) fn split_header(bytes: &[u8]) -> Result<(u8, &[u8]), DecodeError> {
+pub fn split_header(bytes: &[u8]) -> Result<(u8, &[u8]), DecodeError> {
     let (header, content) = bytes.split_first().ok_or(DecodeError::Inconsistent("length of 0 bytes"))?;
     Ok((*header, content))
 }
@@ -96,18 +96,21 @@ pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Decodes the output of [`encode_versioned`]. A type that version 1 stored needs [`crate::migration::decode_stored`].
 pub fn decode_versioned<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    let value = decode_known_fields(bytes)?;
+    check_fields(&bytes[1..], &value).map(|()| value)
+}
+
+/// Like [`decode_versioned`], but ignores unknown fields. It is for messages only, never for stored or committed data.
+pub fn decode_known_fields<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match split_header(bytes)? {
-        (TAGGED_FORMAT, content) => {
-            let value = rmp_serde::from_slice(content)?;
-            check_fields(content, &value).map(|()| value)
-        }
+        (TAGGED_FORMAT, content) => Ok(rmp_serde::from_slice(content)?),
         (version, _) => Err(DecodeError::UnsupportedVersion(version)),
     }
 }
 
 /// Serde adapter for `Option<Option<T>>`, whose `None` and `Some(None)` would both be MessagePack's nil. It wraps the
 /// inner option in a tuple, which leaves the postcard encoding, and therefore signatures, unchanged.
-pub(crate) mod nested_option {
+pub mod nested_option {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     pub fn serialize<T: Serialize, S: Serializer>(value: &Option<Option<T>>, serializer: S) -> Result<S::Ok, S::Error> {

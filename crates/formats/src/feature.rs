@@ -24,6 +24,12 @@ pub enum Feature {
 }
 
 impl Feature {
+    /// Returns the features that `newer_version` has and `older_version` lacks, oldest first.
+    pub fn list_added_between(older_version: u32, newer_version: u32) -> impl Iterator<Item = Self> {
+        let versions = older_version + 1..=newer_version;
+        Self::VARIANTS.iter().copied().filter(move |feature| versions.contains(&feature.get_protocol_version()))
+    }
+
     /// Returns the first protocol version that has this feature.
     pub const fn get_protocol_version(self) -> u32 {
         BASE_PROTOCOL_VERSION + 1 + self as u32

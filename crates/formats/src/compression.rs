@@ -27,7 +27,7 @@ thread_local! {
 }
 
 /// Returns the compressed format of `record`, or `record` itself if that is shorter or a receiver would refuse the ratio.
-pub(crate) fn compress_record(record: Vec<u8>) -> Vec<u8> {
+pub fn compress_record(record: Vec<u8>) -> Vec<u8> {
     let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&record)).expect("any bytes compress");
     let frame = &frame[MAGIC_NUMBER.len()..];
     let is_usable = (frame.len() + 2..=frame.len() * MAX_COMPRESSION_RATIO).contains(&record.len());

@@ -60,7 +60,7 @@ impl SecretKey {
     }
 
     /// Returns the X25519 secret that this key shares with `peer`, or `None` if `peer` is not a valid key.
-    pub(crate) fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
+    pub fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
         let peer = VerifyingKey::from_bytes(&peer.0).ok().filter(|peer| !peer.is_weak())?;
         Some(peer.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
     }

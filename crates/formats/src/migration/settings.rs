@@ -22,7 +22,7 @@ fn get_later_settings() -> Value {
 }
 
 /// Adds the settings that the JSON form of a genesis lacks.
-pub(crate) fn insert_later_settings(genesis: &mut Value) {
+pub fn insert_later_settings(genesis: &mut Value) {
     insert_missing_fields(genesis, get_later_settings());
 }
 
