@@ -3,17 +3,24 @@
 //! A plain frame is a header and the payload. A protected frame is a header, then parity blocks that hold a copy of the
 //! header and the payload. One packet cannot carry both headers. Each header says whether the *next* frame is
 //! protected, so the reader knows where the copy is when the first header is lost.
+//!
+//! A message is one frame, or an announcement frame with its length followed by frames with its chunks.
 
 use bytes::Bytes;
 use noq::{ReadExactError, RecvStream, UnorderedRecvStream};
 
 use crate::{
     parity::{self, MAX_BLOCK_DATA_BYTES, Reassembler, STRIPE_BYTES},
+    receive_buffer::{ReceiveBuffer, SMALL_MESSAGE_BYTES},
     stream::{READ_TIMEOUT, StreamError},
 };
 
 const HEADER_BYTES: usize = 4;
 const NEXT_PROTECTED_FLAG: u32 = 1 << 31;
+/// Replaces the length in the header of an announcement, whose payload is a little-endian `u64`.
+const ANNOUNCEMENT_MARKER: u32 = 1 << 30;
+/// The largest payload of a frame that this node writes.
+pub(crate) const CHUNK_BYTES: usize = 1 << 20;
 
 /// The payload's length and `NEXT_PROTECTED_FLAG`, as a little-endian `u32`.
 #[derive(Clone, Copy)]
@@ -21,12 +28,38 @@ pub(crate) struct Header([u8; HEADER_BYTES]);
 
 impl Header {
     pub fn get_length(self) -> usize {
-        (u32::from_le_bytes(self.0) & !NEXT_PROTECTED_FLAG) as usize
+        if self.is_announcement() { size_of::<u64>() } else { self.get_length_field() as usize }
+    }
+
+    pub fn is_announcement(self) -> bool {
+        self.get_length_field() == ANNOUNCEMENT_MARKER
+    }
+
+    fn get_length_field(self) -> u32 {
+        u32::from_le_bytes(self.0) & !NEXT_PROTECTED_FLAG
     }
 
     fn is_next_protected(self) -> bool {
         u32::from_le_bytes(self.0) & NEXT_PROTECTED_FLAG != 0
     }
+}
+
+pub(crate) struct Frame {
+    pub payload: Bytes,
+    pub is_announcement: bool,
+}
+
+/// Divides the message that consists of `prefix` and `bytes` into frames, without copying it.
+pub(crate) fn list_frames(prefix: &Bytes, bytes: &Bytes) -> impl Iterator<Item = Frame> {
+    let is_chunked = !prefix.is_empty() || bytes.len() > CHUNK_BYTES;
+    let length = ((prefix.len() + bytes.len()) as u64).to_le_bytes();
+    let payload = if is_chunked { Bytes::copy_from_slice(&length) } else { bytes.clone() };
+    let mut parts = if is_chunked { [prefix.clone(), bytes.clone()] } else { Default::default() };
+    let take_chunk = move || {
+        let part = parts.iter_mut().find(|part| !part.is_empty())?;
+        Some(Frame { payload: part.split_to(part.len().min(CHUNK_BYTES)), is_announcement: false })
+    };
+    std::iter::once(Frame { payload, is_announcement: is_chunked }).chain(std::iter::from_fn(take_chunk))
 }
 
 #[derive(Default)]
@@ -36,11 +69,12 @@ pub(crate) struct FrameWriter {
 
 impl FrameWriter {
     /// Returns the frame's header and its remainder.
-    pub fn encode_frame(&mut self, payload: &Bytes, is_next_protected: bool) -> (Bytes, Bytes) {
-        let header = (payload.len() as u32 | if is_next_protected { NEXT_PROTECTED_FLAG } else { 0 }).to_le_bytes();
-        let mut body = payload.clone();
+    pub fn encode_frame(&mut self, frame: Frame, is_next_protected: bool) -> (Bytes, Bytes) {
+        let length_field = if frame.is_announcement { ANNOUNCEMENT_MARKER } else { frame.payload.len() as u32 };
+        let header = (length_field | if is_next_protected { NEXT_PROTECTED_FLAG } else { 0 }).to_le_bytes();
+        let mut body = frame.payload;
         if std::mem::replace(&mut self.is_next_protected, is_next_protected) {
-            body = parity::encode_blocks(&[&header[..], payload].concat()).into();
+            body = parity::encode_blocks(&[&header[..], &body].concat()).into();
         }
         (Bytes::copy_from_slice(&header), body)
     }
@@ -97,15 +131,22 @@ impl FrameReader {
         Ok(Header(header))
     }
 
-    /// Returns the payload, and the reader for the next frame.
-    pub async fn read_payload(mut self, header: Header) -> Result<(Bytes, Self), StreamError> {
-        let payload_start = if self.is_protected { HEADER_BYTES } else { 0 };
-        let (mut data, mut offset) = (vec![0; payload_start + header.get_length()], 0);
-        while offset < data.len() {
-            let result = tokio::time::timeout(READ_TIMEOUT, self.read_part(&mut data[offset..])).await;
-            offset += result.map_err(|_| StreamError::Timeout)??;
+    /// Appends the payload to `buffer`, and returns the reader for the next frame.
+    pub async fn read_payload(mut self, header: Header, buffer: &mut ReceiveBuffer<'_>) -> Result<Self, StreamError> {
+        let (mut remaining_bytes, missing_bytes) = (header.get_length(), buffer.get_missing_bytes());
+        if remaining_bytes > missing_bytes {
+            return Err(StreamError::OversizedChunk { length: remaining_bytes, missing_bytes });
         }
-        self.ordered_offset += (HEADER_BYTES + data.len()) as u64;
+        let (mut skipped_bytes, part_bytes) =
+            if self.is_protected { (HEADER_BYTES, MAX_BLOCK_DATA_BYTES) } else { (0, SMALL_MESSAGE_BYTES) };
+        while skipped_bytes + remaining_bytes > 0 {
+            let output = buffer.allocate_bytes(remaining_bytes.min(part_bytes - skipped_bytes)).await;
+            remaining_bytes -= output.len();
+            let result = tokio::time::timeout(READ_TIMEOUT, self.read_part(skipped_bytes, output)).await;
+            result.map_err(|_| StreamError::Timeout)??;
+            skipped_bytes = 0;
+        }
+        self.ordered_offset += (HEADER_BYTES + header.get_length()) as u64;
         self.is_protected = header.is_next_protected();
         self.source = match self.source {
             Source::Ordered(stream) if self.is_protected => {
@@ -113,21 +154,24 @@ impl FrameReader {
             }
             source => source,
         };
-        Ok((Bytes::from(data).slice(payload_start..), self))
+        Ok(self)
     }
 
-    /// Fills a prefix of `output`, the rest of a frame's data, and returns its length.
-    async fn read_part(&mut self, output: &mut [u8]) -> Result<usize, StreamError> {
+    /// Fills `output`. In a protected frame, that is one block without its first `skipped_bytes`.
+    async fn read_part(&mut self, skipped_bytes: usize, output: &mut [u8]) -> Result<(), StreamError> {
         match &mut self.source {
-            Source::Ordered(stream) => Ok(stream.read(output).await?.ok_or(ReadExactError::FinishedEarly(0))?),
+            Source::Ordered(stream) => Ok(stream.read_exact(output).await?),
             Source::Unordered(stream, reassembler) if self.is_protected => {
-                let length = output.len().min(MAX_BLOCK_DATA_BYTES);
-                let block = &mut output[..length];
-                receive_until(stream, reassembler, |reassembler| reassembler.read_block(block).then_some(length)).await
+                let read_block =
+                    |reassembler: &mut Reassembler| reassembler.read_block(skipped_bytes, output).then_some(());
+                receive_until(stream, reassembler, read_block).await
             }
             Source::Unordered(stream, reassembler) => {
-                let read_prefix =
-                    |reassembler: &mut Reassembler| Some(reassembler.read_prefix(output)).filter(|length| *length > 0);
+                let mut offset = 0;
+                let read_prefix = |reassembler: &mut Reassembler| {
+                    offset += reassembler.read_prefix(&mut output[offset..]);
+                    (offset == output.len()).then_some(())
+                };
                 receive_until(stream, reassembler, read_prefix).await
             }
         }

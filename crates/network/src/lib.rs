@@ -20,6 +20,7 @@ mod network;
 mod parity;
 mod peer;
 mod queue;
+mod receive_buffer;
 mod relay;
 mod scheduler;
 mod session;

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
+
+use crate::receive_buffer::Reservation;
 
 /// A peer's Ed25519 public key.
 pub type PeerId = [u8; 32];
 
-/// The largest message that is sent or accepted.
+/// The largest message that is sent or accepted, unless [`crate::Network::set_max_tensor_bytes`] applies.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 
 /// The traffic class of a message. Earlier variants are sent first, across all peers.
@@ -38,5 +39,5 @@ pub struct Incoming {
     /// The payload.
     pub bytes: Bytes,
     /// Counts a large message against the receive budget until the caller has taken it from the channel.
-    pub(crate) _reservation: Option<OwnedSemaphorePermit>,
+    pub(crate) _reservation: Reservation,
 }

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -11,14 +11,14 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, mpsc},
+    sync::{mpsc, oneshot},
     time,
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    CongestionControl, Incoming, LinkConditions, LinkStatistics, NetworkConfig, NetworkError, PeerId, Priority,
-    Traffic, acceptor,
+    CongestionControl, Incoming, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig, NetworkError,
+    PeerId, Priority, Traffic, acceptor,
     address::{self, MAX_ADDRESS_COUNT},
     congestion::{self, UplinkEstimator},
     dial_policy::DialPolicy,
@@ -27,13 +27,12 @@ use crate::{
     endpoint::Endpoint,
     hello::Hello,
     peer::PeerTable,
+    receive_buffer::ReceiveBudget,
     scheduler::Scheduler,
     timers::{Timer, Timers},
 };
 
 const INCOMING_CHANNEL_CAPACITY: usize = 1024;
-/// The memory for large messages of one priority that are being received or wait in the channel.
-const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
 /// The shortest and the longest interval between checks of the connections.
 const MAINTENANCE_INTERVALS: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(300)];
 /// The limit for each phase of [`Network::close`].
@@ -49,7 +48,8 @@ pub(crate) struct Shared {
     pub dialed_addresses: DialedAddresses,
     pub scheduler: Scheduler,
     pub incoming: mpsc::Sender<Incoming>,
-    pub receive_budgets: [Arc<Semaphore>; 4],
+    pub receive_budgets: [ReceiveBudget; 4],
+    max_tensor_bytes: AtomicUsize,
     pub sent_bytes: [AtomicU64; 4],
     pub received_bytes: [AtomicU64; 4],
     advertised_addresses: Vec<String>,
@@ -60,6 +60,10 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    pub fn get_max_message_bytes(&self, priority: Priority) -> usize {
+        if priority == Priority::Tensor { self.max_tensor_bytes.load(Ordering::Relaxed) } else { MAX_MESSAGE_BYTES }
+    }
+
     /// Runs `task` until it finishes or the network stops.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(self.cancellation.clone().run_until_cancelled_owned(task));
@@ -98,7 +102,8 @@ impl Network {
             hello: tokio::sync::watch::Sender::new(Hello::new(&config)),
             scheduler: Scheduler::new(estimator, config.upload_limit_bits_per_second),
             incoming,
-            receive_budgets: Priority::ALL.map(|_| Arc::new(Semaphore::new(RECEIVE_BUDGET_BYTES))),
+            receive_budgets: Default::default(),
+            max_tensor_bytes: MAX_MESSAGE_BYTES.into(),
             sent_bytes: Default::default(),
             received_bytes: Default::default(),
             advertised_addresses: config.advertise,
@@ -166,10 +171,28 @@ impl Network {
         self.shared.peers.request_connection(&self.shared, peer);
     }
 
-    /// Queues a message without blocking, and dials `peer` if necessary. The message is dropped if the queue is full,
-    /// the peer stays unreachable for 10 s, or the connection fails.
+    /// Sets the size of the largest [`Priority::Tensor`] message that is sent or accepted.
+    pub fn set_max_tensor_bytes(&self, byte_count: usize) {
+        self.shared.max_tensor_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
+    /// Queues a message without blocking, and dials `peer` if necessary. The message is dropped if the peer stays
+    /// unreachable for 10 s, the connection fails, or the queue is full. A [`Priority::Tensor`] queue is never full:
+    /// the caller bounds it with [`Self::wait_until_dequeued`].
     pub fn send(&self, peer: PeerId, priority: Priority, bytes: Bytes) {
-        self.shared.peers.push_message(&self.shared, peer, priority, bytes);
+        self.send_with_prefix(peer, priority, Bytes::new(), bytes);
+    }
+
+    /// Like [`Self::send`] with the concatenation of `prefix` and `bytes`, but copies neither.
+    pub fn send_with_prefix(&self, peer: PeerId, priority: Priority, prefix: Bytes, bytes: Bytes) {
+        self.shared.peers.push_message(&self.shared, peer, priority, prefix, bytes);
+    }
+
+    /// Resolves once every message that is now queued for `peer` at `priority` is being written, sent or expired.
+    pub fn wait_until_dequeued(&self, peer: PeerId, priority: Priority) -> impl Future<Output = ()> + use<> {
+        let (waiter, receiver) = oneshot::channel();
+        self.shared.peers.add_dequeue_waiter(peer, priority, waiter);
+        async { receiver.await.unwrap_or(()) }
     }
 
     /// Returns the state of the link to every peer that is connected or being dialed.

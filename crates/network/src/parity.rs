@@ -4,9 +4,14 @@
 //! carries one contiguous range of the stream that is no longer than a stripe, so its loss erases at most one byte at
 //! each stripe offset. QUIC still retransmits the packet; the receiver just does not wait for it.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::{Buf, BytesMut};
+
+use crate::receive_buffer::SMALL_MESSAGE_BYTES;
 
 /// The stream data of a packet in a 1,500-byte frame is shorter than this.
 pub(crate) const STRIPE_BYTES: usize = 1456;
@@ -15,6 +20,9 @@ pub(crate) const MAX_BLOCK_DATA_BYTES: usize = 32 << 10;
 /// Reading out of order extends QUIC's window past a gap, so these limits replace it.
 const MAX_BUFFERED_BYTES: u64 = 32 << 20;
 const MAX_GAP_COUNT: usize = 8192;
+const MAX_DISTANT_CHUNK_COUNT: usize = 32_768;
+/// No read looks further ahead. A chunk that starts later is stored by itself, so the gap before it takes no memory.
+const LOOKAHEAD_BYTES: u64 = SMALL_MESSAGE_BYTES as u64;
 
 fn compute_parity(bytes: &[u8]) -> [u8; STRIPE_BYTES] {
     let mut parity = [0; STRIPE_BYTES];
@@ -43,13 +51,16 @@ pub(crate) struct Reassembler {
     start_offset: u64,
     /// Gaps hold zeros.
     buffer: BytesMut,
-    /// The stream ranges that have not arrived, in order. The last one is the unbounded rest of the stream.
+    /// The stream ranges that are not in `buffer`, in order. The last one is the unbounded rest of the stream.
     gaps: VecDeque<Range<u64>>,
+    /// The chunks beyond `LOOKAHEAD_BYTES`, by stream offset. QUIC delivers each byte once, so they do not overlap.
+    distant_chunks: BTreeMap<u64, Box<[u8]>>,
 }
 
 impl Reassembler {
     pub fn new(start_offset: u64) -> Self {
-        Self { start_offset, buffer: BytesMut::new(), gaps: std::iter::once(start_offset..u64::MAX).collect() }
+        let gaps = std::iter::once(start_offset..u64::MAX).collect();
+        Self { start_offset, buffer: BytesMut::new(), gaps, distant_chunks: BTreeMap::new() }
     }
 
     /// Ignores the part of a chunk that was already read or repaired.
@@ -58,14 +69,23 @@ impl Reassembler {
         if range.is_empty() {
             return Ok(());
         }
-        if range.end - self.start_offset > MAX_BUFFERED_BYTES || self.gaps.len() > MAX_GAP_COUNT {
+        let is_fragmented = self.gaps.len() > MAX_GAP_COUNT || self.distant_chunks.len() >= MAX_DISTANT_CHUNK_COUNT;
+        if range.end - self.start_offset > MAX_BUFFERED_BYTES || is_fragmented {
             return Err(ReassemblyOverflow(range.end));
         }
-        let [start, end] = [range.start, range.end].map(|offset| (offset - self.start_offset) as usize);
-        self.buffer.resize(self.buffer.len().max(end), 0);
-        self.buffer[start..end].copy_from_slice(&bytes[(range.start - offset) as usize..]);
-        self.remove_gaps(range);
+        if range.start - self.start_offset > LOOKAHEAD_BYTES {
+            self.distant_chunks.insert(offset, bytes.into());
+        } else {
+            self.copy_to_buffer(range.start, &bytes[(range.start - offset) as usize..]);
+        }
         Ok(())
+    }
+
+    fn copy_to_buffer(&mut self, offset: u64, bytes: &[u8]) {
+        let start = (offset - self.start_offset) as usize;
+        self.buffer.resize(self.buffer.len().max(start + bytes.len()), 0);
+        self.buffer[start..][..bytes.len()].copy_from_slice(bytes);
+        self.remove_gaps(offset..offset + bytes.len() as u64);
     }
 
     fn remove_gaps(&mut self, range: Range<u64>) {
@@ -92,11 +112,17 @@ impl Reassembler {
         self.list_gaps(range.clone()).next().is_none().then(|| &self.buffer[range])
     }
 
-    /// Discards `byte_count` bytes, whether or not they have arrived.
+    /// Discards `byte_count` bytes, at most `LOOKAHEAD_BYTES`, whether or not they have arrived.
     pub fn skip_bytes(&mut self, byte_count: usize) {
         self.remove_gaps(self.start_offset..self.start_offset + byte_count as u64);
         self.buffer.advance(byte_count.min(self.buffer.len()));
         self.start_offset += byte_count as u64;
+        while let Some(entry) = self.distant_chunks.first_entry()
+            && entry.key() - self.start_offset <= LOOKAHEAD_BYTES
+        {
+            let (offset, bytes) = entry.remove_entry();
+            self.copy_to_buffer(offset, &bytes);
+        }
     }
 
     /// Moves the bytes before the first gap to `output`, as far as they fit, and returns their number.
@@ -107,9 +133,10 @@ impl Reassembler {
         byte_count
     }
 
-    /// Moves the data of the next block to `output`, which has its length. Returns `false` if too much is missing.
-    pub fn read_block(&mut self, output: &mut [u8]) -> bool {
-        let block_length = STRIPE_BYTES + output.len();
+    /// Moves the data of the next block, except its first `skipped_bytes`, to `output`, which has that length.
+    /// Returns `false` if too much is missing.
+    pub fn read_block(&mut self, skipped_bytes: usize, output: &mut [u8]) -> bool {
+        let block_length = STRIPE_BYTES + skipped_bytes + output.len();
         let gaps: Vec<_> = self.list_gaps(0..block_length).collect();
         if let Some((first, last)) = gaps.first().zip(gaps.last()) {
             if last.end - first.start > STRIPE_BYTES {
@@ -119,7 +146,7 @@ impl Reassembler {
             let missing_bytes = compute_parity(&self.buffer[..block_length]);
             gaps.into_iter().flatten().for_each(|index| self.buffer[index] = missing_bytes[index % STRIPE_BYTES]);
         }
-        output.copy_from_slice(&self.buffer[STRIPE_BYTES..block_length]);
+        output.copy_from_slice(&self.buffer[STRIPE_BYTES + skipped_bytes..block_length]);
         self.skip_bytes(block_length);
         true
     }
@@ -141,7 +168,7 @@ mod tests {
     /// Reads as many blocks as possible into `output`, starting at `read_count`, and returns the new count.
     fn read_blocks(reassembler: &mut Reassembler, output: &mut [u8], read_count: usize) -> usize {
         let blocks = output[read_count..].chunks_mut(MAX_BLOCK_DATA_BYTES);
-        read_count + blocks.map_while(|block| reassembler.read_block(block).then_some(block.len())).sum::<usize>()
+        read_count + blocks.map_while(|block| reassembler.read_block(0, block).then_some(block.len())).sum::<usize>()
     }
 
     #[test]
@@ -165,9 +192,9 @@ mod tests {
         let (mut reassembler, mut output) = (Reassembler::new(0), vec![0; data.len()]);
         reassembler.insert_chunk(0, &stream[..3000]).unwrap();
         reassembler.insert_chunk(3001 + STRIPE_BYTES as u64, &stream[3001 + STRIPE_BYTES..]).unwrap();
-        assert!(!reassembler.read_block(&mut output));
+        assert!(!reassembler.read_block(0, &mut output));
         reassembler.insert_chunk(3000, &stream[3000..3001]).unwrap();
-        assert!(reassembler.read_block(&mut output) && output == data);
+        assert!(reassembler.read_block(0, &mut output) && output == data);
     }
 
     #[test]
@@ -185,6 +212,13 @@ mod tests {
             }
             assert!(output == data && reassembler.buffer.is_empty() && reassembler.gaps.len() == 1, "seed = {seed}");
         }
+    }
+
+    #[test]
+    fn allocates_nothing_for_the_gap_before_a_distant_chunk() {
+        let mut reassembler = Reassembler::new(0);
+        reassembler.insert_chunk(MAX_BUFFERED_BYTES - 1, &[0]).unwrap();
+        assert_eq!((reassembler.buffer.capacity(), reassembler.distant_chunks.len()), (0, 1));
     }
 
     #[test]

@@ -8,9 +8,10 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::{
-    Incompatibility, LinkStatistics, MAX_MESSAGE_BYTES, PeerId, Priority, Traffic, dialer,
+    Incompatibility, LinkStatistics, PeerId, Priority, Traffic, dialer,
     endpoint::Connection,
     network::Shared,
     queue::{Outgoing, SendQueue},
@@ -39,6 +40,8 @@ struct Peer {
     /// All sessions deliver incoming messages. Only the first, the current session, carries outgoing ones.
     sessions: Vec<Arc<Session>>,
     last_request_time: Option<Instant>,
+    /// When `check_peers` last found a responsive session.
+    last_responsive_time: Option<Instant>,
     is_dialing: bool,
     has_connected: bool,
     /// The connection was requested ahead of its first message or is not the first, so it is not transient.
@@ -49,8 +52,12 @@ struct Peer {
 }
 
 impl Peer {
+    fn has_queued_messages(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
     fn needs_connection(&self) -> bool {
-        self.last_request_time.is_some_and(|time| time.elapsed() < QUEUE_TIMEOUT)
+        (self.last_request_time.is_some_and(|time| time.elapsed() < QUEUE_TIMEOUT) || self.has_queued_messages())
             && self.sessions.first().is_none_or(|session| session.get_unresponsive_since().is_some())
     }
 
@@ -161,12 +168,20 @@ impl PeerTable {
         }
     }
 
-    pub fn push_message(&self, shared: &Arc<Shared>, id: PeerId, priority: Priority, bytes: Bytes) {
+    pub fn add_dequeue_waiter(&self, id: PeerId, priority: Priority, waiter: oneshot::Sender<()>) {
+        if let Some(peer) = self.state.lock().peers.get_mut(&id) {
+            peer.queues[priority as usize].add_dequeue_waiter(waiter);
+        }
+    }
+
+    pub fn push_message(&self, shared: &Arc<Shared>, id: PeerId, priority: Priority, prefix: Bytes, bytes: Bytes) {
+        let message = Outgoing::new(prefix, bytes, &self.queued_bytes[priority as usize]);
+        let (byte_count, limit) = (message.get_length(), shared.get_max_message_bytes(priority));
         let mut state = self.state.lock();
-        if bytes.len() > MAX_MESSAGE_BYTES {
-            tracing::error!(byte_count = bytes.len(), limit = MAX_MESSAGE_BYTES, "dropping an oversized message");
+        if byte_count > limit {
+            tracing::error!(byte_count, limit, "dropping an oversized message");
         } else if let Some(peer) = state.request_connection(shared, id)
-            && peer.queues[priority as usize].push(bytes, &self.queued_bytes[priority as usize])
+            && peer.queues[priority as usize].push(priority, message)
         {
             peer.sessions.first().inspect(|session| session.wake_writer(priority));
             return;
@@ -296,16 +311,19 @@ impl PeerTable {
             peer.check_sessions(now);
             peer.start_dialing(shared, *id);
             let current = peer.sessions.first().filter(|session| session.get_unresponsive_since().is_none());
+            peer.last_responsive_time = current.map(|_| now).or(peer.last_responsive_time);
+            // Time behind a backlog does not count, or a brief interruption would empty a slow link's queue.
+            let outage_start = peer.last_responsive_time;
+            let is_expired = |time: Instant| now - time.max(outage_start.unwrap_or(time)) > QUEUE_TIMEOUT;
             for (priority, queue) in
                 Priority::ALL.into_iter().zip(&mut peer.queues).filter(|(_, queue)| !queue.is_empty())
             {
                 match current {
                     Some(session) => session.wake_writer(priority),
-                    None => past_traffic.dropped_message_count += queue.drop_expired(|time| now - time > QUEUE_TIMEOUT),
+                    None => past_traffic.dropped_message_count += queue.drop_expired(is_expired),
                 }
             }
-            let is_active =
-                peer.is_dialing || !peer.sessions.is_empty() || peer.queues.iter().any(|queue| !queue.is_empty());
+            let is_active = peer.is_dialing || !peer.sessions.is_empty() || peer.has_queued_messages();
             if !is_active {
                 peer.unreachable_since = None;
                 peer.queues = Default::default();
@@ -318,7 +336,7 @@ impl PeerTable {
     pub fn has_unsent_messages(&self) -> bool {
         let state = self.state.lock();
         let mut reachable_peers = state.peers.values().filter(|peer| peer.unreachable_since.is_none());
-        reachable_peers.any(|peer| peer.queues.iter().any(|queue| !queue.is_empty()))
+        reachable_peers.any(Peer::has_queued_messages)
     }
 
     pub fn get_link_statistics(&self) -> Vec<(PeerId, LinkStatistics)> {

@@ -1,4 +1,7 @@
-//! Bounded queues of outgoing messages.
+//! Queues of outgoing messages.
+//!
+//! The caller bounds `Tensor` queues with send credits, so they accept every message. The other priorities carry replies
+//! to windowed requests, and reach their limits only if a peer keeps requesting what it does not read.
 
 use std::{
     collections::VecDeque,
@@ -10,6 +13,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use tokio::sync::oneshot;
+
+use crate::Priority;
 
 /// The limit for one peer and priority.
 const MAX_QUEUE_BYTES: usize = 128 << 20;
@@ -20,13 +26,28 @@ const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
 /// A message that counts against the limit of its priority until it is dropped.
 pub(crate) struct Outgoing {
+    /// The message is `prefix` followed by `bytes`.
+    pub prefix: Bytes,
     pub bytes: Bytes,
     pub enqueue_time: Instant,
     cost: usize,
     total_bytes: Arc<AtomicUsize>,
+    /// Dropped when the message leaves its queue.
+    dequeue_waiters: Vec<oneshot::Sender<()>>,
 }
 
 impl Outgoing {
+    pub fn new(prefix: Bytes, bytes: Bytes, total_bytes: &Arc<AtomicUsize>) -> Self {
+        let cost = prefix.len() + bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        total_bytes.fetch_add(cost, Ordering::Relaxed);
+        let (enqueue_time, total_bytes) = (Instant::now(), total_bytes.clone());
+        Self { prefix, bytes, enqueue_time, cost, total_bytes, dequeue_waiters: Vec::new() }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.prefix.len() + self.bytes.len()
+    }
+
     /// Returns the size of the other unsent messages of this priority, to all peers.
     pub fn get_backlog_bytes(&self) -> usize {
         self.total_bytes.load(Ordering::Relaxed).saturating_sub(self.cost)
@@ -47,23 +68,30 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
-    /// Appends a message, or returns `false` if this queue or `total_bytes`, shared by the priority, is at its limit.
-    pub fn push(&mut self, bytes: Bytes, total_bytes: &Arc<AtomicUsize>) -> bool {
-        let cost = bytes.len() + MESSAGE_OVERHEAD_BYTES;
-        let total_before = total_bytes.fetch_add(cost, Ordering::Relaxed);
-        let message = Outgoing { bytes, enqueue_time: Instant::now(), cost, total_bytes: total_bytes.clone() };
-        if self.byte_count + cost > MAX_QUEUE_BYTES || total_before + cost > MAX_TOTAL_BYTES {
+    /// Appends a message, or returns `false` if this queue or all of `priority` together are at their limit.
+    pub fn push(&mut self, priority: Priority, message: Outgoing) -> bool {
+        let is_full = self.byte_count + message.cost > MAX_QUEUE_BYTES
+            || message.get_backlog_bytes() + message.cost > MAX_TOTAL_BYTES;
+        if is_full && priority != Priority::Tensor {
             return false;
         }
-        self.byte_count += cost;
+        self.byte_count += message.cost;
         self.messages.push_back(message);
         true
     }
 
     pub fn pop(&mut self) -> Option<Outgoing> {
-        let message = self.messages.pop_front()?;
+        let mut message = self.messages.pop_front()?;
         self.byte_count -= message.cost;
+        message.dequeue_waiters.clear();
         Some(message)
+    }
+
+    /// Drops `waiter` once the present messages have left the queue.
+    pub fn add_dequeue_waiter(&mut self, waiter: oneshot::Sender<()>) {
+        if let Some(message) = self.messages.back_mut() {
+            message.dequeue_waiters.push(waiter);
+        }
     }
 
     /// Drops leading messages while `is_expired` holds for their enqueue time, and returns their number.
@@ -94,11 +122,13 @@ mod tests {
         let total_bytes = Arc::default();
         let message = Bytes::from(vec![0; (32 << 20) - MESSAGE_OVERHEAD_BYTES]);
         let mut queues: [SendQueue; 5] = Default::default();
-        let accepted_counts =
-            queues.each_mut().map(|queue| (0..10).filter(|_| queue.push(message.clone(), &total_bytes)).count());
+        let push_message = |queue: &mut SendQueue| {
+            queue.push(Priority::Bulk, Outgoing::new(Bytes::new(), message.clone(), &total_bytes))
+        };
+        let accepted_counts = queues.each_mut().map(|queue| (0..10).filter(|_| push_message(queue)).count());
         assert_eq!(accepted_counts, [4, 4, 4, 4, 0]);
         assert_eq!(queues[0].drop_expired(|_| true), 4);
-        assert!(queues[4].push(message, &total_bytes));
+        assert!(push_message(&mut queues[4]));
         drop(queues);
         assert_eq!(total_bytes.load(Ordering::Relaxed), 0);
     }

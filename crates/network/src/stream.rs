@@ -2,21 +2,21 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
+use bytes::Buf;
 use noq::{ConnectionError, ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 use tokio::time::Instant;
 
 use crate::{
-    Incoming, MAX_MESSAGE_BYTES, Priority,
-    framing::{FrameReader, FrameWriter},
+    Incoming, Priority,
+    framing::{CHUNK_BYTES, FrameReader, FrameWriter, list_frames},
     network::Shared,
     parity::ReassemblyOverflow,
     queue::Outgoing,
+    receive_buffer::{ReceiveBuffer, SMALL_MESSAGE_BYTES},
     session::Session,
 };
 
-/// Messages up to this size bypass the receive budget, so that large transfers cannot block them.
-const SMALL_MESSAGE_BYTES: usize = 64 << 10;
-/// A peer that stops within a message for this long is disconnected, which releases its share of the budget.
+/// A peer that takes this long for 64 KiB of a message is disconnected, which releases its share of the budget.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Parity would add over a third to smaller messages.
 const MIN_PROTECTED_BYTES: usize = 4 << 10;
@@ -26,8 +26,10 @@ const RETRANSMISSION_ROUND_TRIPS: f64 = 1.25;
 /// The reason why a connection ends.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum StreamError {
-    #[error("message of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes")]
-    OversizedMessage(usize),
+    #[error("message of {length} bytes exceeds the limit of {max_length} bytes")]
+    OversizedMessage { length: usize, max_length: usize },
+    #[error("chunk of {length} bytes exceeds the {missing_bytes} bytes that its message is missing")]
+    OversizedChunk { length: usize, missing_bytes: usize },
     #[error("unknown priority {0}")]
     UnknownPriority(u8),
     #[error("missing or malformed hello message")]
@@ -64,17 +66,22 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
             Some(stream) => stream,
             None => opened_stream.insert(open_stream(session, priority).await?),
         };
-        let is_next_protected = priority == Priority::Tensor && is_parity_useful(shared, session, &message);
-        let (mut header, mut remaining) = writer.encode_frame(&message.bytes, is_next_protected);
-        let mut queue_time = Instant::from_std(message.enqueue_time);
-        while !header.is_empty() || !remaining.is_empty() {
-            let byte_count = shared.scheduler.acquire_bytes(priority, queue_time, remaining.len()).await;
-            stream.write_all_chunks(&mut [std::mem::take(&mut header), remaining.split_to(byte_count)]).await?;
-            shared.sent_bytes[priority as usize].fetch_add(byte_count as u64, Ordering::Relaxed);
-            session.record_write(priority, remaining.len());
-            // Large messages to different peers alternate, so that they do not converge on one downlink.
-            if message.bytes.len() > SMALL_MESSAGE_BYTES {
-                queue_time = Instant::now();
+        let has_parity = priority == Priority::Tensor && is_parity_useful(shared, session, &message);
+        let (mut queue_time, mut unframed_bytes) = (Instant::from_std(message.enqueue_time), message.get_length());
+        for frame in list_frames(&message.prefix, &message.bytes) {
+            unframed_bytes -= if frame.is_announcement { 0 } else { frame.payload.len() };
+            // A loss in an earlier chunk is retransmitted while the later chunks are sent.
+            let (mut header, mut remaining) =
+                writer.encode_frame(frame, has_parity && unframed_bytes <= 2 * CHUNK_BYTES);
+            while !header.is_empty() || !remaining.is_empty() {
+                let byte_count = shared.scheduler.acquire_bytes(priority, queue_time, remaining.len()).await;
+                stream.write_all_chunks(&mut [std::mem::take(&mut header), remaining.split_to(byte_count)]).await?;
+                shared.sent_bytes[priority as usize].fetch_add(byte_count as u64, Ordering::Relaxed);
+                session.record_write(priority, remaining.len() + unframed_bytes);
+                // Large messages to different peers alternate, so that they do not converge on one downlink.
+                if message.get_length() > SMALL_MESSAGE_BYTES {
+                    queue_time = Instant::now();
+                }
             }
         }
     }
@@ -86,7 +93,7 @@ fn is_parity_useful(shared: &Shared, session: &Session, message: &Outgoing) -> b
     let is_short = |backlog| {
         session.get_path_state().is_some_and(|(round_trip, _)| backlog < round_trip.mul_f64(RETRANSMISSION_ROUND_TRIPS))
     };
-    message.bytes.len() >= MIN_PROTECTED_BYTES
+    message.get_length() >= MIN_PROTECTED_BYTES
         && shared.scheduler.get_lossy_send_duration(message.get_backlog_bytes()).is_some_and(is_short)
 }
 
@@ -108,19 +115,28 @@ pub(crate) async fn read_messages(
     stream.read_exact(&mut index).await?;
     let priority = *Priority::ALL.get(usize::from(index[0])).ok_or(StreamError::UnknownPriority(index[0]))?;
     let mut reader = FrameReader::new(stream, index.len());
+    let budget = &shared.receive_budgets[priority as usize];
     loop {
-        let header = reader.read_header().await?;
-        let length = header.get_length();
-        if length > MAX_MESSAGE_BYTES {
-            return Err(StreamError::OversizedMessage(length));
+        let mut header = reader.read_header().await?;
+        let mut length = header.get_length();
+        if header.is_announcement() {
+            let mut announcement = ReceiveBuffer::new(budget, length);
+            reader = reader.read_payload(header, &mut announcement).await?;
+            length = announcement.into_parts().0.get_u64_le().try_into().unwrap_or(usize::MAX);
+            header = reader.read_header().await?;
         }
-        let mut reservation = None;
-        if length > SMALL_MESSAGE_BYTES {
-            reservation =
-                shared.receive_budgets[priority as usize].clone().acquire_many_owned(length as u32).await.ok();
+        let max_length = shared.get_max_message_bytes(priority);
+        if length > max_length {
+            return Err(StreamError::OversizedMessage { length, max_length });
         }
-        let bytes;
-        (bytes, reader) = reader.read_payload(header).await?;
+        let mut buffer = ReceiveBuffer::new(budget, length);
+        reader = reader.read_payload(header, &mut buffer).await?;
+        while buffer.get_missing_bytes() > 0 {
+            session.record_use(priority == Priority::Tensor);
+            let header = tokio::time::timeout(READ_TIMEOUT, reader.read_header()).await;
+            reader = reader.read_payload(header.map_err(|_| StreamError::Timeout)??, &mut buffer).await?;
+        }
+        let (bytes, reservation) = buffer.into_parts();
         shared.received_bytes[priority as usize].fetch_add(length as u64, Ordering::Relaxed);
         session.record_use(priority == Priority::Tensor);
         let message = Incoming { peer: session.peer, priority, bytes, _reservation: reservation };

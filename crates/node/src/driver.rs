@@ -10,7 +10,6 @@ use shapeshift_protocol::event::Event;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL};
-use shapeshift_protocol::message::Message;
 use shapeshift_protocol::version::Version;
 use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
@@ -30,7 +29,7 @@ use crate::run_log::{RunLog, log_event};
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
 use crate::stage_zero::StageZero;
-use crate::transport::{Transport, list_addresses};
+use crate::transport::{Transport, decode_protocol_message};
 
 /// Link statistics and addresses are sampled on the first tick after this interval.
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
@@ -132,7 +131,7 @@ impl Driver {
 
     fn handle_message(&mut self, incoming: Incoming) {
         let peer = PublicKey(incoming.peer);
-        match Message::decode(&incoming.bytes) {
+        match decode_protocol_message(&incoming.bytes) {
             Ok(message) => self.handle_input(Input::Message { peer, message }),
             Err(error) => {
                 self.state.malformed_message_count += 1;
@@ -171,7 +170,8 @@ impl Driver {
     async fn execute_output(&mut self, output: Output) -> Result<(), NodeError> {
         self.recorder.iter_mut().for_each(|recorder| recorder.record_output(&output));
         match output {
-            Output::Send { peer, message } => self.transport.send_protocol_message(peer, &message),
+            Output::Send { peer, message } => self.transport.send_protocol_message(peer, message),
+            Output::RequestCredit(credit) => self.transport.request_credit(credit, self.handle.clone()),
             Output::SetAddresses { peer, addresses } => self.transport.set_peer_addresses(peer, addresses),
             Output::Connect(peer) => self.transport.network.connect(peer.0),
             Output::RunJob(job) => self.compute.submit_job(job).map_err(NodeError::Thread)?,
@@ -184,7 +184,7 @@ impl Driver {
             }
             Output::GenesisReceived(genesis) => {
                 check_capacity(&genesis.config.model, &self.settings.limits, &self.directory.0)?;
-                self.transport.network.trust_addresses(list_addresses(&genesis.voters));
+                self.transport.configure_run(&genesis);
             }
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,
             Output::Serving { request_id, response } => self.inference.deliver_response(request_id, response),
@@ -204,7 +204,7 @@ impl Driver {
     fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
         tracing::info!(stage_index, "admitted");
         check_memory_limits(&genesis.config.model, stage_index, &self.settings.limits)?;
-        self.transport.network.trust_addresses(list_addresses(&genesis.voters));
+        self.transport.configure_run(&genesis);
         self.history.set_owner(self.identity, stage_index);
         if !genesis.config.imported_digests.is_empty() {
             crate::import::start_import(self, genesis.clone(), stage_index);

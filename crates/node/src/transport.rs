@@ -5,19 +5,45 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
+use bytes::Bytes;
 use shapeshift_consensus::Consensus;
 use shapeshift_network::{Incoming, Incompatibility, Network, Priority};
-use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::encoding::DecodeError;
+use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::io::{self, Input, LinkState};
+use shapeshift_protocol::io::{self, Input, LinkState, SendCredit};
 use shapeshift_protocol::message::Message;
 use tokio::sync::{mpsc, watch};
 
 use crate::file_transfer::FileMessage;
+use crate::handle::NodeHandle;
 
 const CONSENSUS_TAG: u8 = 0xc0;
 const DATASET_TAG: u8 = 0xc1;
 const IMPORT_TAG: u8 = 0xc2;
+/// Followed by a little-endian `u16` length, a protocol message of that length with an empty payload, and the payload.
+const DETACHED_PAYLOAD_TAG: u8 = 0xc3;
+/// Copying a smaller payload into its message costs less than two more frames.
+const MIN_DETACHED_PAYLOAD_BYTES: usize = 256 << 10;
+/// Covers a message's fields, and any part of a weight gradient.
+const TENSOR_MESSAGE_ALLOWANCE_BYTES: usize = 1 << 20;
+
+/// Returns a prefix and the remaining bytes. A large payload is not copied, so its size costs the event loop nothing.
+fn encode_protocol_message(mut message: Message) -> (Bytes, Bytes) {
+    let payload = message.get_tensor_payload_mut().filter(|payload| payload.len() >= MIN_DETACHED_PAYLOAD_BYTES);
+    let Some(payload) = payload.map(std::mem::take) else { return (Bytes::new(), message.encode()) };
+    let fields = message.encode();
+    ([&[DETACHED_PAYLOAD_TAG][..], &(fields.len() as u16).to_le_bytes(), &fields].concat().into(), payload)
+}
+
+pub(crate) fn decode_protocol_message(bytes: &Bytes) -> Result<Message, DecodeError> {
+    let [DETACHED_PAYLOAD_TAG, low, high, rest @ ..] = &bytes[..] else { return Message::decode(bytes) };
+    let create_error = || DecodeError::Inconsistent("message with a detached payload");
+    let (fields, payload) = rest.split_at_checked(u16::from_le_bytes([*low, *high]).into()).ok_or_else(create_error)?;
+    let mut message = Message::decode(fields)?;
+    *message.get_tensor_payload_mut().ok_or_else(create_error)? = bytes.slice_ref(payload);
+    Ok(message)
+}
 
 pub(crate) fn list_addresses(contacts: &[Contact]) -> Vec<String> {
     contacts.iter().flat_map(|contact| contact.addresses.clone()).collect()
@@ -39,14 +65,29 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub fn send_protocol_message(&self, peer: PublicKey, message: &Message) {
+    pub fn send_protocol_message(&self, peer: PublicKey, message: Message) {
         let priority = match message.get_priority() {
             io::Priority::Control => Priority::Control,
             io::Priority::Serving => Priority::Serving,
             io::Priority::Tensor => Priority::Tensor,
             io::Priority::Bulk => Priority::Bulk,
         };
-        self.network.send(peer.0, priority, message.encode());
+        let (prefix, bytes) = encode_protocol_message(message);
+        self.network.send_with_prefix(peer.0, priority, prefix, bytes);
+    }
+
+    pub fn request_credit(&self, credit: SendCredit, handle: NodeHandle) {
+        let dequeued = self.network.wait_until_dequeued(credit.peer.0, Priority::Tensor);
+        tokio::spawn(async move {
+            dequeued.await;
+            handle.send_input(Input::SendCredit(credit));
+        });
+    }
+
+    /// Applies the relays and the message limit of the run.
+    pub fn configure_run(&self, genesis: &Genesis) {
+        self.network.trust_addresses(list_addresses(&genesis.voters));
+        self.network.set_max_tensor_bytes(genesis.config.get_max_tensor_bytes() + TENSOR_MESSAGE_ALLOWANCE_BYTES);
     }
 
     pub fn set_peer_addresses(&self, peer: PublicKey, addresses: Vec<String>) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::StageConfig;
-use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig};
+use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig, get_encoded_byte_count};
 
 use crate::admission::{ContainmentConfig, PlacementConfig, PlacementConfigError};
 use crate::serving::ServingConfig;
@@ -13,8 +13,8 @@ use crate::version::Digest;
 
 /// Bounds the routing tables and the per-step bookkeeping of a node.
 const MAX_MICROBATCH_COUNT: usize = 1 << 16;
-/// Bounds one activation message, at 4 bytes a value, to 16 MiB.
-const MAX_MICROBATCH_VALUE_COUNT: usize = 1 << 22;
+/// Keeps the sizes that derive from a microbatch far from overflow. In f32 this many values take 16 GiB.
+pub(crate) const MAX_MICROBATCH_VALUE_COUNT: usize = 1 << 32;
 
 /// Everything that the founders configure.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -211,6 +211,24 @@ impl RunConfig {
             format!("{eviction_timeout:?}"),
             "at least 2s",
         )
+    }
+
+    fn get_microbatch_tokens(&self) -> usize {
+        self.training.batch_tokens.min(self.training.microbatch_sequences * self.model.sequence_length)
+    }
+
+    /// The encoded size of one microbatch's activations.
+    pub(crate) fn get_activation_bytes(&self) -> usize {
+        get_encoded_byte_count(
+            self.get_microbatch_tokens(),
+            self.model.get_boundary_width(),
+            self.codec.activation_bits,
+        )
+    }
+
+    /// Bounds a microbatch's activations, gradients and targets: no codec needs over five bytes a value and a row's scale.
+    pub fn get_max_tensor_bytes(&self) -> usize {
+        self.get_microbatch_tokens() * (5 * self.model.get_boundary_width() + 16)
     }
 
     pub fn get_sequences_per_step(&self) -> usize {

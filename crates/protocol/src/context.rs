@@ -13,9 +13,12 @@ use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::feature::{UnsupportedProtocolVersion, check_protocol_version};
 use crate::identity::{PublicKey, SecretKey};
-use crate::io::{JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, StorageRequest, Task};
+use crate::io::{
+    JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, SendCredit, StorageRequest, Task,
+};
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::Message;
+use crate::send_credit::SendWindows;
 
 /// Assumed for a peer whose round trip is not measured yet.
 const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
@@ -32,6 +35,7 @@ pub(crate) struct Environment {
     /// When tensors were last seen queued for each peer that is in `links`.
     last_busy_times: BTreeMap<PublicKey, Instant>,
     pub uplink_bytes_per_second: Option<u64>,
+    pub send_windows: SendWindows,
     pub tape_byte_limit: usize,
     pub max_protocol_version: u32,
     pub rejected_message_count: u64,
@@ -59,6 +63,7 @@ impl Environment {
             links: BTreeMap::new(),
             last_busy_times: BTreeMap::new(),
             uplink_bytes_per_second: None,
+            send_windows: SendWindows::default(),
             tape_byte_limit: options.tape_byte_limit,
             max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,
@@ -91,6 +96,11 @@ impl Environment {
         self.start.1 + (self.now - self.start.0)
     }
 
+    pub fn return_credit(&mut self, credit: SendCredit) {
+        self.last_busy_times.insert(credit.peer, self.now);
+        self.send_windows.return_credit(credit, &mut self.outputs);
+    }
+
     pub fn set_links(&mut self, links: BTreeMap<PublicKey, LinkState>) {
         self.last_busy_times.retain(|peer, _| links.contains_key(peer));
         let busy_peers = links.iter().filter(|(_, link)| link.queued_tensor_bytes > 0);
@@ -102,6 +112,8 @@ impl Environment {
     pub fn send_to_peer(&mut self, peer: PublicKey, message: Message) {
         if peer == self.public_key {
             self.loopback.push_back(message);
+        } else if let Some(byte_count) = message.get_tensor_byte_count() {
+            self.send_windows.send_message(peer, byte_count, message, &mut self.outputs);
         } else {
             self.outputs.push_back(Output::Send { peer, message });
         }
@@ -223,9 +235,21 @@ impl Context<'_> {
         self.get_link(member_id).map_or(DEFAULT_ROUND_TRIP_TIME, |link| link.round_trip_time)
     }
 
+    /// Whether to produce another activation for `recipient` while `pending_count` are being produced.
+    /// One activation may exceed the credit, so that computation overlaps the transfer of even the largest.
+    pub fn has_activation_credit(&self, recipient: MemberId, pending_count: usize) -> bool {
+        let byte_count = self.ledger.get_config().get_activation_bytes();
+        let (windows, member) = (&self.environment.send_windows, self.ledger.members.get(&recipient));
+        let backlog_bytes = member.map_or(0, |member| windows.get_backlog_bytes(&member.public_key));
+        backlog_bytes + pending_count * byte_count < windows.window_bytes + byte_count
+    }
+
     /// Whether a tensor that was sent at `send_time` can no longer be in transit, so that a retry is no duplicate.
     pub fn is_delivery_overdue(&self, recipient: MemberId, send_time: Instant) -> bool {
         let member = self.ledger.members.get(&recipient);
+        if member.is_some_and(|member| self.environment.send_windows.has_waiting_messages(&member.public_key)) {
+            return false;
+        }
         let busy_time = member.and_then(|member| self.environment.last_busy_times.get(&member.public_key));
         let idle_duration = self.now - busy_time.map_or(send_time, |busy_time| send_time.max(*busy_time));
         idle_duration >= Duration::from_millis(700) + 4 * self.get_round_trip_time(recipient)

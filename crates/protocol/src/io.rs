@@ -87,6 +87,8 @@ pub enum Input {
         peers: BTreeMap<PublicKey, LinkState>,
         uplink_bytes_per_second: Option<u64>,
     },
+    /// Answers `Output::RequestCredit`.
+    SendCredit(SendCredit),
     AddressesChanged(Vec<String>),
     /// The verified corpus. A replica of stage 0 takes no work without it.
     Dataset(Arc<Dataset>),
@@ -101,6 +103,13 @@ pub enum Input {
     },
     /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
     Leave,
+}
+
+/// Bytes of `Priority::Tensor` messages to one peer.
+#[derive(Clone, Copy, Debug)]
+pub struct SendCredit {
+    pub peer: PublicKey,
+    pub(crate) byte_count: usize,
 }
 
 /// The transport's view of one peer.
@@ -152,6 +161,9 @@ pub enum Output {
         peer: PublicKey,
         message: Message,
     },
+    /// The driver returns the credit exactly once, when the earlier `Priority::Tensor` messages to its peer have left
+    /// the transport's queue, sent or not.
+    RequestCredit(SendCredit),
     SetAddresses {
         peer: PublicKey,
         addresses: Vec<String>,

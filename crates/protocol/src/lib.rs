@@ -17,6 +17,7 @@ mod node;
 mod participant;
 mod planning;
 pub mod replica;
+mod send_credit;
 pub mod serving;
 pub mod status;
 mod stored_records;

@@ -64,6 +64,21 @@ impl Message {
         }
     }
 
+    /// The size of the payload of a `Priority::Tensor` message.
+    pub(crate) fn get_tensor_byte_count(&self) -> Option<usize> {
+        if let Self::Step(message) = self { message.get_payload().map(Bytes::len) } else { None }
+    }
+
+    /// The payload of a `Priority::Tensor` message, which a transport may carry outside the encoding to avoid copies.
+    pub fn get_tensor_payload_mut(&mut self) -> Option<&mut Bytes> {
+        let Self::Step(message) = self else { return None };
+        match &mut message.body {
+            StepBody::Tensor { bytes, .. } => Some(bytes),
+            StepBody::Contribution(part) | StepBody::Shard(part) => Some(&mut part.bytes),
+            StepBody::TensorRequest { .. } | StepBody::ReductionRequest { .. } => None,
+        }
+    }
+
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Step(message) if message.get_payload().is_some() => Priority::Tensor,

@@ -1,5 +1,6 @@
 //! The top of the state machine: one node, from its start to its exit.
 
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use shapeshift_model::compute::StateId;
@@ -98,12 +99,18 @@ impl Node {
         }
     }
 
+    /// Replaces the credit that each peer starts with. A simulation scales it down with the model.
+    pub fn set_send_window(&mut self, byte_count: NonZeroUsize) {
+        self.environment.send_windows.window_bytes = byte_count.get();
+    }
+
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.environment.now = now;
         match &input {
             Input::StorageFinished { request_id, .. } => self.environment.finished_request_id = *request_id,
             Input::JobFinished(result) => drop(self.environment.job_submission_times.remove(&result.id)),
+            Input::SendCredit(credit) => self.environment.return_credit(*credit),
             _ => {}
         }
         match input {

@@ -182,6 +182,7 @@ impl Participant {
                 self.replica.handle_storage_result(context, request_id, result);
             }
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
+            Input::SendCredit(_) => self.replica.handle_send_credit(context),
             Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
             Input::SubmitProposal(proposal) => self.admission.submit_proposal(context, proposal),

@@ -1,15 +1,25 @@
 //! The simulated network: ordered streams with jitter, lost connections and partitions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use rand::Rng;
+use shapeshift_protocol::PublicKey;
 use shapeshift_protocol::io::{LinkState, Priority};
 
 use crate::machine::MachineIndex;
 
 /// The transport forgets a peer to which nothing was sent for this long.
 const LINK_RETENTION: Duration = Duration::from_secs(3);
+
+/// The transport holds the queue of an unreachable peer, and with it the sender's credit, for this long.
+pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A third of the machines have send credit for one tensor, a third for a few, and the rest the production window.
+pub(crate) fn choose_send_window(identity: &PublicKey) -> Option<NonZeroUsize> {
+    NonZeroUsize::new([1, 600, 0][usize::from(identity.0[0]) % 3])
+}
 
 #[derive(Default)]
 struct Link {

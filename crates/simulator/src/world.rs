@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::compute::JobError;
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::io::{ExitReason, JobLane, JobResult, ScheduledJob, StorageRequest};
+use shapeshift_protocol::io::{ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest};
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
@@ -19,7 +19,7 @@ use crate::faults::{Faults, Repair};
 use crate::invalid_input::InvalidInput;
 use crate::lying_member::LyingMember;
 use crate::machine::{Machine, MachineIndex, Process};
-use crate::network::Network;
+use crate::network::{Network, QUEUE_TIMEOUT, choose_send_window};
 use crate::planted_bug::Saboteur;
 use crate::rollback::Rollback;
 use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
@@ -37,6 +37,7 @@ pub(crate) enum ProcessTimer {
     Message { sender: MachineIndex, bytes: Bytes },
     JobFinished(JobLane, JobResult),
     StorageFinished,
+    SendCredit { credit: SendCredit, request_time: Duration },
 }
 
 pub(crate) enum Timer {
@@ -202,12 +203,13 @@ impl World {
                 let node = Node::new(options, self.mutate_contents(contents.into()), self.origin + self.now);
                 Ok((store, node.map_err(|error| error.to_string())?))
             });
-        let (store, node) = match opened {
+        let (store, mut node) = match opened {
             Ok(opened) => opened,
             Err(error) => {
                 return self.report_violation(Promise::Durability, format!("machine {index} cannot start: {error}"));
             }
         };
+        choose_send_window(&self.machines[index].public_key).into_iter().for_each(|bytes| node.set_send_window(bytes));
         let (backend, job_queues, storage_queue) = Default::default();
         let machine = &mut self.machines[index];
         machine.process = Some(Process { node, backend, store, paused_inputs: None, job_queues, storage_queue });
@@ -253,6 +255,16 @@ impl World {
             ProcessTimer::Message { sender, bytes } => {
                 let message = Message::decode(&bytes).expect("a node encoded the message");
                 self.handle_input(index, Input::Message { peer: self.machines[sender].public_key, message });
+            }
+            ProcessTimer::SendCredit { credit, request_time } => {
+                let peer = self.machine_indices.get(&credit.peer);
+                let is_reachable =
+                    |peer: &MachineIndex| self.machines[*peer].is_running() && self.network.is_connected(index, *peer);
+                if peer.is_some_and(is_reachable) || self.now - request_time >= QUEUE_TIMEOUT {
+                    self.handle_input(index, Input::SendCredit(credit));
+                } else {
+                    self.schedule_process(index, self.network.one_way_delay, timer);
+                }
             }
             ProcessTimer::JobFinished(lane, result) => {
                 let queue = process.job_queues.entry(lane).or_default();
@@ -314,6 +326,14 @@ impl World {
         {
             match output {
                 Output::Send { peer, message } => self.send_message(index, peer, message),
+                Output::RequestCredit(credit) => {
+                    let transmission_time = draw_milliseconds(&mut self.rng, 1..20);
+                    self.schedule_process(
+                        index,
+                        transmission_time,
+                        ProcessTimer::SendCredit { credit, request_time: self.now },
+                    );
+                }
                 Output::RunJob(job) => match process.job_queues.get_mut(&job.lane) {
                     Some(queue) => queue.push(job),
                     None => {

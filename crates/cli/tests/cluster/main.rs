@@ -7,6 +7,7 @@ mod disks;
 mod epoch_mismatch;
 mod founders;
 mod harness;
+mod large_tensors;
 mod lifecycle;
 mod options;
 mod outages;

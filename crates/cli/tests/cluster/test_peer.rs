@@ -74,6 +74,7 @@ async fn run_peer(secret_key: SecretKey, invitation: InvitationToken, mut interc
                         interceptor.alter_message(&node, &backend, peer, message).encode(),
                     );
                 }
+                Output::RequestCredit(credit) => node.handle(Instant::now(), Input::SendCredit(credit)),
                 Output::SetAddresses { peer, addresses } => network.set_peer_addresses(peer.0, addresses),
                 Output::RunJob(job) => node.handle(Instant::now(), Input::JobFinished(job.run(&backend))),
                 Output::Store { request_id, .. } => {

@@ -93,6 +93,38 @@ async fn sender_drops_only_oversized_messages() {
 }
 
 #[tokio::test]
+async fn delivers_tensors_beyond_the_queue_limit_and_the_receive_budget() {
+    let (first, mut second) = Node::start_pair(build_config(1), build_config(2)).await;
+    let payload = Bytes::from(build_payload(2).repeat(8000));
+    [&first, &second].into_iter().for_each(|node| node.network.set_max_tensor_bytes(payload.len() + 1));
+    for index in 0..3 {
+        first.network.send_with_prefix(second.id, Priority::Tensor, vec![index].into(), payload.clone());
+    }
+    let dequeued = tokio::spawn(first.network.wait_until_dequeued(second.id, Priority::Tensor));
+    for index in 0..3 {
+        let message = second.receive_message().await;
+        assert!(message.bytes[0] == index && message.bytes[1..] == payload, "message {index} differs");
+        // The first message fills the receive budget, so the second cannot be written to its end.
+        assert!(index > 0 || !dequeued.is_finished());
+    }
+    tokio::time::timeout(TIMEOUT, dequeued).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn delivers_chunked_tensors_with_parity() {
+    let link = LinkConditions { loss_probability: 0.01, ..build_link() };
+    let (first, mut second) =
+        Node::start_pair(build_emulated_config(1, link), build_emulated_config(2, build_link())).await;
+    let payload = Bytes::from(build_payload(2).repeat(200));
+    for length in [payload.len(), 0, 1 << 20, (1 << 20) + 1, 32_764, 32_765, payload.len()] {
+        first.network.send_with_prefix(second.id, Priority::Tensor, "prefix".into(), payload.slice(..length));
+        assert!(second.receive_message().await.bytes == [b"prefix", &payload[..length]].concat(), "length = {length}");
+    }
+    let sent_bytes = first.network.get_traffic().sent_bytes[Priority::Tensor as usize];
+    assert!(sent_bytes > second.network.get_traffic().received_bytes[Priority::Tensor as usize] + 10_000);
+}
+
+#[tokio::test]
 async fn receiver_refuses_malformed_streams() {
     let mut node = Node::start(build_config(1)).await;
     let resolver = iroh::dns::DnsResolver::builder().disable_fallback().build();
@@ -101,7 +133,9 @@ async fn receiver_refuses_malformed_streams() {
     let address = EndpointAddr::new(EndpointId::from_bytes(&node.id).unwrap())
         .with_ip_addr(node.network.get_local_addresses()[0].parse().unwrap());
     let hello = [&[1][..], &[7; 32], &[1]].concat();
-    let cases: [(&[u8], &[u8], &str); 3] = [
+    let cases: [(&[u8], &[u8], &str); 5] = [
+        (&hello, &[2, 0, 0, 0, 64, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0], "message of 4294967296 bytes exceeds"),
+        (&hello, &[2, 0, 0, 0, 64, 3, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0], "chunk of 4 bytes exceeds the 3 bytes"),
         (&hello, &[0, 255, 255, 255, 255], "message of 2147483647 bytes exceeds"),
         (&hello, &[9], "unknown priority 9"),
         (&[1], &[0, 0, 0, 0, 0], "malformed hello"),

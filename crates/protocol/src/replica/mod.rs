@@ -50,6 +50,7 @@ use crate::context::Context;
 use crate::control::{Health, MemberReport, Performance};
 use crate::io::{InitialWeights, StoredContents};
 use crate::ledger::{Ledger, MemberId};
+use crate::message::Message;
 use crate::planning::LinkSurvey;
 use crate::status::Status;
 use crate::version::{Position, Version};
@@ -127,10 +128,18 @@ impl Replica {
     }
 
     pub fn handle_ledger_change(&mut self, context: &mut Context, is_lead: bool) {
+        let Context { ledger, stage_index, .. } = *context;
+        let is_obsolete =
+            |message: &Message| matches!(message, Message::Step(step) if step.is_obsolete(ledger, stage_index));
+        context.environment.send_windows.discard_waiting_messages(is_obsolete);
         self.seeds.observe_ledger(context);
         self.seeds.exchange_seeds(context, is_lead);
         self.advance(context);
         self.trainer.retry_deferred_messages(context, &mut self.chain);
+    }
+
+    pub fn handle_send_credit(&mut self, context: &mut Context) {
+        self.trainer.resume_forward_passes(context);
     }
 
     pub fn handle_step_message(&mut self, context: &mut Context, sender: MemberId, message: StepMessage) {

@@ -96,6 +96,8 @@ pub(super) struct Pipeline {
     weight_tape_count: usize,
     /// Microbatches without a tape whose backward pass waits for `weight_tape_count` to fall.
     postponed_indices: BTreeSet<u32>,
+    /// Microbatches whose forward pass waits for send credit, by the recipient of its result.
+    blocked_indices: BTreeMap<MemberId, BTreeSet<u32>>,
     next_batch: Option<AccumulationBatch>,
     turnaround: Turnaround,
     /// How many microbatches have passed each phase, by the phase's first event.
@@ -171,10 +173,7 @@ impl Pipeline {
         bytes: Bytes,
     ) {
         let config = context.ledger.get_config();
-        let row_count = config.training.microbatch_sequences * config.model.sequence_length;
-        // No codec needs more than five bytes a value, plus a scale a row.
-        let max_byte_count = row_count * (5 * config.model.get_boundary_width() + 16);
-        if index >= config.get_microbatch_count() || bytes.len() > max_byte_count {
+        if index >= config.get_microbatch_count() || bytes.len() > config.get_max_tensor_bytes() {
             let byte_count = bytes.len();
             return context.report_invalid_tensor(
                 sender,
@@ -268,6 +267,14 @@ impl Pipeline {
             self.postponed_indices.insert(index);
             return;
         }
+        // A backward pass needs no credit, because it frees more memory than its result takes.
+        if !is_backward
+            && let Some(recipient) = scope.routes.get_destination(context, TensorKind::Activation, index)
+            && !context.has_activation_credit(recipient, self.running_pass_count)
+        {
+            self.blocked_indices.entry(recipient).or_default().insert(index);
+            return;
+        }
         let (lane, priority) = (JobLane::Pipeline, JobPriority::CriticalPath);
         let build_output = move |result| StepJobOutput::Pipeline(PipelineJobOutput::Backward(index, Box::new(result)));
         if is_last_stage {
@@ -289,6 +296,20 @@ impl Pipeline {
         batch.progress = Progress::Running;
         self.running_pass_count += 1;
         self.weight_tape_count += usize::from(is_backward);
+    }
+
+    /// Starts the blocked forward passes that have send credit now, in the order of their microbatches.
+    pub fn resume_forward_passes(&mut self, context: &mut Context, scope: &StepScope) {
+        loop {
+            let candidates = self.blocked_indices.iter().filter_map(|(id, indices)| Some((*indices.first()?, *id)));
+            let Some((index, recipient)) =
+                candidates.filter(|(_, id)| context.has_activation_credit(*id, self.running_pass_count)).min()
+            else {
+                return;
+            };
+            self.blocked_indices.entry(recipient).or_default().remove(&index);
+            self.advance_microbatch(context, scope, index);
+        }
     }
 
     pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: PipelineJobOutput) {
@@ -315,6 +336,7 @@ impl Pipeline {
         {
             self.advance_microbatch(context, scope, index);
         }
+        self.resume_forward_passes(context, scope);
         // A deferred job could not start before the running passes end anyway.
         let min_length = if self.running_pass_count == 0 { 0 } else { self.limits.max_batch_length };
         if let Some(batch) = self.next_batch.take_if(|batch| batch.tapes.len() >= min_length) {

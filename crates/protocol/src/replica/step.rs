@@ -275,6 +275,10 @@ impl StepWork {
         chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress });
     }
 
+    pub fn resume_forward_passes(&mut self, context: &mut Context) {
+        self.pipeline.resume_forward_passes(context, &self.scope);
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.pipeline.release_gradients(context, &self.scope);
         self.retry_missing_parts(context);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use shapeshift_model::compute::TensorKind;
 
+use crate::ledger::Ledger;
 use crate::version::{Digest, Position};
 
 /// What a message belongs to. All of it must match the receiver's ledger.
@@ -61,6 +62,20 @@ pub enum StepBody {
 }
 
 impl StepMessage {
+    /// Whether no recipient can use this message from `stage_index` once it has `ledger`.
+    pub(super) fn is_obsolete(&self, ledger: &Ledger, stage_index: usize) -> bool {
+        let (step, saved_step) = (self.tag.position.step, ledger.get_saved_step());
+        match &self.body {
+            // A replica that is just behind still completes a saved step from the broadcast.
+            StepBody::Shard(_) if step <= saved_step => step + 1 < saved_step,
+            _ if step <= saved_step || self.tag.attempt != ledger.attempt => true,
+            StepBody::Contribution(part) | StepBody::Shard(part) => {
+                ledger.get_plan(step).is_some_and(|plan| plan.stages[stage_index].revision != part.revision)
+            }
+            _ => false,
+        }
+    }
+
     /// The activations, gradients or targets in the message. A request has none.
     pub fn get_payload(&self) -> Option<&Bytes> {
         match &self.body {

@@ -151,7 +151,7 @@ impl Trainer {
             }
             Verdict::Defer(message) => {
                 let byte_count = self.deferred_byte_count + message.get_payload().map_or(0, Bytes::len);
-                if byte_count <= MAX_DEFERRED_BYTES && self.deferred_messages.len() < MAX_DEFERRED_COUNT {
+                if self.deferred_byte_count < MAX_DEFERRED_BYTES && self.deferred_messages.len() < MAX_DEFERRED_COUNT {
                     self.deferred_byte_count = byte_count;
                     self.deferred_messages.push_back((arrival_time, sender, message));
                 }
@@ -185,6 +185,11 @@ impl Trainer {
                 work.apply_finished_update(context, chain);
             }
         }
+    }
+
+    pub fn resume_forward_passes(&mut self, context: &mut Context) {
+        let unsaved_steps = self.steps.range_mut(context.ledger.get_saved_step() + 1..);
+        unsaved_steps.for_each(|(_, work)| work.resume_forward_passes(context));
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
