@@ -109,29 +109,33 @@ impl CorpusOptions {
     /// Prepares and opens the dataset, and widens the model's vocabulary to the tokenizer's.
     pub fn prepare_for_run(&self, config: &mut RunConfig, output_directory: &Path) -> anyhow::Result<Dataset> {
         let manifest = self.prepare_dataset(output_directory)?;
-        widen_vocabulary(config, &manifest)?;
-        config.validate()?;
+        fit_config_to_dataset(config, &manifest, &self.describe_paths())?;
         if self.corpus.is_empty() && !config.imported_digests.is_empty() && config.training.steps > 0 {
             eprintln!("warning: without --corpus, the imported model is fine-tuned on the built-in sample");
         }
-        let (token_count, sequence_length) = (manifest.get_training_token_count(), config.model.sequence_length);
-        ensure!(
-            token_count > sequence_length as u64,
-            "{} has {token_count} training tokens, too few for model.sequence_length = {sequence_length}",
-            self.describe_paths()
-        );
         Ok(Dataset::open(output_directory)?)
     }
 }
 
 /// Widens the model's vocabulary to the dataset's. That of an imported model is fixed by its embedding.
-pub fn widen_vocabulary(config: &mut RunConfig, manifest: &DatasetManifest) -> anyhow::Result<()> {
+/// Fails unless the dataset has a whole sequence.
+pub fn fit_config_to_dataset(
+    config: &mut RunConfig,
+    manifest: &DatasetManifest,
+    dataset_name: &str,
+) -> anyhow::Result<()> {
     let (model_size, tokenizer_size) = (config.model.vocabulary_size, manifest.vocabulary_size);
     ensure!(
         config.imported_digests.is_empty() || tokenizer_size <= model_size,
         "the tokenizer has {tokenizer_size} tokens, but the imported model's vocab_size is {model_size}"
     );
     config.model.vocabulary_size = model_size.max(tokenizer_size);
+    config.validate()?;
+    let (token_count, sequence_length) = (manifest.get_training_token_count(), config.model.sequence_length);
+    ensure!(
+        token_count > sequence_length as u64,
+        "{dataset_name} has {token_count} training tokens, too few for model.sequence_length = {sequence_length}"
+    );
     Ok(())
 }
 

@@ -19,6 +19,7 @@ mod planning;
 pub mod replica;
 mod send_credit;
 pub mod serving;
+pub mod size_limits;
 pub mod status;
 mod stored_records;
 

@@ -14,6 +14,7 @@ use crate::io::Priority;
 use crate::ledger::{FeedMessage, Ledger};
 use crate::replica::{SeedMessage, StepBody, StepMessage, TensorKind, TransferMessage};
 use crate::serving::ServingMessage;
+use crate::size_limits::{MAX_CONTROL_MESSAGE_BYTES, MAX_TRANSFER_MESSAGE_BYTES};
 
 /// The transport's limit, which also applies after decompression.
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -53,11 +54,11 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (variant_index, content) = split_header(bytes)?;
         match variant_index {
-            0 => decode_variant(content, 2 << 20).map(Self::Control),
+            0 => decode_variant(content, MAX_CONTROL_MESSAGE_BYTES).map(Self::Control),
             1 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Feed),
             2 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Step),
             3 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Seed),
-            4 => decode_variant(content, 8 << 20).map(Self::Transfer),
+            4 => decode_variant(content, MAX_TRANSFER_MESSAGE_BYTES).map(Self::Transfer),
             5 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Admission),
             6 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Serving),
             _ => Err(DecodeError::UnsupportedVersion(variant_index)),

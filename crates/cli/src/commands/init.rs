@@ -9,6 +9,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
 
 use crate::address::parse_relay_url;
+use crate::corpus::fit_config_to_dataset;
 use crate::founder::{create_genesis, parse_contact};
 use crate::run_config::RunOptions;
 
@@ -44,7 +45,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     let mut config = run.build_config()?;
-    crate::corpus::widen_vocabulary(&mut config, &manifest)?;
+    fit_config_to_dataset(&mut config, &manifest, "--dataset")?;
     let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;
     shapeshift_node::write_json(&output, &genesis)?;
     let (placement, stage_count) = (&genesis.config.placement, genesis.config.model.stage_count);

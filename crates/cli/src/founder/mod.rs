@@ -51,6 +51,7 @@ pub fn create_genesis(
     let contents = GenesisContents { config, founders, voters, dataset_digest, nonce: generate_random_bytes()? };
     let genesis = Genesis::with_protocol_version(contents, shapeshift_node::get_max_protocol_version()?);
     validate_genesis(&genesis)?;
+    shapeshift_protocol::size_limits::check_size_limits(&genesis.config)?;
     Ok(genesis)
 }
 

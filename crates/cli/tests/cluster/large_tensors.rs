@@ -30,3 +30,34 @@ fn sends_a_backlog_of_several_windows_without_loss() {
     assert!(train_one_step(&workspace, 128, settings, "--link 100mbit,20ms") > 2.0);
     workspace.assert_matches_reference(1);
 }
+
+#[test]
+fn init_refuses_runs_that_cannot_train_and_accepts_eight_billion_parameters() {
+    let workspace = Workspace::new();
+    workspace.write_file("corpus.txt", &"A line of text.\n".repeat(10_000));
+    workspace.run_successfully("prepare --corpus corpus.txt --output dataset");
+    let mut command = "init --config config.toml --dataset dataset".to_owned();
+    for index in 1..=3 {
+        let key = workspace.run_successfully(&format!("keygen --output {index}.key"));
+        command += &format!(" --founder {key} --voter {}@127.0.0.1:{index}", key.trim());
+    }
+    let large_model = "model = { width = 4096, ffn_width = 14336, vocabulary_size = 128256, sequence_length = 4096 }";
+    let long_batch = "training.batch_tokens = 1048576\nmodel.sequence_length = 1048576";
+    for (config, expected_text) in [
+        ("model = { width = 32768, ffn_width = 131072 }", "the number of parameters of one stage"),
+        ("model.width = 262144", "the boundary's width is 262144"),
+        ("training.batch_tokens = 65536\nmodel = { sequence_length = 65536, width = 131072 }", "of one sequence"),
+        ("training.steps = 9000000000000000000", "must fit 64 bits"),
+        ("placement.formation_size = 1000", "the number of members is 32000"),
+        ("model.stage_count = 2\nplacement.formation_size = 4000", "a stage's report"),
+        ("model.stage_count = 4096", "a save and a plan"),
+        (&format!("{large_model}\ntraining.reduction_stripe_bytes = 256"), "raise training.reduction_stripe_bytes"),
+        (long_batch, "too few for model.sequence_length"),
+    ] {
+        workspace.write_file("config.toml", config);
+        workspace.assert_failure(&command, expected_text);
+    }
+    let deployment = "codec.activation_bits = 16\ntraining.batch_tokens = 8388608\nplacement.formation_size = 64";
+    workspace.write_file("config.toml", &format!("{large_model}\n{deployment}"));
+    workspace.run_successfully(&command);
+}

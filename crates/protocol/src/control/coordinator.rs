@@ -18,14 +18,13 @@ use crate::identity::PublicKey;
 use crate::io::{ConsensusRequest, Output};
 use crate::ledger::{Command, Ledger, MemberId, Registration};
 use crate::planning::Planner;
+use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 
 /// An entry that has not committed by then is considered lost.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A lead that has not reported for this long gets no more entries pushed.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
-/// Half of the largest entry that consensus accepts.
-const MAX_QUEUED_BYTES_PER_ENTRY: usize = 512 << 10;
 /// A longer pause between two calls means that this process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
@@ -148,10 +147,10 @@ impl Coordinator {
         }
         entry.append(&mut commands);
         let registrations = std::mem::take(&mut self.registrations).into_values();
-        entry.extend(registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger)));
+        let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));
         // Consensus drops an oversized entry, and with it the save. Proposers repeat whatever does not fit.
         let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
-        entry.extend(self.queued_commands.drain(..).filter(|command| {
+        entry.extend(registrations.chain(self.queued_commands.drain(..)).filter(|command| {
             let byte_count = encode_versioned(command).len();
             byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
         }));

@@ -5,9 +5,7 @@ use crate::compression::{compress_record, decompress_record};
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
 use crate::feature::{Feature, PROTOCOL_VERSION, check_protocol_version};
 use crate::migration::{decode_stored, version1};
-
-/// Consensus commits nothing that is larger.
-const MAX_ENTRY_BYTES: usize = 1 << 20;
+use crate::size_limits::MAX_ENTRY_BYTES;
 
 impl Ledger {
     /// Encodes an entry in a format that every node of this ledger's protocol version reads.
