@@ -21,6 +21,8 @@ pub enum Feature {
     /// A retry under an idempotency key is free only at the step of the charged answer, and concurrent attempts share
     /// one reservation.
     StepBoundReceipts,
+    /// The ledger records the ranges of its entries, which expose a fork.
+    Lineage,
 }
 
 impl Feature {

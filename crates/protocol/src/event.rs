@@ -113,6 +113,11 @@ pub enum Event {
     StorageFailed {
         reason: String,
     },
+    /// This node has seen a committed ledger that conflicts with its own, and has stopped.
+    ForkDetected {
+        saved: Option<Position>,
+        other_saved: Option<Position>,
+    },
 }
 
 /// Why the coordinator withholds work from a replica.

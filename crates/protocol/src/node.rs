@@ -17,7 +17,7 @@ use crate::identity::PublicKey;
 use crate::io::{ExitReason, FOLLOWER_TICK_INTERVAL, Input, NodeOptions, Output, StoredContents, TICK_INTERVAL};
 use crate::ledger::{Ledger, read_endorsed_ledger};
 use crate::message::Message;
-use crate::participant::Participant;
+use crate::participant::{Participant, read_stored_fork};
 use crate::replica::{check_download_records, check_update_records};
 use crate::status::Status;
 use crate::stored_records::RecordError;
@@ -43,6 +43,7 @@ pub enum StartError {
 /// Decodes the logs that the roles read later, so that an unreadable record stops the node before it writes anything.
 fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_hint(contents)?;
+    read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;
     check_download_records(contents)?;

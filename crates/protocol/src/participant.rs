@@ -1,12 +1,16 @@
 //! An admitted node: routes inputs to its roles (replica, stage group, coordinator) and tells them when the ledger
 //! changes.
 
+mod fork;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
 use shapeshift_model::compute::StateId;
 
+use self::fork::Fork;
+pub(crate) use self::fork::read_stored_fork;
 use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole, Redemption};
 use crate::context::{Context, Environment};
 use crate::control::{BrokenLinks, CloneDetector, ControlMessage, Coordinator, DelayMonitor, StageGroup};
@@ -15,8 +19,8 @@ use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
 use crate::ledger::{
-    Command, EndorsedLedger, Endorsement, Entry, EntryBatch, FeedMessage, Ledger, LedgerFeed, MemberId, Registration,
-    Snapshot,
+    Command, DeliveredHistory, EndorsedLedger, Endorsement, Entry, EntryBatch, FeedMessage, Ledger, LedgerFeed,
+    MemberId, Registration, Snapshot,
 };
 use crate::message::Message;
 use crate::replica::Replica;
@@ -65,6 +69,8 @@ pub(crate) struct Participant {
     announced_members: BTreeMap<MemberId, u64>,
     witnessed_index: u64,
     witness_survey: Option<WitnessSurvey>,
+    delivered_history: DeliveredHistory,
+    fork: Option<Fork>,
     /// When this process started or last reached the coordinator.
     contact_time: Instant,
     /// The number of committed rotations, and when this process saw it change.
@@ -94,6 +100,7 @@ impl Participant {
         group.hints.load_stored_hint(&contents);
         let mut participant = Self {
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
+            fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
             replica: Replica::new(contents),
             process,
             group,
@@ -105,6 +112,7 @@ impl Participant {
             announced_members: BTreeMap::new(),
             witnessed_index: 0,
             witness_survey: None,
+            delivered_history: DeliveredHistory::EMPTY,
             contact_time: environment.now,
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
@@ -207,6 +215,7 @@ impl Participant {
         // The sender may have joined after this node's newest entry. It will retry.
         let Some(sender) = context.ledger.find_member_id(&peer) else { return };
         match message {
+            _ if self.fork.is_some() => self.handle_message_after_fork(environment, (peer, sender), message),
             Message::Control(message) => self.handle_control_message(environment, peer, sender, message),
             Message::Feed(message) => self.handle_feed_message(environment, peer, sender, message),
             Message::Step(message) => self.replica.handle_step_message(context, sender, message),
@@ -307,6 +316,9 @@ impl Participant {
             _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {
                 environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
             }
+            FeedMessage::ForkNotice { generation_number } => {
+                self.handle_fork_notice(environment, peer, generation_number)
+            }
             FeedMessage::Entries(batch) => {
                 if let Some(batch) = self.process.feed.verify_batch(environment, peer, *batch) {
                     self.append_entries(environment, batch.entries, Some(batch.endorsement));
@@ -318,12 +330,22 @@ impl Participant {
 
     fn handle_consensus_event(&mut self, environment: &mut Environment, event: ConsensusEvent) {
         match event {
-            ConsensusEvent::Committed(entry) if entry.follows_index(self.get_ledger().index) => {
-                self.append_entries(environment, vec![entry], None);
+            _ if self.fork.is_some() => {}
+            ConsensusEvent::Committed(entry) => {
+                if !self.delivered_history.append_entry(&entry, self.process.feed.get_ledger()) {
+                    self.record_fork(environment, None, None);
+                } else if entry.follows_index(self.get_ledger().index) {
+                    self.append_entries(environment, vec![entry], None);
+                }
             }
-            ConsensusEvent::Committed(_) => {}
             ConsensusEvent::Restored(bytes) => match Ledger::from_bytes(&bytes) {
-                Ok(ledger) => self.install_ledger(environment, ledger.into()),
+                Ok(ledger) if ledger.conflicts_with(self.get_ledger()) => {
+                    self.record_fork(environment, Some(&ledger), None)
+                }
+                Ok(ledger) => {
+                    self.delivered_history = DeliveredHistory::from_ledger(&ledger);
+                    self.install_ledger(environment, ledger.into());
+                }
                 Err(error) => environment.reject_message(environment.public_key, error),
             },
             ConsensusEvent::WitnessesRequired => {
@@ -346,7 +368,11 @@ impl Participant {
     }
 
     fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
-        match self.process.feed.verify_snapshot(environment, snapshot) {
+        match self.process.feed.verify_snapshot(environment, &snapshot) {
+            Ok(Some(other)) if other.ledger.conflicts_with(self.get_ledger()) => {
+                self.admission.disregard_ledger(self.process.feed.get_ledger(), &peer);
+                self.record_fork(environment, Some(&other.ledger), Some(snapshot));
+            }
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}
             Err(error) => environment.reject_message(peer, error),
@@ -359,8 +385,12 @@ impl Participant {
         }
         let is_new_generation = endorsed.ledger.get_generation_number() != self.get_ledger().get_generation_number();
         if self.process.feed.install_ledger(environment, endorsed) {
-            self.coordinator.take_if(|_| is_new_generation);
-            self.witness_survey.take_if(|_| is_new_generation);
+            if is_new_generation {
+                (self.coordinator, self.witness_survey, self.fork) = (None, None, None);
+                // The recovered history may lack this process's registration, although no other has replaced it.
+                self.is_registered &= self.process.get_context(environment).is_registered();
+                self.announced_members.clear();
+            }
             self.handle_ledger_change(environment);
         }
     }
@@ -454,6 +484,10 @@ impl Participant {
         {
             return self.exit(environment, ExitReason::Left);
         }
+        if let Some(fork) = &mut self.fork {
+            context.environment.proposals.clear();
+            return fork.send_notices(context);
+        }
         refresh_registration(context, &mut self.registration);
         let mut report = self.replica.get_report(context);
         report.registration.clone_from(&self.registration);
@@ -517,6 +551,7 @@ impl Participant {
         }
         self.replica.describe_activity(ledger, environment.now, &mut status);
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
+        self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);
             status.handover_wait_reason = self.describe_handover_wait(environment.now);

@@ -3,9 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use serde_json::Value;
+use shapeshift_protocol::Event;
 
-use crate::harness::{NodeEntry, Process, Workspace, copy_directory, snapshot_directory};
+use crate::harness::{NodeEntry, Process, Workspace, copy_directory, send_signal, snapshot_directory, wait_until};
 use crate::outages::ENDLESS_RUN;
 
 /// Longer than the inquiry timeout and an election together.
@@ -35,7 +37,14 @@ fn list_state_directories(nodes: &[NodeEntry]) -> Vec<PathBuf> {
     nodes.iter().flat_map(crate::disks::list_state_directories).collect()
 }
 
+/// Pauses the nodes meanwhile, because consensus would recognize an inconsistent copy as damaged.
 fn back_up_disks(nodes: &[NodeEntry], backup_name: &str) {
+    nodes.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    copy_disks(nodes, backup_name);
+    nodes.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
+}
+
+fn copy_disks(nodes: &[NodeEntry], backup_name: &str) {
     list_state_directories(nodes).iter().for_each(|path| copy_directory(path, &path.with_extension(backup_name)));
 }
 
@@ -68,11 +77,23 @@ impl Run {
         back_up_disks(&self.restored, "old");
         self.workspace.wait_for_progress(&self.holders[1].data_dir);
         self.workspace.wait_for_progress(&self.holders[1].data_dir);
-        let saved_step = get_saved_step(&self.workspace.wait_for_status(&self.holders[1].data_dir, |_| true));
+        let saved_step = self.read_saved_step();
         kill_nodes(&self.restored);
         kill_nodes(&self.holders);
         restore_disks(&self.restored, "old");
         saved_step
+    }
+
+    fn read_saved_step(&self) -> u64 {
+        get_saved_step(&self.workspace.wait_for_status(&self.holders[1].data_dir, |_| true))
+    }
+
+    /// Waits until every node is an available replica at `saved_step` or later, and the run advances.
+    fn wait_for_every_node(&self, saved_step: u64) {
+        for node in self.workspace.read_nodes() {
+            assert!(get_saved_step(&self.workspace.wait_for_available_replica(&node.data_dir)) >= saved_step);
+        }
+        self.workspace.wait_for_progress("cluster");
     }
 
     #[track_caller]
@@ -103,11 +124,83 @@ fn waits_for_the_holders_of_later_saves_when_a_bare_majority_has_old_disks() {
     run.wait_for_reason(&run.restored[0].data_dir, "waiting for the voters");
 
     let _holders = run.start_nodes(&run.holders);
-    for node in run.restored.iter().chain(&run.lagging).chain(&run.holders) {
-        assert!(get_saved_step(&run.workspace.wait_for_available_replica(&node.data_dir)) >= saved_step);
-    }
-    run.workspace.wait_for_progress("cluster");
+    run.wait_for_every_node(saved_step);
     run.workspace.check_history();
+}
+
+#[test]
+fn waits_for_the_last_current_voter_when_witnesses_hold_later_saves() {
+    let run = Run::start_run();
+    run.lagging[0].kill_process();
+    back_up_disks(&run.restored[..1], "old");
+    run.workspace.wait_for_progress(&run.holders[1].data_dir);
+    let saved_step = run.read_saved_step();
+    kill_nodes(&[&run.restored, &run.holders, &run.lagging[1..]].concat());
+    restore_disks(&run.restored[..1], "old");
+    let _voters = run.start_nodes(&[run.restored[0].clone(), run.lagging[0].clone()]);
+    run.assert_run_waits(saved_step);
+
+    let _witnesses = run.start_nodes(&[&run.holders[1..], &run.restored[1..], &run.lagging[1..]].concat());
+    run.workspace.wait_for_status(&run.restored[0].data_dir, |status| get_saved_step(status) >= saved_step);
+    run.assert_run_waits(saved_step);
+
+    let _holder = run.start_nodes(&run.holders[..1]);
+    run.wait_for_every_node(saved_step);
+    run.workspace.check_history();
+}
+
+#[test]
+fn stops_at_a_fork_and_keeps_both_histories_until_the_founders_choose() {
+    let run = Run::start_run();
+    let (workspace, nodes) = (&run.workspace, run.workspace.read_nodes());
+    let export_stages = || {
+        run.holders.each_ref().map(|node| {
+            let name = format!("{}.safetensors", node.identity);
+            workspace.run_successfully(&format!("export-stage --data-dir {} --output {name}", node.data_dir));
+            let bytes = std::fs::read(workspace.get_path(&name)).unwrap();
+            std::fs::remove_file(workspace.get_path(&name)).unwrap();
+            bytes
+        })
+    };
+    back_up_disks(&nodes, "old");
+    workspace.wait_for_progress(&run.holders[1].data_dir);
+    for action in ["rotation-interval 1h", "pause"] {
+        workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
+    }
+    for node in &run.holders {
+        let status = workspace.wait_for_status(&node.data_dir, |status| status["is_paused"] == true);
+        let is_saved_version = |event: &Event| {
+            matches!(event, Event::VersionDurable { version }
+                if status["saved_step"] == version.position.step && status["epoch"] == version.position.epoch)
+        };
+        wait_until("the saved version to be on disk", || node.read_events().iter().any(is_saved_version));
+    }
+    let saved_step = run.read_saved_step();
+    kill_nodes(&nodes);
+    copy_disks(&run.holders, "later");
+    let expected_stages = export_stages();
+
+    // With every disk old, nothing shows the rollback. The second history grows beyond the first.
+    restore_disks(&nodes, "old");
+    let mut processes = [&run.holders, &run.restored, &run.lagging].map(|nodes| run.start_nodes(nodes));
+    workspace.wait_for_status(&run.restored[1].data_dir, |status| get_saved_step(status) > saved_step + 20);
+    processes[0].clear();
+    restore_disks(&run.holders, "later");
+    processes[0] = run.start_nodes(&run.holders);
+    nodes.iter().for_each(|node| drop(run.wait_for_reason(&node.data_dir, "the ledger has forked")));
+    drop(processes);
+    assert!(export_stages() == expected_stages, "the holders' stages have changed");
+
+    let _others = [run.start_nodes(&run.restored), run.start_nodes(&run.lagging)];
+    run.wait_for_reason(&run.restored[0].data_dir, "the ledger has forked");
+    let _holders = run.start_nodes(&run.holders);
+    let voters = [&run.holders, &run.restored, &run.lagging].map(|nodes| format!("--voter {}", nodes[0].identity));
+    workspace.run_successfully(&format!("propose recover {} --data-dir cluster", voters.join(" ")));
+    for node in &nodes {
+        assert_eq!(get_saved_step(&workspace.wait_for_available_replica(&node.data_dir)), saved_step);
+    }
+    workspace.run_successfully("propose resume --data-dir cluster");
+    workspace.wait_for_status(&run.restored[1].data_dir, |status| get_saved_step(status) > saved_step + 3);
 }
 
 #[test]
@@ -115,7 +208,7 @@ fn resumes_a_restarted_bare_majority_only_after_a_recovery() {
     let run = Run::start_run();
     kill_nodes(&run.lagging);
     run.workspace.wait_for_progress(&run.holders[1].data_dir);
-    let saved_step = get_saved_step(&run.workspace.wait_for_status(&run.holders[1].data_dir, |_| true));
+    let saved_step = run.read_saved_step();
     kill_nodes(&run.restored);
     kill_nodes(&run.holders);
     let _majority = [run.start_nodes(&run.restored), run.start_nodes(&run.holders)];

@@ -221,6 +221,13 @@ impl AdmissionRole {
         None
     }
 
+    /// Keeps a recovery from waiting for the ledger of `peer`, which belongs to the other history of a fork.
+    pub fn disregard_ledger(&mut self, ledger: &Ledger, peer: &PublicKey) {
+        if let Some((survey, member_id)) = self.survey.as_mut().zip(ledger.find_member_id(peer)) {
+            survey.record_index(member_id, 0);
+        }
+    }
+
     /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
     pub fn submit_proposal(&mut self, context: &mut Context, proposal: Box<Proposal>) {
         match proposal.get_recovery_voters().and_then(<[_]>::first) {

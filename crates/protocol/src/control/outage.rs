@@ -17,6 +17,12 @@ pub(crate) fn describe_outage(status: &mut Status, duration: Duration) {
     // Without a coordinator, the ledger cannot record that a voter has failed.
     status.stages[0].available_replica_count = 0;
     status.stages[0].members.iter_mut().for_each(|member| member.is_available = false);
+    if !status.is_registered {
+        let step = status.saved_step;
+        status
+            .wait_reasons
+            .push(format!("the run has not confirmed this node's ledger, so it may have saved steps after {step}"));
+    }
     let advice = "the run resumes when the missing voters return; if they or their disks are lost for good, the \
                   founders can continue it with `shapeshift propose recover`";
     status.wait_reasons.push(advice.to_owned());

@@ -30,8 +30,8 @@ impl Ledger {
         match feature {
             Feature::Accounting => self.convert_accounts(self.history_digest),
             Feature::VettedQuorums => self.record_provisional_members(),
-            Feature::CompressedEntries => {}
             Feature::StepBoundReceipts => {}
+            Feature::CompressedEntries | Feature::Lineage => {}
         }
     }
 }

@@ -22,6 +22,7 @@ impl Ledger {
     pub fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<Vec<CommandResult>, DecodeError> {
         let commands = self.decode_entry(bytes)?;
         (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
+        self.extend_lineage();
         let apply = |command: Command| {
             let result = self.apply_command(&command);
             (command, result)

@@ -61,6 +61,10 @@ pub enum FeedMessage {
         survey_id: u64,
     },
     WitnessReport(Box<WitnessReport>),
+    /// The sender has stopped because of a fork. It answers a `SnapshotRequest` with both ledgers.
+    ForkNotice {
+        generation_number: u64,
+    },
 }
 
 /// A ledger, with an endorsement of its present state unless that state came from consensus or from the genesis.
@@ -185,18 +189,18 @@ impl LedgerFeed {
         Ok(())
     }
 
-    /// Decodes `snapshot`, and returns its ledger if that is newer than this node's.
+    /// Decodes `snapshot`, and returns its ledger if that is newer than this node's or conflicts with it.
     pub fn verify_snapshot(
         &self,
         environment: &mut Environment,
-        snapshot: Snapshot,
+        snapshot: &Snapshot,
     ) -> Result<Option<EndorsedLedger>, EndorsementError> {
         let ledger = Ledger::from_bytes(&snapshot.bytes)?;
-        if ledger.index <= self.ledger.index {
+        if ledger.index <= self.ledger.index && !ledger.conflicts_with(&self.ledger) {
             return Ok(None);
         }
         snapshot.verify(&ledger, self.ledger.get_run_id(), Some(&self.ledger), &mut environment.gate)?;
-        Ok(Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }))
+        Ok(Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement.clone()) }))
     }
 
     /// Replaces the ledger with an authentic one if that is newer, and returns whether it did.

@@ -13,6 +13,7 @@ mod entry_format;
 mod feed;
 #[cfg(test)]
 mod format_tests;
+mod lineage;
 mod plan;
 mod quorum;
 mod stored;
@@ -30,6 +31,7 @@ pub use self::command::{Command, Refusal, Registration, Save, StageSave};
 pub use self::endorsement::{Endorsement, EntryBatch, Snapshot};
 pub(crate) use self::feed::{EndorsedLedger, LedgerFeed};
 pub use self::feed::{Entry, FeedMessage};
+pub(crate) use self::lineage::DeliveredHistory;
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 pub use self::quorum::get_quorum_size;
 pub(crate) use self::stored::read_endorsed_ledger;
@@ -122,6 +124,9 @@ pub struct Ledger {
     pub index: u64,
     /// The end of a hash chain over all applied entries.
     history_digest: Digest,
+    /// The newest ranges of entries, oldest first.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    lineage: Vec<lineage::EntryRange>,
     pub members: BTreeMap<MemberId, Member>,
     #[serde(skip)]
     member_ids: BTreeMap<PublicKey, MemberId>,
@@ -158,6 +163,7 @@ impl Ledger {
             protocol_version: genesis.get_protocol_version(),
             index: 0,
             history_digest: Digest([0; 32]),
+            lineage: Vec::new(),
             members: BTreeMap::new(),
             member_ids: BTreeMap::new(),
             next_member_id: 0,

@@ -176,3 +176,47 @@ fn move_only_the_microbatches_of_failed_replicas() {
         assert!(shards.iter().all(|(owner, blocks)| *owner != failed && blocks.len() <= 64));
     }
 }
+
+/// Returns `ledger` after one entry for each of `index_increments`. An increment above 1 follows an election.
+fn extend_ledger(ledger: &Ledger, index_increments: &[u64]) -> Ledger {
+    let mut ledger = ledger.clone();
+    for increment in index_increments {
+        ledger.apply_entry(ledger.index + increment, &encode_versioned(&Vec::<Command>::new())).unwrap();
+    }
+    ledger
+}
+
+#[test]
+fn detect_a_fork_of_one_entry() {
+    let ancestor = create_ledger();
+    let (holder, fork) = (extend_ledger(&ancestor, &[1]), extend_ledger(&ancestor, &[2, 1, 1, 3, 1]));
+    assert!(holder.conflicts_with(&fork) && fork.conflicts_with(&holder));
+    assert!(extend_ledger(&holder, &[1]).conflicts_with(&extend_ledger(&ancestor, &[2])));
+    for descendant in [holder, fork, extend_ledger(&ancestor, &[2; 300]), ancestor.clone()] {
+        assert!(!ancestor.conflicts_with(&descendant), "index {}", descendant.index);
+    }
+}
+
+#[test]
+fn detect_a_lost_save_that_predates_the_lineage() {
+    let mut holder = create_ledger();
+    let fork = extend_ledger(&holder, &[2; 300]);
+    save_next_position(&mut holder).unwrap();
+    assert!(holder.conflicts_with(&fork));
+}
+
+#[test]
+fn detect_a_fork_in_the_entries_from_consensus() {
+    let ledger = extend_ledger(&Ledger::new(create_ledger().genesis), &[2, 1, 1]);
+    for (indices, expected) in [([2, 3, 4, 5], true), ([2, 4, 5, 6], false), ([2, 3, 5, 6], false)] {
+        let (mut history, mut previous_index) = (DeliveredHistory::EMPTY, 0);
+        let is_consistent = indices.into_iter().all(|index| {
+            let bytes = encode_versioned(&Vec::<Command>::new()).into();
+            history.append_entry(
+                &Entry { previous_index: std::mem::replace(&mut previous_index, index), index, bytes },
+                &ledger,
+            )
+        });
+        assert_eq!(is_consistent, expected, "{indices:?}");
+    }
+}

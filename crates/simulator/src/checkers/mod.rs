@@ -100,6 +100,9 @@ impl World {
             Event::BecameLead if !self.is_vetted(index) => {
                 self.report_violation(Promise::Durability, format!("the open machine {index} leads its stage"));
             }
+            Event::ForkDetected { .. } => {
+                self.report_violation(Promise::Durability, format!("machine {index} reports a fork"))
+            }
             Event::Registered { saved, .. } => self.check_resumption(index, *saved),
             _ => {}
         }
