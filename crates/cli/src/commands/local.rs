@@ -115,6 +115,18 @@ fn get_time_limit(cluster: &Cluster, arguments: &Arguments) -> Option<Duration> 
     arguments.time_limit.or(cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT))
 }
 
+/// Asks another node if the selected one fails before it answers.
+async fn fetch_ledger(directory: &std::path::Path) -> anyhow::Result<shapeshift_protocol::Ledger> {
+    let mut failed_nodes = std::collections::BTreeSet::new();
+    loop {
+        let node_directory = find_node(directory).await?;
+        let result = ControlClient::get_ledger(&node_directory).await;
+        if result.is_ok() || !failed_nodes.insert(node_directory) {
+            return Ok(result?);
+        }
+    }
+}
+
 /// Has the founders sign a step count or a rotation interval that differs from the one in the previous command.
 async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
     let (directory, run) = (supervisor.cluster.directory.0.clone(), &arguments.cluster.run);
@@ -122,9 +134,7 @@ async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Argument
     let (total_steps, interval) = (config.training.steps, config.rotation.interval);
     let mut applied = AppliedOptions::read_record(&supervisor.cluster)?;
     let current_steps = supervisor.get_run_status().map_or(0, |status| status.total_steps);
-    let ledger = supervisor
-        .supervise_during(async { anyhow::Ok(ControlClient::get_ledger(&find_node(&directory).await?).await?) })
-        .await??;
+    let ledger = supervisor.supervise_during(fetch_ledger(&directory)).await??;
     if run.has_step_count()? {
         let time_limit = get_time_limit(&supervisor.cluster, arguments);
         let is_limit_raised =
