@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 use shapeshift_protocol::ledger::{LEDGER_LOG_NAME, read_stored_index};
 use shapeshift_storage::{FileSystem, read_contents};
 
+use crate::PlantedBug;
 use crate::faults::{Fault, Repair};
 use crate::machine::MachineIndex;
 use crate::scenario::draw_milliseconds;
@@ -31,6 +32,8 @@ pub(crate) struct Rollback {
 impl World {
     /// Starts a sequence only if `may_start`.
     pub(crate) fn advance_rollback(&mut self, may_start: bool) {
+        let has_planted_bug = self.options.planted_bug == Some(PlantedBug::TrustBareMajority);
+        let start_probability = START_PROBABILITY * if has_planted_bug { 20.0 } else { 1.0 };
         if let Some(rollback) = self.rollback.take_if(|rollback| self.now >= rollback.phase_end_time) {
             if let Some((restored_machines, holders)) = rollback.next_phase {
                 self.restore_old_disks(&restored_machines, holders);
@@ -42,7 +45,7 @@ impl World {
         } else if may_start
             && self.rollback.is_none()
             && self.consensus.ledger.saved.is_some()
-            && self.rng.random_bool(START_PROBABILITY)
+            && self.rng.random_bool(start_probability)
         {
             self.stop_minorities();
         }
