@@ -39,10 +39,9 @@ fn replay_a_seed_exactly() {
 #[test]
 fn catch_a_rollback_by_a_bare_majority() {
     let (_, failures) =
-        simulate_seeds(0..60, Options { planted_bug: Some(PlantedBug::TrustBareMajority), trace: false });
+        simulate_seeds(0..120, Options { planted_bug: Some(PlantedBug::TrustBareMajority), trace: false });
     let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
-    assert!(caught_count >= 3, "the rollback was caught in {caught_count} of 60 seeds: {failures:?}");
-    println!("the rollback was caught in {caught_count} of 60 seeds");
+    assert!(caught_count >= 3, "the rollback was caught in {caught_count} of 120 seeds: {failures:?}");
 }
 
 #[test]

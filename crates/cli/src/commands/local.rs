@@ -1,11 +1,13 @@
 //! `shapeshift local`: starts a cluster of node processes, trains and stops.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
+use shapeshift_protocol::Ledger;
 use shapeshift_protocol::admission::FounderAction;
 use shapeshift_protocol::metering::AccountUpdate;
 use shapeshift_protocol::serving::Sampling;
@@ -116,8 +118,8 @@ fn get_time_limit(cluster: &Cluster, arguments: &Arguments) -> Option<Duration> 
 }
 
 /// Asks another node if the selected one fails before it answers.
-async fn fetch_ledger(directory: &std::path::Path) -> anyhow::Result<shapeshift_protocol::Ledger> {
-    let mut failed_nodes = std::collections::BTreeSet::new();
+async fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
+    let mut failed_nodes = BTreeSet::new();
     loop {
         let node_directory = find_node(directory).await?;
         let result = ControlClient::get_ledger(&node_directory).await;

@@ -1,7 +1,5 @@
 //! Decides whether two ledgers belong to one history.
 
-use serde::{Deserialize, Serialize};
-
 use super::endorsement::extend_history;
 use super::{Entry, Ledger};
 use crate::feature::Feature;
