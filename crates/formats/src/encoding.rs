@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::feature::UnsupportedProtocolVersion;
 
-/// Postcard, which has no tags. Only [`crate::migration`] reads it.
-pub(crate) const POSITIONAL_FORMAT: u8 = 1;
+/// Postcard, which has no tags. It is read only, as the types of [`crate::migration::version1`].
+pub const POSITIONAL_FORMAT: u8 = 1;
 pub const TAGGED_FORMAT: u8 = 2;
 /// A record of the tagged encoding after [`crate::compression`].
 pub(crate) const COMPRESSED_FORMAT: u8 = 3;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use shapeshift_consensus::Consensus;
 use shapeshift_network::{Incoming, Incompatibility, Network, Priority};
 use shapeshift_protocol::encoding::DecodeError;
+use shapeshift_protocol::encoding::{TAGGED_FORMAT, append_tagged, decode_known_fields};
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{self, Input, LinkState, SendCredit};
@@ -111,9 +112,7 @@ impl Transport {
     }
 
     fn send_file_message(&self, peer: PublicKey, tag: u8, message: &FileMessage) {
-        if let Ok(bytes) = postcard::to_extend(message, vec![tag]) {
-            self.network.send(peer.0, Priority::Bulk, bytes.into());
-        }
+        self.network.send(peer.0, Priority::Bulk, append_tagged(vec![tag, TAGGED_FORMAT], message).into());
     }
 
     /// Runs on the network thread, so that consensus messages bypass the event loop.
@@ -130,13 +129,13 @@ impl Transport {
                     }
                 }
                 (Some(&DATASET_TAG), Some(routes)) => {
-                    if let Ok(message) = postcard::from_bytes(&message.bytes[1..]) {
+                    if let Ok(message) = decode_known_fields(&message.bytes[1..]) {
                         let _ = routes.dataset_messages.try_send((peer, message));
                     }
                 }
                 (Some(&IMPORT_TAG), _) => {
                     if let Some((route, message)) =
-                        self.import_route.get().zip(postcard::from_bytes(&message.bytes[1..]).ok())
+                        self.import_route.get().zip(decode_known_fields(&message.bytes[1..]).ok())
                     {
                         let _ = route.try_send((peer, message));
                     }

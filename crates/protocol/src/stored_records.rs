@@ -25,12 +25,16 @@ impl StoredContents {
         Version1: Serialize + Deserialize<'a>,
         T: Serialize + Deserialize<'a>,
     {
+        self.decode_records(log_name, decode_stored::<Version1, T>)
+    }
+
+    pub(crate) fn decode_records<'a, T>(
+        &'a self,
+        log_name: &str,
+        decode_record: impl Fn(&'a [u8]) -> Result<T, DecodeError>,
+    ) -> Result<Vec<T>, RecordError> {
         let records = self.logs.get(log_name).into_iter().flatten().enumerate().map(|(record_index, record)| {
-            decode_stored::<Version1, T>(record).map_err(|error| RecordError {
-                log_name: log_name.to_owned(),
-                record_index,
-                error,
-            })
+            decode_record(record).map_err(|error| RecordError { log_name: log_name.to_owned(), record_index, error })
         });
         records.collect()
     }

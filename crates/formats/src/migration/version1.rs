@@ -13,6 +13,8 @@ use crate::identity::{PublicKey, Signature};
 use crate::version::{Digest, Position, Version};
 
 type SignatureSet = BTreeMap<u16, Signature>;
+/// A record of a segment's log: the parent, the version, the learning rate scale and the gradient.
+pub type StoredUpdate<'a> = (Version, Version, f32, &'a [u8]);
 
 /// Derives the serde traits for each item, with the container attributes in the leading parentheses.
 macro_rules! derive_serde {
@@ -198,7 +200,6 @@ derive_serde! {
         run_id: Digest, contacts: Vec<Contact>, holder: Holder, expires_at: u64, signatures: SignatureSet,
     }
     enum Holder { Bearer { secret_key: [u8; 32] }, Invitee { identity: PublicKey } }
-    pub struct StoredUpdate { parent: Version, version: Version, learning_rate_scale: f32, gradient: Bytes }
     pub enum DownloadRecord {
         Header { version: Version, chunk_digests: Vec<Digest> },
         Chunk { chunk_index: u64, bytes: Bytes },

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 
 use super::charge::SharedHold;
 
@@ -115,12 +116,14 @@ pub struct Account {
 /// What has been charged under each recent idempotency key.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Receipts {
-    by_key: BTreeMap<[u8; 16], Receipt>,
-    insertion_order: VecDeque<[u8; 16]>,
+    /// Every endorsement serializes all receipts, and a `ByteArray` is written at once instead of byte by byte.
+    by_key: BTreeMap<ByteArray<16>, Receipt>,
+    insertion_order: VecDeque<ByteArray<16>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Receipt {
+    #[serde(with = "serde_bytes")]
     pub fingerprint: [u8; 8],
     pub charged_tokens: TokenCounts,
     /// The step that produced the charged answer. `None` before `Feature::StepBoundReceipts`.
@@ -140,9 +143,9 @@ impl Receipts {
     /// Replaces the receipt of `idempotency`, and returns whether it had none.
     pub fn set_receipt(&mut self, idempotency: Idempotency, step: Option<u64>, charged_tokens: TokenCounts) -> bool {
         let receipt = Receipt { fingerprint: idempotency.fingerprint, charged_tokens, step };
-        let is_new = self.by_key.insert(idempotency.key, receipt).is_none();
+        let is_new = self.by_key.insert(idempotency.key.into(), receipt).is_none();
         if is_new {
-            self.insertion_order.push_back(idempotency.key);
+            self.insertion_order.push_back(idempotency.key.into());
         }
         is_new
     }

@@ -3,7 +3,6 @@
 //! A *segment* is a snapshot, `stage-STEP-EPOCH-DIGEST.safetensors`, and a log of later updates with the same stem.
 //! A fold always starts a new segment, because its seeds must not reach the disk.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -12,19 +11,28 @@ use shapeshift_model::compute::{LoggedUpdate, StoredState};
 use shapeshift_model::{ModelError, StageState};
 
 use crate::config::RunConfig;
+use crate::encoding::{DecodeError, POSITIONAL_FORMAT, decode_known_fields};
 use crate::io::StoredContents;
-use crate::migration::{decode_stored, version1};
+use crate::migration::version1;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Position, Version};
 
 /// One record of a segment's log. After an abort, several records may have the same parent.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct StoredUpdate<'a> {
     pub parent: Version,
     pub version: Version,
     pub learning_rate_scale: f32,
-    #[serde(borrow, with = "serde_bytes")]
-    pub gradient: Cow<'a, [u8]>,
+    #[serde(with = "serde_bytes")]
+    pub gradient: &'a [u8],
+}
+
+/// Borrows the gradient from `record`. The general decoders would copy it, which takes time on the event loop.
+fn decode_update(record: &[u8]) -> Result<StoredUpdate<'_>, DecodeError> {
+    let [POSITIONAL_FORMAT, content @ ..] = record else { return decode_known_fields(record) };
+    let (parent, version, learning_rate_scale, gradient): version1::StoredUpdate = postcard::from_bytes(content)?;
+    Ok(StoredUpdate { parent, version, learning_rate_scale, gradient })
 }
 
 /// Why a version cannot be read back.
@@ -66,7 +74,7 @@ pub(super) struct StoredSegment {
 
 pub(crate) fn check_update_records(contents: &StoredContents) -> Result<(), RecordError> {
     let mut log_names = contents.logs.keys().filter(|name| parse_segment_name(name).is_some());
-    log_names.try_for_each(|name| contents.read_records::<version1::StoredUpdate, StoredUpdate>(name).map(drop))
+    log_names.try_for_each(|name| contents.decode_records(name, decode_update).map(drop))
 }
 
 pub(super) fn read_segments(contents: &StoredContents) -> Vec<StoredSegment> {
@@ -83,7 +91,7 @@ impl StoredSegment {
     fn get_updates(&self) -> BTreeMap<Version, (StoredUpdate<'_>, &Bytes)> {
         let mut updates = BTreeMap::new();
         for record in &self.records {
-            let update = decode_stored::<version1::StoredUpdate, StoredUpdate>(record).expect(CHECKED_AT_START);
+            let update = decode_update(record).expect(CHECKED_AT_START);
             let has_parent = update.parent == self.base || updates.contains_key(&update.parent);
             if has_parent && update.parent.position < update.version.position {
                 updates.insert(update.version, (update, record));
@@ -103,10 +111,7 @@ impl StoredSegment {
             std::iter::successors(updates.get(&version), |(update, _)| updates.get(&update.parent)).collect();
         let updates = path.into_iter().rev().map(|(update, record)| LoggedUpdate {
             learning_rate_scale: update.learning_rate_scale,
-            gradient: match &update.gradient {
-                Cow::Borrowed(bytes) => record.slice_ref(bytes),
-                Cow::Owned(migrated_bytes) => Bytes::copy_from_slice(migrated_bytes),
-            },
+            gradient: record.slice_ref(update.gradient),
             digest: update.version.digest.0,
         });
         let (snapshot_parts, snapshot_digest) = (vec![self.snapshot.clone()], self.base.digest.0);
@@ -125,4 +130,27 @@ pub fn restore_stored_version(
     let segment = read_segments(contents).into_iter().find(|segment| segment.get_versions().contains(&version));
     let stored = segment.ok_or(RestoreError::Missing(version))?.select_state(version);
     Ok(stored.restore(config.get_stage_config(stage_index))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::encode_versioned;
+
+    #[test]
+    fn update_records_of_both_format_versions_keep_their_meaning() {
+        let version1_record =
+            [&[1, 7, 2][..], &[b'p'; 32], &[8, 2], &[b'v'; 32], &0.5_f32.to_le_bytes(), b"\x03abc"].concat();
+        let tagged_record = [
+            &b"\x02\x84\xa6parent\x82\xa8position\x82\xa4step\x07\xa5epoch\x02\xa6digest\xc4\x20"[..],
+            &[b'p'; 32],
+            b"\xa7version\x82\xa8position\x82\xa4step\x08\xa5epoch\x02\xa6digest\xc4\x20",
+            &[b'v'; 32],
+            b"\xb3learning_rate_scale\xca\x3f\0\0\0\xa8gradient\xc4\x03abc",
+        ]
+        .concat();
+        for record in [&version1_record, &tagged_record] {
+            assert_eq!(encode_versioned(&decode_update(record).unwrap()), tagged_record);
+        }
+    }
 }

@@ -146,8 +146,7 @@ impl Persistence {
         let (lane, priority) = (JobLane::State, JobPriority::Deferred);
         if let Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) = appendable {
             context.submit_task(lane, priority, move || {
-                let gradient = gradient.bytes.as_ref().into();
-                let update = StoredUpdate { parent, version, learning_rate_scale, gradient };
+                let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &gradient.bytes };
                 build_output(segment, Ok(encode_versioned(&update).into()))
             });
         } else {
