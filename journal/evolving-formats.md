@@ -32,7 +32,8 @@ far larger cluster: heartbeats cost 18% more than with postcard, saves 5% more, 
 34% less.
 
 The remaining cost is CPU. An endorsement serializes and hashes the whole ledger, which at 32 x 20 took 0.84 ms instead
-of 0.24 ms (dev profile, loaded machine, mean of 100). The coordinator does that once an entry.
+of 0.24 ms (dev profile, loaded machine, mean of 100). With the full 16,384 receipts, the accounts take
+2.7 to 4.7 ms instead of 1.1 to 1.7 ms. The coordinator does that once an entry.
 
 `serde_ignored` was the first attempt at finding unknown fields. It fails on maps whose keys are not strings or numbers,
 and the ledger has maps by public key. A decoded value is now encoded again. Equal bytes are the common case; otherwise
