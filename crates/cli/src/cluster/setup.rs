@@ -97,6 +97,7 @@ impl ClusterOptions {
 
     fn is_demonstration(&self) -> bool {
         self.import.is_none()
+            && self.trained_model.is_none()
             && self.run.steps.is_none()
             && self.run.config.is_none()
             && self.scenario.is_none()
