@@ -60,9 +60,12 @@ impl Metrics {
         let members = GaugeVec::new(opts!("stage_members", "Members of each stage by state."), &["stage", "state"])?;
         let quorum_sizes =
             GaugeVec::new(opts!("stage_quorum_size", "Available vetted replicas that a save needs."), &["stage"])?;
+        let vetted_counts =
+            GaugeVec::new(opts!("stage_available_quorum_replicas", "Available vetted replicas."), &["stage"])?;
         for (stage_index, stage) in overview.stages.iter().enumerate() {
             let stage_label = stage_index.to_string();
             quorum_sizes.with_label_values(&[&stage_label]).set(stage.quorum_size as f64);
+            vetted_counts.with_label_values(&[&stage_label]).set(stage.available_quorum_replica_count as f64);
             for (state, state_label) in [
                 (MemberState::Available, "available"),
                 (MemberState::Unavailable, "unavailable"),
@@ -72,7 +75,7 @@ impl Metrics {
                 members.with_label_values(&[stage_label.as_str(), state_label]).set(member_count as f64);
             }
         }
-        collectors.extend([Box::new(members) as Box<dyn Collector>, Box::new(quorum_sizes)]);
+        collectors.extend([Box::new(members) as Box<dyn Collector>, Box::new(quorum_sizes), Box::new(vetted_counts)]);
         let registry = Registry::new_custom(Some("shapeshift".to_owned()), None)?;
         collectors.into_iter().try_for_each(|collector| registry.register(collector))?;
         TextEncoder::new().encode_to_string(&registry.gather())

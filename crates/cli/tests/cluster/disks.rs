@@ -119,12 +119,11 @@ fn restores_copies_while_training_is_stopped() {
     let mut local = workspace.spawn_local("--steps 5 --rotation-interval 1h --keep-running");
     local.wait_for_output("until SIGINT");
     let probe = wait_for("a probe", || workspace.query_json("probe", "cluster"));
-    // One by one, every original holder of stage 1 is replaced by a newcomer.
+    // One by one, every original holder of stage 1 is replaced by a vetted newcomer.
     let mut processes = Vec::new();
     for (index, node) in workspace.read_stage_nodes(1).iter().enumerate() {
         node.kill_process();
-        let token = workspace.run_successfully("invite --data-dir cluster --count 1");
-        processes.push(workspace.spawn_process(&format!("node --data-dir newcomer-{index} --invite {token}")));
+        processes.push(crate::quorums::spawn_joiner(&workspace, &format!("newcomer-{index}"), true));
         workspace.wait_for_available_replica(&format!("newcomer-{index}"));
         workspace.wait_for_status("cluster", |status| status["stages"][1]["replica_count"] == 3);
     }

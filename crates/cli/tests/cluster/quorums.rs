@@ -17,7 +17,7 @@ fn start_cluster(placement: &str, options: &str) -> (Workspace, Process) {
     (workspace, local)
 }
 
-fn spawn_joiner(workspace: &Workspace, name: &str, is_vetted: bool) -> Process {
+pub fn spawn_joiner(workspace: &Workspace, name: &str, is_vetted: bool) -> Process {
     let identity = workspace.run_successfully(&format!("keygen --output {name}.key"));
     let options = if is_vetted { format!("--vetted {identity}") } else { String::new() };
     let token = workspace.run_successfully(&format!("invite --data-dir cluster {options}"));

@@ -15,7 +15,7 @@ pub(crate) fn describe_outage(status: &mut Status, duration: Duration) {
         return;
     }
     // Without a coordinator, the ledger cannot record that a voter has failed.
-    status.stages[0].available_replica_count = 0;
+    (status.stages[0].available_replica_count, status.stages[0].available_quorum_replica_count) = (0, 0);
     status.stages[0].members.iter_mut().for_each(|member| member.is_available = false);
     if !status.is_registered {
         let step = status.saved_step;
