@@ -44,7 +44,7 @@ pub fn list_node_directories(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
 pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBuf>> {
     let directories = list_node_directories(directory)?;
     let (first_voters, others) =
-        directories.split_at(directories.len().min(shapeshift_protocol::admission::MINIMUM_VOTER_COUNT));
+        directories.split_at(directories.len().min(shapeshift_protocol::ledger::admission::MINIMUM_VOTER_COUNT));
     let mut replies = query_nodes(first_voters).await;
     // A coordinator that was paused or cut off still claims the role, so every first voter must confirm it.
     let is_confirmed = |claimant: &NodeStatus| {

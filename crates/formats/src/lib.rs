@@ -4,5 +4,6 @@ pub mod compression;
 pub mod encoding;
 pub mod feature;
 pub mod identity;
+pub mod merkle;
 pub mod migration;
 pub mod version;

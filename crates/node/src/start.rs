@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_network::{Network, NetworkConfig, is_emulated_address, is_relay_url};
 use shapeshift_protocol::Node;
-use shapeshift_protocol::admission::InvitationToken;
 use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::io::NodeOptions;
+use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 

@@ -1,8 +1,9 @@
 //! Reads the state of a node that is not running.
 
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::StoredContents;
-use shapeshift_protocol::ledger::{LEDGER_LOG_NAME, Ledger, read_stored_index, read_stored_ledger};
+use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::restore_stored_version;
 use shapeshift_protocol::version::Position;
 use shapeshift_storage::{OsFileSystem, read_contents, read_log};

@@ -16,6 +16,7 @@ use crate::identity::{PublicKey, SecretKey};
 use crate::io::{
     JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, SendCredit, StorageRequest, Task,
 };
+use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::Message;
 use crate::send_credit::SendWindows;
@@ -225,6 +226,13 @@ impl Context<'_> {
         if let Some(member) = self.ledger.members.get(&sender) {
             self.environment.reject_message(member.public_key, reason);
         }
+    }
+
+    /// Refuses a non-finite, outsized or malformed tensor, and asks the ledger to have its work redone elsewhere.
+    pub fn report_invalid_tensor(&mut self, sender: MemberId, reason: impl Display) {
+        self.reject_message(sender, reason);
+        let (reporter, ledger_index) = (self.member_id, self.ledger.index);
+        self.propose(AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index }.into());
     }
 
     pub fn get_link(&self, member_id: MemberId) -> Option<&LinkState> {

@@ -11,13 +11,13 @@ use shapeshift_model::compute::Backend;
 use shapeshift_storage::Contents;
 pub use shapeshift_storage::StorageRequest;
 
-use crate::admission::{InvitationError, InvitationToken, Proposal};
 use crate::encoding::DecodeError;
 use crate::event::Event;
 use crate::feature::UnsupportedProtocolVersion;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey};
 use crate::ledger::Entry;
+use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
 use crate::message::Message;
 use crate::replica::ReplicaJobResult;
 use crate::serving::{BatchOutput, ServingRequest, ServingResponse};

@@ -6,16 +6,17 @@ use std::time::{Duration, Instant};
 use shapeshift_model::compute::StateId;
 
 use crate::admission::{
-    Applicant, InvitationError, InvitationToken, read_stored_certificate, read_stored_invitation, read_stored_pledges,
-    store_invitation,
+    Applicant, read_stored_certificate, read_stored_invitation, read_stored_pledges, store_invitation,
 };
 use crate::context::Environment;
 use crate::control::read_stored_hint;
 use crate::encoding::DecodeError;
 use crate::feature::UnsupportedProtocolVersion;
+use crate::feed::read_endorsed_ledger;
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, FOLLOWER_TICK_INTERVAL, Input, NodeOptions, Output, StoredContents, TICK_INTERVAL};
-use crate::ledger::{Ledger, read_endorsed_ledger};
+use crate::ledger::Ledger;
+use crate::ledger::admission::{InvitationError, InvitationToken};
 use crate::message::Message;
 use crate::participant::{Participant, read_stored_fork};
 use crate::replica::{check_download_records, check_update_records};

@@ -11,17 +11,18 @@ use shapeshift_model::compute::StateId;
 
 use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
-use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole, Redemption};
+use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
-use crate::control::{BrokenLinks, CloneDetector, ControlMessage, Coordinator, DelayMonitor, StageGroup};
-use crate::control::{WitnessReport, WitnessSurvey, describe_handover_wait, describe_outage};
+use crate::control::{
+    BrokenLinks, CloneDetector, ControlMessage, Coordinator, DelayMonitor, StageGroup, WitnessReport, WitnessSurvey,
+    describe_handover_wait, describe_outage,
+};
 use crate::event::Event;
+use crate::feed::{EndorsedLedger, Endorsement, EntryBatch, FeedMessage, LedgerFeed, Snapshot};
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
-use crate::ledger::{
-    Command, DeliveredHistory, EndorsedLedger, Endorsement, Entry, EntryBatch, FeedMessage, Ledger, LedgerFeed,
-    MemberId, Registration, Snapshot,
-};
+use crate::ledger::admission::Redemption;
+use crate::ledger::{Command, DeliveredHistory, Entry, Ledger, MemberId, Registration};
 use crate::message::Message;
 use crate::replica::Replica;
 use crate::serving::Serving;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use shapeshift_protocol::admission::FounderAction;
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::{Event, Input};
 use shapeshift_storage::MemoryFileSystem;
 

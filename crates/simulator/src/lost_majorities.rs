@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use shapeshift_protocol::Ledger;
-use shapeshift_protocol::admission::FounderAction;
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::version::Position;
 
 use crate::machine::MachineIndex;

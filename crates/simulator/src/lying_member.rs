@@ -7,7 +7,8 @@ use shapeshift_protocol::Message;
 use shapeshift_protocol::admission::AdmissionMessage;
 use shapeshift_protocol::control::{ControlMessage, CoordinatorHint, HintVersion};
 use shapeshift_protocol::encoding::encode_versioned;
-use shapeshift_protocol::ledger::{Command, Endorsement, Entry, EntryBatch, FeedMessage, Snapshot};
+use shapeshift_protocol::feed::{Endorsement, EntryBatch, FeedMessage, Snapshot};
+use shapeshift_protocol::ledger::{Command, Entry};
 
 use crate::machine::MachineIndex;
 use crate::world::World;

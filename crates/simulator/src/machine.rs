@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shapeshift_model::compute::Executor;
-use shapeshift_protocol::admission::InvitationToken;
 use shapeshift_protocol::io::{JobLane, ScheduledJob, StorageRequest};
+use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::version::Version;
 use shapeshift_protocol::{Input, Node, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use shapeshift_protocol::ledger::{LEDGER_LOG_NAME, read_stored_index};
+use shapeshift_protocol::feed::{LEDGER_LOG_NAME, read_stored_index};
 use shapeshift_storage::{FileSystem, read_contents};
 
 use crate::PlantedBug;

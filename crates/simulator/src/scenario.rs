@@ -9,8 +9,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use shapeshift_data::Dataset;
 use shapeshift_model::{CodecConfig, ModelConfig, TrainingPrecision};
-use shapeshift_protocol::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
 
 pub(crate) const VOTER_COUNT: usize = 3;

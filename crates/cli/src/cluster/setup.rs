@@ -12,8 +12,8 @@ use shapeshift_data::Dataset;
 use shapeshift_model::ModelConfig;
 use shapeshift_network::{format_emulated_address, is_emulated_address};
 use shapeshift_node::{Breakpoints, Limits, NodeSettings, Supervision, create_private_directory, write_json};
-use shapeshift_protocol::admission::MINIMUM_VOTER_COUNT;
 use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::ledger::admission::MINIMUM_VOTER_COUNT;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
 
 use super::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION, Manifest, NodeRecord};

@@ -3,8 +3,8 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use shapeshift_protocol::admission::{Exposure, ExposureInterval};
 use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::ledger::admission::{Exposure, ExposureInterval};
 
 use crate::founder::fetch_or_read_ledger;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::{NodeDirectory, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
-use shapeshift_protocol::admission::InvitationToken;
+use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, Input, SecretKey};
 
 use crate::address::{check_http_address, parse_listen_address, parse_relay_url};

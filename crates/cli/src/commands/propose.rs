@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use shapeshift_protocol::admission::{FounderAction, InvitationToken};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken};
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 
 use crate::founder::{DEFAULT_VALIDITY, FounderOptions, Founders, fetch_or_read_ledger, get_unix_time, submit_action};

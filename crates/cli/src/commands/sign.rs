@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::Context;
-use shapeshift_protocol::admission::{InvitationToken, Proposal, QuorumError, TextError};
+use shapeshift_protocol::ledger::admission::{InvitationToken, Proposal, QuorumError, TextError};
 use shapeshift_protocol::metering::format_unix_time;
 
 use crate::founder::{FounderOptions, get_unix_time, read_lines};

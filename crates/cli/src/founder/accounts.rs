@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use shapeshift_protocol::admission::{AdmissionRefusal, FounderAction, Proposal, ProposalTerms};
 use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::ledger::admission::{AdmissionRefusal, FounderAction, Proposal, ProposalTerms};
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, MeteringError, NameSealer, normalize_name};
 
 use super::{Founders, wait_for_accounting};

@@ -12,10 +12,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use shapeshift_node::{create_private_directory, read_json};
-use shapeshift_protocol::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::genesis::{Contact, Genesis, GenesisContents, MINIMUM_FOUNDER_COUNT};
 use shapeshift_protocol::identity::{PublicKey, SecretKey};
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 
 pub use self::accounts::seal_proposal;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use shapeshift_node::create_private_directory;
-use shapeshift_protocol::admission::Proposal;
+use shapeshift_protocol::ledger::admission::Proposal;
 
 const RECORD_DIRECTORY_NAME: &str = "pending-proposals";
 const RECORD_EXTENSION: &str = "txt";

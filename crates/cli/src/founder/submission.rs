@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
-use shapeshift_protocol::admission::{FounderAction, Proposal};
 use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 
 use super::pending::PendingProposal;
 use super::{Founders, fetch_ledger, get_unix_time};

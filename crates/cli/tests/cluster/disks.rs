@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use shapeshift_protocol::Event;
-use shapeshift_protocol::ledger::LEDGER_LOG_NAME;
+use shapeshift_protocol::feed::LEDGER_LOG_NAME;
 
 use crate::harness::{NodeEntry, Workspace, copy_directory, snapshot_directory, wait_for, wait_until};
 use crate::outages::ENDLESS_RUN;

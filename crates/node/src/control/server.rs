@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::Serialize;
-use shapeshift_protocol::admission::Proposal;
+use shapeshift_protocol::ledger::admission::Proposal;
 use shapeshift_protocol::{Input, Ledger};
 
 use super::{Connection, ControlRequest, Listener};

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 
 use super::backoff::Backoff;
-use super::invitation::{InvitationError, InvitationToken, Redemption};
 use super::message::AdmissionMessage;
-use super::stage_sizes::describe_vacancy_wait;
 use crate::context::Environment;
+use crate::feed::EndorsedLedger;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, Output, StoredContents};
-use crate::ledger::{EndorsedLedger, Ledger};
+use crate::ledger::Ledger;
+use crate::ledger::admission::{InvitationError, InvitationToken, Redemption, describe_vacancy_wait};
 use crate::migration::version1;
 use crate::status::Status;
 use crate::stored_records::RecordError;

@@ -3,13 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::command::{AdmissionCommand, DrawVote};
-use super::draw::compute_commitment;
 use super::message::VoterMessage;
 use super::role::{RETRY_INTERVAL, send_to_voters};
-use super::signatures::get_majority_size;
 use crate::context::Context;
 use crate::identity::{PublicKey, compute_digest};
+use crate::ledger::admission::{AdmissionCommand, DrawVote, compute_commitment, get_majority_size};
 
 /// How long a voter waits for the others before it reports them as absent.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);

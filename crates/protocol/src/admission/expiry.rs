@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::command::AdmissionCommand;
 use super::message::AdmissionMessage;
 use crate::context::Context;
+use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, MemberId};
 
 /// A submitter that keeps submitting gets new notices, so an older one may be from a clock that has been corrected.

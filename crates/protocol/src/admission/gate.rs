@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use super::certificate::{Certificate, CertificateError, CertificateVerifier};
 use super::message::AdmissionMessage;
 use crate::context::Context;
 use crate::identity::PublicKey;
+use crate::ledger::admission::{Certificate, CertificateError, CertificateVerifier};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Message;
 

@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::command::AdmissionCommand;
-use super::draw::{Candidate, MAX_CANDIDATE_COUNT};
-use super::invitation::{InvitationError, Redemption};
 use super::message::AdmissionMessage;
 use crate::context::Context;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
+use crate::ledger::admission::{AdmissionCommand, Candidate, InvitationError, MAX_CANDIDATE_COUNT, Redemption};
 use crate::ledger::{Ledger, MemberId};
 
 const MAX_INTRODUCED_VOTER_COUNT: usize = 16;

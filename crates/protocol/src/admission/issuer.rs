@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::certificate::{Attestation, BATCH_DOMAIN};
 use super::message::{AdmissionMessage, VoterMessage};
 use super::role::send_to_voters;
-use super::signatures::{SignatureSet, get_majority_size};
 use super::signer::{Batch, MAX_BATCH_SIZE, Signer};
 use crate::context::Context;
 use crate::identity::{PublicKey, Signature};
 use crate::ledger::MemberId;
+use crate::ledger::admission::{Attestation, BATCH_DOMAIN, SignatureSet, get_majority_size};
 
 /// A voter whose ledger was behind has dropped the request, so it is repeated.
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::certificate::{Assignment, Attestation, Certificate};
 use super::expiry::ExpiryNotice;
-use super::invitation::{InvitationError, Redemption};
-use super::proposal::Proposal;
+use crate::feed::Snapshot;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
 use crate::io::Priority;
-use crate::ledger::{MemberId, Snapshot};
+use crate::ledger::MemberId;
+use crate::ledger::admission::{Assignment, Attestation, Certificate, InvitationError, Proposal, Redemption};
 use crate::message::Message;
 
 /// A message about joining, certificates or the draw.

@@ -7,10 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::invitation::Redemption;
-use super::signatures::get_majority_size;
 use crate::context::Context;
 use crate::identity::PublicKey;
+use crate::ledger::admission::{Redemption, get_majority_size};
 use crate::ledger::{Ledger, MemberId};
 
 /// A lying coordinator can evict members. Quorums therefore follow a shrinking population only after this long.

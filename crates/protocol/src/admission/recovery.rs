@@ -5,26 +5,15 @@
 //! earlier ones, so the ordinary ledger feed carries it to every node.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use super::command::AdmissionRefusal;
-use super::draw::Draw;
 use super::message::AdmissionMessage;
-use super::proposal::{FounderAction, Proposal};
 use super::role::take_timeout;
-use super::signatures::get_majority_size;
-use super::state::Standing;
-use super::voter_chain::{ChangeAuthority, VoterSetChange};
 use crate::context::Context;
-use crate::identity::PublicKey;
+use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::{Ledger, MemberId};
 
-/// A generation's first ledger index and consensus term are its number times this.
-const GENERATION_SPAN: u64 = 1 << 40;
-/// The lost voters may have committed entries that no witness saw. Skipping this many epochs and attempts ensures
-/// that no number has two meanings.
-const SKIPPED_NUMBER_COUNT: u64 = 100;
 /// With answers from only a majority of some stage, the survey waits this long for the rest.
 const SURVEY_DURATION: Duration = Duration::from_secs(5);
 /// With answers from only a minority of some stage, it waits this long, which covers a redial of every connection.
@@ -36,90 +25,6 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The number of further witnesses that are asked for their ledger in each interval.
 const LEDGER_REQUEST_COUNT: usize = 8;
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The consensus group that orders a ledger's entries.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Generation {
-    /// 0 from the genesis; each recovery adds 1.
-    pub number: u64,
-    /// The first voters.
-    pub voters: Vec<PublicKey>,
-    /// The index of the first ledger, and a term above those of all earlier generations.
-    pub first_index: u64,
-}
-
-impl Ledger {
-    /// Returns the number of recoveries that precede this ledger.
-    pub fn get_generation_number(&self) -> u64 {
-        self.index / GENERATION_SPAN
-    }
-
-    /// Returns the generation that this ledger belongs to.
-    pub fn get_generation(&self) -> Generation {
-        let recovered_voters =
-            self.admission.voter_set_changes.iter().rev().find_map(|change| match &change.authority {
-                ChangeAuthority::Founders(proposal) => proposal.get_recovery_voters().map(<[_]>::to_vec),
-                ChangeAuthority::Voters(_) => None,
-            });
-        let number = self.get_generation_number();
-        let voters = recovered_voters.unwrap_or_else(|| self.genesis.get_voter_keys());
-        Generation { number, voters, first_index: number * GENERATION_SPAN }
-    }
-
-    /// Turns this ledger into the first one of `generation`, in which `voters` are the replicas of stage 0.
-    pub(super) fn begin_generation(
-        &mut self,
-        proposal: &Proposal,
-        generation: u64,
-        voters: &[PublicKey],
-    ) -> Result<(), AdmissionRefusal> {
-        let expected_generation = self.get_generation_number() + 1;
-        if generation != expected_generation {
-            let requirement = format!("{expected_generation}, which follows the run's current generation");
-            return Err(AdmissionRefusal::InvalidValue {
-                name: "generation",
-                value: generation.to_string(),
-                requirement,
-            });
-        }
-        let find_survivor = |voter: &PublicKey| {
-            self.find_member_id(voter).filter(|id| self.replicas[0].contains(id) && self.admission.is_active(*id))
-        };
-        let survivors: Option<BTreeSet<MemberId>> = voters.iter().map(find_survivor).collect();
-        let Some(survivors) = survivors.filter(|survivors| !survivors.is_empty()) else {
-            let requirement = "one or more replicas of stage 0".to_owned();
-            return Err(AdmissionRefusal::InvalidValue { name: "voters", value: format!("{voters:?}"), requirement });
-        };
-
-        self.index = generation.saturating_mul(GENERATION_SPAN);
-        self.next_epoch += SKIPPED_NUMBER_COUNT;
-        self.attempt += SKIPPED_NUMBER_COUNT;
-        self.abort_attempt();
-        if let Some(saved) = &mut self.saved {
-            saved.stages[0].holders.retain(|holder| survivors.contains(holder));
-        }
-        for lost in std::mem::replace(&mut self.replicas[0], survivors.clone()).difference(&survivors) {
-            self.set_availability(*lost, false);
-            self.deactivate_member(*lost, Standing::Inactive);
-        }
-        let toggled = self.get_toggled_voters(&self.replicas[0]);
-        let admission = &mut self.admission;
-        admission.voter_set = admission.voter_set.derive_next(&toggled);
-        admission
-            .voter_set_changes
-            .push(VoterSetChange { toggled, authority: ChangeAuthority::Founders(proposal.clone()) });
-        (admission.pending_change, admission.proposed_voters) = Default::default();
-        admission.draw = Draw::new(admission.draw.round + SKIPPED_NUMBER_COUNT);
-        Ok(())
-    }
-}
-
-impl Proposal {
-    /// Returns the new voters if this is a recovery. The first of them carries it out.
-    pub(super) fn get_recovery_voters(&self) -> Option<&[PublicKey]> {
-        if let FounderAction::Recover { voters, .. } = &self.terms.action { Some(voters) } else { None }
-    }
-}
 
 /// A recovery that this node has passed to its first voter.
 pub(super) struct SubmittedRecovery {
@@ -236,8 +141,7 @@ impl Survey {
         let replicas = stages.flat_map(|stage_index| ledger.get_quorum_replicas(stage_index));
         let lost: Vec<_> = replicas.filter(|member_id| !self.ledger_indices.contains_key(member_id)).collect();
         for member_id in lost {
-            ledger.set_availability(member_id, false);
-            ledger.deactivate_member(member_id, Standing::Inactive);
+            ledger.deactivate_lost_replica(member_id);
         }
     }
 

@@ -6,28 +6,25 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 
 use super::backoff::Backoff;
-use super::certificate::{Attestation, Certificate, CertificateError};
-use super::command::AdmissionCommand;
-use super::config::MINIMUM_VOTER_COUNT;
 use super::draw_voter::DrawVoter;
 use super::expiry::ExpiryNoticeCache;
 use super::intake::Intake;
-use super::invitation::Redemption;
 use super::issuer::Issuer;
 use super::ledger_requests::LedgerRequests;
 use super::message::{AdmissionMessage, VoterMessage};
 use super::pledge_records::PledgeRecords;
-use super::proposal::Proposal;
 use super::recovery::{SubmittedRecovery, Survey};
 use super::signer::Signer;
-use super::stage_sizes::describe_vacancy_wait;
-use super::state::Standing;
-use super::voter_chain::VOTER_SET_DOMAIN;
 use crate::context::Context;
+use crate::feed::Snapshot;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
-use crate::ledger::{Ledger, MemberId, Snapshot};
+use crate::ledger::admission::{
+    AdmissionCommand, Attestation, Certificate, CertificateError, MINIMUM_VOTER_COUNT, Proposal, Redemption, Standing,
+    VOTER_SET_DOMAIN, describe_vacancy_wait,
+};
+use crate::ledger::{Ledger, MemberId};
 use crate::message::Message;
 use crate::migration::version1;
 use crate::status::Status;

@@ -7,8 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::certificate::{Assignment, BATCH_DOMAIN, BatchHeader};
-use super::merkle::MerkleTree;
 use super::message::VoterMessage;
 use super::pledge_quorum::{PledgeQuorum, list_witnesses};
 use super::pledge_records::PledgeRecords;
@@ -16,7 +14,9 @@ use super::role::send_to_voters;
 use crate::context::Context;
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
+use crate::ledger::admission::{Assignment, BATCH_DOMAIN, BatchHeader};
 use crate::ledger::{Ledger, MemberId};
+use crate::merkle::MerkleTree;
 
 /// The most assignments in one batch, pledge or log record.
 pub(super) const MAX_BATCH_SIZE: usize = 2048;

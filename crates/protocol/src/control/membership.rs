@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::{MemberSummary, Performance, StageReport};
-use crate::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
+use crate::ledger::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
 use crate::ledger::{Command, Ledger, MemberId};
 
 /// A report outranks those of smaller groups in its stage for this long.

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::CoordinatorHint;
 use crate::context::Context;
-use crate::ledger::{FeedMessage, Ledger, MemberId};
+use crate::feed::FeedMessage;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::Message;
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::api::{GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
-use super::config::{get_cache_bytes, get_row_bytes};
 use super::lease::LeaseHolder;
-use super::ledger::{Purpose, Validation};
 use super::message::{ChunkResult, Failure, ServingMessage, StreamId};
 use super::pacing::Pacing;
 use super::request::{Billing, Phase, Request};
@@ -16,6 +14,7 @@ use super::worker::Worker;
 use super::{send_message, send_response};
 use crate::context::Context;
 use crate::ledger::MemberId;
+use crate::ledger::serving::{Purpose, Validation, get_cache_bytes, get_row_bytes};
 use crate::metering::{MeteringError, ReservationRequest, TokenCounts};
 use crate::version::Position;
 

@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::api::{ServingError, ServingResponse};
-use super::ledger::{Lease, LeaseCommand, LeaseUpdate, Settlement, Validation};
 use super::request::{Phase, Request};
 use super::send_response;
 use crate::context::Context;
+use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Settlement, Validation};
 use crate::ledger::{Command, MemberId};
 
 const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);

@@ -6,11 +6,9 @@
 
 mod api;
 mod compute;
-mod config;
 mod drafter;
 mod gateway;
 mod lease;
-mod ledger;
 mod message;
 mod ngram;
 mod pacing;
@@ -32,20 +30,18 @@ use shapeshift_model::sampler;
 
 pub use self::api::{GenerationRequest, Payer, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 pub(crate) use self::compute::BatchOutput;
-pub use self::config::ServingConfig;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
-pub use self::ledger::{LeaseCommand, ServingLedger, Validation};
 use self::message::StreamId;
 pub use self::message::{Failure, OutputKind, ServingMessage};
 pub use self::ngram::NgramModel;
 use self::probe::RemoteProbes;
-pub(crate) use self::sampler::mix_bits;
 pub use self::sampler::{SampledToken, Sampling, compute_log_probability};
 use self::worker::Worker;
 use crate::context::Context;
 use crate::io::Output;
 use crate::ledger::MemberId;
+use crate::ledger::serving::{ServingLedger, Validation};
 use crate::message::Message;
 use crate::version::{Position, Version};
 

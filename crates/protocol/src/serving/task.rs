@@ -1,14 +1,13 @@
 //! What distinguishes scoring from generation: the streams that a request needs, and the meaning of their results.
 
 use super::api::{GenerationRequest, Scores, ScoringRequest, ServingError, ServingResponse};
-use super::config::{get_cache_bytes, get_message_row_count};
 use super::drafter::{DraftLimits, DraftTree};
-use super::ledger::Purpose;
 use super::message::{Chunk, OutputKind, StreamId};
 use super::sampler::SampledToken;
 use super::stream::{SentChunk, Stream};
 use crate::config::RunConfig;
 use crate::context::Context;
+use crate::ledger::serving::{Purpose, get_cache_bytes, get_message_row_count};
 use crate::version::Position;
 
 /// Bounds the memory and the duration of one scoring request.

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use shapeshift_model::compute::{CacheId, InferenceOutput, StateId};
 
 use super::compute::{BatchItem, BatchOutput, submit_batch};
-use super::config::{get_cache_bytes, get_message_row_count, get_row_bytes};
 use super::message::{Batch, Chunk, ChunkResult, Failure, OutputKind, ServingMessage, StreamId};
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
 use super::suspects::MAX_SUSPECT_COUNT;
 use crate::context::Context;
 use crate::ledger::MemberId;
+use crate::ledger::serving::{get_cache_bytes, get_message_row_count, get_row_bytes};
 use crate::version::{Digest, Position, Version};
 
 /// The bound on activations that wait for their turn, and separately on those that wait for the ledger.

@@ -12,8 +12,8 @@ use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_data::Dataset;
 
 use super::run::{TestRun, VOCABULARY_SIZE};
-use crate::admission::{FounderAction, InvitationToken};
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StorageRequest, TICK_INTERVAL};
+use crate::ledger::admission::{FounderAction, InvitationToken};
 use crate::ledger::{Entry, MemberId};
 use crate::{
     Event, Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, RunConfig, SecretKey, Status, StoredContents,

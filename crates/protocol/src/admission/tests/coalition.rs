@@ -8,9 +8,8 @@ use rand::seq::IteratorRandom;
 use super::cluster::TestCluster;
 use super::ledger_driver::LedgerDriver;
 use super::run::create_config;
-use crate::admission::draw::Candidate;
-use crate::admission::{AdmissionCommand, InvitationTerms, Standing};
 use crate::genesis::Contact;
+use crate::ledger::admission::{AdmissionCommand, Candidate, InvitationTerms, Standing};
 use crate::ledger::{Command, MemberId};
 use crate::{Ledger, PublicKey};
 

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::cluster::TestCluster;
 use super::run::create_config;
 use crate::Message;
-use crate::admission::Standing;
+use crate::ledger::admission::Standing;
 use crate::replica::{StepBody, TensorKind};
 
 /// Selects the uncompressed values that a faulty node corrupts.

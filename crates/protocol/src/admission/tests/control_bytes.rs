@@ -11,7 +11,8 @@ use super::run::create_config;
 use crate::Message;
 use crate::compression::compress_record;
 use crate::control::ControlMessage;
-use crate::ledger::{Command, FeedMessage};
+use crate::feed::FeedMessage;
+use crate::ledger::Command;
 
 #[test]
 fn tags_add_few_bytes_to_control_traffic() {

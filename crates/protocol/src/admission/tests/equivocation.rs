@@ -8,11 +8,12 @@ use std::time::Duration;
 use super::cluster::TestCluster;
 use super::lying::{has_rejection, sign_by_all};
 use super::run::create_config;
-use crate::admission::certificate::Assignment;
+use crate::admission::AdmissionMessage;
 use crate::admission::message::VoterMessage;
-use crate::admission::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSetChange};
-use crate::admission::{AdmissionMessage, FounderAction, InvitationTerms};
 use crate::ledger::MemberId;
+use crate::ledger::admission::{
+    Assignment, ChangeAuthority, FounderAction, InvitationTerms, VOTER_SET_DOMAIN, VoterSetChange,
+};
 use crate::{Ledger, Message, PublicKey};
 
 /// The coordinator, whose process is stopped so that the test can act in its name.

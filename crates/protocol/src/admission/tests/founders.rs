@@ -6,8 +6,8 @@ use proptest::prelude::*;
 
 use super::cluster::TestCluster;
 use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
-use crate::admission::{AdmissionRefusal, FounderAction, InvitationToken, Proposal, ProposalTerms};
 use crate::ledger::Refusal;
+use crate::ledger::admission::{AdmissionRefusal, FounderAction, InvitationToken, Proposal, ProposalTerms};
 use crate::{Input, Ledger};
 
 #[test]

@@ -6,8 +6,9 @@ use std::time::Duration;
 use super::cluster::TestCluster;
 use super::run::create_config;
 use crate::StoredContents;
+use crate::admission::AdmissionMessage;
 use crate::admission::message::VoterMessage;
-use crate::admission::{AdmissionMessage, FounderAction, Standing};
+use crate::ledger::admission::{FounderAction, Standing};
 use crate::message::Message;
 use crate::replica::SeedMessage;
 

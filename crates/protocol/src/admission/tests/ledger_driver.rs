@@ -5,13 +5,12 @@ use std::collections::BTreeSet;
 use rand::Rng;
 
 use super::run::{DEFAULT_EXPIRY, TestRun};
-use crate::admission::command::DrawVote;
-use crate::admission::draw::{Candidate, compute_commitment};
-use crate::admission::signatures::SignatureSet;
-use crate::admission::{AdmissionCommand, InvitationTerms, Standing};
 use crate::encoding::encode_versioned;
 use crate::genesis::Contact;
 use crate::identity::SecretKey;
+use crate::ledger::admission::{
+    AdmissionCommand, Candidate, DrawVote, InvitationTerms, SignatureSet, Standing, compute_commitment,
+};
 use crate::ledger::{Command, MemberId, Save, StageSave};
 use crate::version::{Digest, Position};
 use crate::{Ledger, PublicKey, RunConfig};

@@ -6,16 +6,14 @@ use std::time::Duration;
 
 use super::cluster::TestCluster;
 use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
-use crate::admission::certificate::{
-    Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
-};
-use crate::admission::signatures::SignatureSet;
-use crate::admission::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSet, VoterSetChange};
-use crate::admission::{
-    AdmissionMessage, Audience, FounderAction, InvitationError, InvitationToken, Redemption, Standing,
-};
+use crate::admission::{AdmissionMessage, Audience};
 use crate::io::{ExitReason, Input, TICK_INTERVAL};
 use crate::ledger::MemberId;
+use crate::ledger::admission::{
+    Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
+    ChangeAuthority, FounderAction, InvitationError, InvitationToken, Redemption, SignatureSet, Standing,
+    VOTER_SET_DOMAIN, VoterSet, VoterSetChange,
+};
 use crate::replica::{SeedMessage, TransferMessage};
 use crate::serving::{ServingMessage, ServingRequest};
 use crate::{Ledger, Message, PublicKey, SecretKey, StoredContents};

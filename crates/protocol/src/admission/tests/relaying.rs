@@ -5,11 +5,12 @@ use std::time::Duration;
 use super::cluster::TestCluster;
 use super::lying::has_rejection;
 use super::run::create_config;
-use crate::admission::voter_chain::{ChangeAuthority, VerifiedVoterChain, VoterSetChange};
-use crate::admission::{AdmissionMessage, FounderAction};
+use crate::admission::AdmissionMessage;
 use crate::control::{ControlMessage, CoordinatorHint, HintVersion, StageReport};
 use crate::encoding::encode_versioned;
-use crate::ledger::{Command, Endorsement, Entry, EntryBatch, FeedMessage, MemberId, Snapshot};
+use crate::feed::{Endorsement, EntryBatch, FeedMessage, Snapshot};
+use crate::ledger::admission::{ChangeAuthority, FounderAction, VerifiedVoterChain, VoterSetChange};
+use crate::ledger::{Command, Entry, MemberId};
 use crate::{Ledger, Message};
 
 /// Exceeds every index and term of a test run.

@@ -7,8 +7,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shapeshift_model::{CodecConfig, ModelConfig};
 
-use crate::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use crate::genesis::Contact;
+use crate::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use crate::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
 
 pub const VOCABULARY_SIZE: u32 = 16;

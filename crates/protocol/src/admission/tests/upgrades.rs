@@ -6,11 +6,11 @@ use serde_json::json;
 
 use super::cluster::TestCluster;
 use super::run::create_config;
-use crate::admission::FounderAction;
 use crate::encoding::encode_versioned;
 use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, UnsupportedProtocolVersion};
 use crate::io::{ConsensusEvent, ExitReason};
 use crate::ledger::Entry;
+use crate::ledger::admission::FounderAction;
 use crate::{Input, read_stored_ledger};
 
 const OUTDATED: ExitReason = ExitReason::Outdated(UnsupportedProtocolVersion {

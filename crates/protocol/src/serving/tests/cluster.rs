@@ -8,17 +8,18 @@ use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_model::compute::{Backend, DeriveJob, StateId};
 use shapeshift_model::{ModelConfig, Seed, StageInput, StageState};
 
-use crate::admission::AdmissionState;
 use crate::config::RunConfig;
 use crate::context::{Context, Environment};
 use crate::encoding::encode_versioned;
 use crate::genesis::{Contact, Genesis, GenesisContents};
 use crate::identity::SecretKey;
 use crate::io::{JobOutput, NodeOptions, Output, TICK_INTERVAL};
+use crate::ledger::admission::AdmissionState;
+use crate::ledger::serving::ServingConfig;
 use crate::ledger::{Ledger, MemberId, SavedStage, SavedVersion};
 use crate::message::Message;
 use crate::metering::{AccountUpdate, KeyHash};
-use crate::serving::{SampledToken, Sampling, Serving, ServingConfig, ServingMessage, ServingRequest, ServingResponse};
+use crate::serving::{SampledToken, Sampling, Serving, ServingMessage, ServingRequest, ServingResponse};
 use crate::version::{Digest, Position, Version};
 
 pub const STAGE_COUNT: usize = 4;

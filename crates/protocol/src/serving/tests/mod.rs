@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use self::cluster::{Cluster, REPLICA_COUNT, STAGE_COUNT, VOCABULARY_SIZE};
 use super::*;
+use crate::ledger::serving::{ServingConfig, get_message_row_count};
 use crate::metering::{Idempotency, KeyHash, MeteringError};
 
 const PROMPT: [u32; 4] = [1, 2, 3, 4];
@@ -109,9 +110,8 @@ fn score_sequences_on_several_replicas_with_one_version() {
 #[test]
 fn generate_same_bits_with_and_without_drafts() {
     let mut cluster = Cluster::new(ServingConfig::default());
-    let long_prompt: Vec<u32> = (0..3 * config::get_message_row_count(&cluster.ledger.get_config().model) as u32 / 2)
-        .map(|index| index % 5)
-        .collect();
+    let long_prompt: Vec<u32> =
+        (0..3 * get_message_row_count(&cluster.ledger.get_config().model) as u32 / 2).map(|index| index % 5).collect();
     for (prompt, sampling) in
         [(PROMPT.to_vec(), Sampling::GREEDY), (PROMPT.to_vec(), SAMPLING), (long_prompt, SAMPLING)]
     {

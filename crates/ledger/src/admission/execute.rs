@@ -1,0 +1,77 @@
+//! The ledger's rules for founder proposals.
+
+use super::command::AdmissionRefusal;
+use super::proposal::{FounderAction, Proposal};
+use super::state::Standing;
+use crate::identity::PublicKey;
+use crate::{Ledger, Refusal};
+
+impl Ledger {
+    /// Returns the result that submitting `proposal` at `unix_time` would have, without changing the ledger.
+    pub fn check_proposal(&self, proposal: &Proposal, unix_time: u64) -> Result<(), Refusal> {
+        self.clone().execute_proposal(proposal, unix_time)
+    }
+
+    /// Whether `proposal` has taken effect.
+    pub fn has_executed_proposal(&self, proposal: &Proposal) -> bool {
+        self.admission.executed_proposals.contains(&proposal.terms.id)
+    }
+
+    pub fn execute_proposal(&mut self, proposal: &Proposal, unix_time: u64) -> Result<(), Refusal> {
+        let expires_at = proposal.terms.expires_at;
+        if self.has_executed_proposal(proposal) {
+            return Err(AdmissionRefusal::ReplayedProposal(hex::encode(proposal.terms.id)).into());
+        }
+        if unix_time > expires_at {
+            return Err(AdmissionRefusal::ExpiredProposal { expires_at, unix_time }.into());
+        }
+        proposal.verify_signatures(&self.genesis).map_err(AdmissionRefusal::UnsignedProposal)?;
+        let invalid_value =
+            |name, value: String, requirement| AdmissionRefusal::InvalidValue { name, value, requirement };
+        match &proposal.terms.action {
+            FounderAction::Pause => self.set_schedule(self.total_steps, true),
+            FounderAction::Resume => self.set_schedule(self.total_steps, false),
+            FounderAction::Extend { total_steps } if *total_steps <= self.total_steps => {
+                let requirement = format!("greater than the current total of {}", self.total_steps);
+                return Err(invalid_value("total_steps", total_steps.to_string(), requirement).into());
+            }
+            FounderAction::Extend { total_steps } => self.set_schedule(*total_steps, self.is_paused),
+            FounderAction::EndTraining => self.set_schedule(self.get_saved_step(), false),
+            FounderAction::SetRotationInterval(interval) if interval.is_zero() => {
+                return Err(invalid_value("interval", format!("{interval:?}"), "positive".to_owned()).into());
+            }
+            FounderAction::SetRotationInterval(interval) => self.rotation_interval = *interval,
+            FounderAction::RevokeInvitation(key) => self.revoke_invitation(*key)?,
+            FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
+            FounderAction::Metering(command) => self.apply_metering_command(command)?,
+            FounderAction::Recover { generation, voters } => self.begin_generation(proposal, *generation, voters)?,
+        }
+        self.admission.executed_proposals.insert(proposal.terms.id);
+        Ok(())
+    }
+
+    fn set_schedule(&mut self, total_steps: u64, is_paused: bool) {
+        if (self.total_steps, self.is_paused) != (total_steps, is_paused) {
+            (self.total_steps, self.is_paused) = (total_steps, is_paused);
+            self.abort_attempt();
+        }
+    }
+
+    fn revoke_invitation(&mut self, invitation: PublicKey) -> Result<(), AdmissionRefusal> {
+        if let Some(member) = self.admission.find_invitee(invitation).and_then(|member_id| self.members.get(&member_id))
+        {
+            return Err(AdmissionRefusal::SpentInvitation { invitation, identity: member.public_key });
+        }
+        self.admission.revoked_invitations.insert(invitation);
+        Ok(())
+    }
+
+    /// A removed replica stays in its replica set, unavailable, until the coordinator can evict it safely.
+    fn remove_identity(&mut self, identity: PublicKey, proposal: &Proposal) -> Result<(), AdmissionRefusal> {
+        let member_id = self.find_member_id(&identity).ok_or(AdmissionRefusal::UnknownIdentity(identity))?;
+        self.deactivate_member(member_id, Standing::Removed);
+        self.set_availability(member_id, false);
+        self.admission.removals.insert(member_id, proposal.clone());
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! The replicated state of admission, and the signed values that change it: invitations, the draw, pacing,
+//! certificates, the voter chain and founders' proposals. `docs/security.md` gives the threat model.
+
+mod certificate;
+mod command;
+mod config;
+mod containment;
+mod draw;
+mod execute;
+mod generation;
+mod invitation;
+mod placement;
+mod proposal;
+mod signatures;
+mod stage_sizes;
+mod state;
+mod text;
+mod voter_chain;
+
+pub use self::certificate::{
+    Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
+};
+pub use self::command::{AdmissionCommand, AdmissionRefusal, DrawVote};
+pub use self::config::{MINIMUM_VOTER_COUNT, PlacementConfig, PlacementConfigError};
+pub use self::draw::{Candidate, Contribution, Draw, MAX_CANDIDATE_COUNT, compute_commitment};
+pub use self::generation::Generation;
+pub use self::invitation::{InvitationError, InvitationTerms, InvitationToken, NotFounderError, Redemption};
+pub use self::proposal::{FounderAction, Proposal, ProposalTerms};
+pub use self::signatures::{QuorumError, SignatureSet, get_majority_size};
+pub use self::stage_sizes::describe_vacancy_wait;
+pub use self::state::{AdmissionState, Exposure, ExposureInterval, Standing};
+pub use self::text::{TextError, encode_text};
+pub use self::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VerifiedVoterChain, VoterSet, VoterSetChange};
+pub use shapeshift_model::compute::ContainmentConfig;

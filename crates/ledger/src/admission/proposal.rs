@@ -1,0 +1,143 @@
+//! Founder proposals: changes to a run that take effect once a majority of founders has signed them.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use humantime_serde::re::humantime::format_duration;
+use serde::{Deserialize, Serialize};
+
+use super::invitation::{NotFounderError, add_founder_signature};
+use super::signatures::{QuorumError, SignatureSet};
+use super::text::{TextError, decode_text, encode_text};
+use crate::genesis::Genesis;
+use crate::identity::{PublicKey, SecretKey};
+use crate::metering::MeteringCommand;
+
+const PROPOSAL_DOMAIN: &str = "shapeshift proposal v1";
+const PROPOSAL_PREFIX: &str = "proposal1_";
+
+/// What a proposal does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FounderAction {
+    /// Stops training at the saved step. Rotation and serving continue.
+    Pause,
+    /// Continues a paused run.
+    Resume,
+    /// Raises the run's total step count.
+    Extend {
+        /// The new total.
+        total_steps: u64,
+    },
+    /// Makes the saved step the run's last.
+    EndTraining,
+    /// Sets the time between rotations.
+    SetRotationInterval(Duration),
+    /// Invalidates the unspent invitation with this ID.
+    RevokeInvitation(PublicKey),
+    /// Removes an identity permanently.
+    RemoveIdentity(PublicKey),
+    /// Changes prices or a member's account.
+    Metering(MeteringCommand),
+    /// Starts a new consensus generation after stage 0 has lost its majority for good.
+    Recover {
+        /// The current generation plus one.
+        generation: u64,
+        /// The surviving replicas of stage 0, which become the voters.
+        voters: Vec<PublicKey>,
+    },
+}
+
+impl FounderAction {
+    /// Whether executing the action twice has twice the effect.
+    pub fn is_cumulative(&self) -> bool {
+        matches!(self, Self::Metering(command) if command.is_cumulative())
+    }
+
+    /// Whether the actions differ at most in who proposed them and when.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Metering(command), Self::Metering(other)) => command.is_equivalent(other),
+            _ => self == other,
+        }
+    }
+}
+
+/// An action with the founders' signatures collected so far. Its text form is one line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The run that the proposal is for.
+    pub run_id: [u8; 32],
+    /// What the founders sign, together with the run ID.
+    pub terms: ProposalTerms,
+    signatures: SignatureSet,
+}
+
+/// The signed part of a [`Proposal`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProposalTerms {
+    /// The ledger executes each ID once.
+    pub id: [u8; 16],
+    /// Unix time in seconds after which the proposal cannot be submitted.
+    pub expires_at: u64,
+    /// What the proposal does.
+    pub action: FounderAction,
+}
+
+impl Proposal {
+    /// Creates a proposal without signatures.
+    pub fn new(genesis: &Genesis, terms: ProposalTerms) -> Self {
+        Self { run_id: genesis.get_run_id(), terms, signatures: SignatureSet::default() }
+    }
+
+    /// Adds one founder's signature.
+    pub fn sign(&mut self, genesis: &Genesis, founder: &SecretKey) -> Result<(), NotFounderError> {
+        add_founder_signature(&mut self.signatures, genesis, founder, PROPOSAL_DOMAIN, (self.run_id, &self.terms))
+    }
+
+    /// Checks that a majority of the founders of `genesis` has signed for that run.
+    pub fn verify_signatures(&self, genesis: &Genesis) -> Result<(), QuorumError> {
+        self.signatures.verify_majority(&genesis.founders, PROPOSAL_DOMAIN, &(genesis.get_run_id(), &self.terms))
+    }
+
+    /// Whether this is the founders' decision to remove `identity` from the run of `genesis`.
+    pub fn proves_removal(&self, genesis: &Genesis, identity: PublicKey) -> bool {
+        self.terms.action == FounderAction::RemoveIdentity(identity) && self.verify_signatures(genesis).is_ok()
+    }
+}
+
+/// The description that a founder reads before signing.
+impl fmt::Display for FounderAction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Pause => write!(formatter, "pause training"),
+            Self::Resume => write!(formatter, "resume training"),
+            Self::Extend { total_steps } => write!(formatter, "extend training to {total_steps} steps"),
+            Self::EndTraining => write!(formatter, "end training at the saved step"),
+            Self::SetRotationInterval(interval) => {
+                write!(formatter, "set the rotation interval to {}", format_duration(*interval))
+            }
+            Self::RevokeInvitation(key) => write!(formatter, "revoke invitation {key}"),
+            Self::RemoveIdentity(identity) => write!(formatter, "remove identity {identity}"),
+            Self::Metering(command) => formatter.write_str(&command.describe_command(None)),
+            Self::Recover { generation, voters } => {
+                let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();
+                write!(formatter, "recover as generation {generation} with the voters {}", voters.join(", "))
+            }
+        }
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&encode_text(PROPOSAL_PREFIX, self))
+    }
+}
+
+impl FromStr for Proposal {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        decode_text(PROPOSAL_PREFIX, text)
+    }
+}

@@ -1,0 +1,77 @@
+//! Counts each stage's vetted members, which it needs, and its open members, which are bounded.
+
+use super::state::Standing;
+use crate::{Ledger, MemberId};
+
+/// The reason why an open identity waits while the stages that it could receive have `open_limit` open members.
+pub fn describe_vacancy_wait(open_limit: usize) -> String {
+    format!("waiting for an open member to leave: placement.max_open_members_per_stage = {open_limit} is reached")
+}
+
+impl Ledger {
+    pub(super) fn count_stage_members(&self, is_counted: impl Fn(MemberId) -> bool) -> Vec<usize> {
+        let mut sizes = vec![0; self.get_stage_count()];
+        for (member_id, member) in &self.members {
+            sizes[member.stage_index] += usize::from(is_counted(*member_id));
+        }
+        sizes
+    }
+
+    /// A provisional member fills a slot only until the run has formed, so that vetted joiners then replace it.
+    pub(super) fn fills_vetted_slot(&self, member_id: MemberId) -> bool {
+        self.admission.is_vetted(member_id)
+            || !self.restricts_open_members()
+            || (self.saved.is_none() && self.is_quorum_member(member_id))
+    }
+
+    pub(super) fn is_present(&self, member_id: MemberId) -> bool {
+        matches!(self.admission.get_standing(member_id), Some(Standing::Waiting | Standing::Active))
+    }
+
+    /// Counts the waiting and active vetted members. Once the run has formed, unavailable replicas do not count.
+    pub(super) fn get_vetted_sizes(&self) -> Vec<usize> {
+        self.count_stage_members(|member_id| {
+            let is_absent = self.saved.is_some() && !self.is_available(member_id) && self.is_replica(member_id);
+            self.is_present(member_id) && !is_absent && self.fills_vetted_slot(member_id)
+        })
+    }
+
+    /// Counts the waiting and active open members.
+    pub(super) fn get_open_sizes(&self) -> Vec<usize> {
+        self.count_stage_members(|member_id| self.is_present(member_id) && !self.fills_vetted_slot(member_id))
+    }
+
+    /// Whether `member_id` is open and its stage admits no further open member.
+    pub fn lacks_vacancy(&self, member_id: MemberId) -> bool {
+        let open_limit = self.get_config().placement.max_open_members_per_stage;
+        !self.fills_vetted_slot(member_id)
+            && self.get_member_stage(member_id).is_some_and(|index| self.get_open_sizes()[index] >= open_limit)
+    }
+
+    /// Whether any unguarded stage admits a further open member.
+    pub fn has_open_vacancy(&self) -> bool {
+        let placement = &self.get_config().placement;
+        self.get_open_sizes().into_iter().enumerate().any(|(stage_index, size)| {
+            !placement.is_guarded(stage_index, self.get_stage_count()) && size < placement.max_open_members_per_stage
+        })
+    }
+
+    /// Returns a warning for each stage that lacks vetted members.
+    pub fn get_admission_warnings(&self) -> Vec<String> {
+        let placement = &self.get_config().placement;
+        let get_warning = |(stage_index, size): (usize, usize)| {
+            let required_size = match self.saved {
+                Some(_) => placement.get_minimum_size(stage_index).max(placement.get_target_size(stage_index) / 2),
+                None => placement.get_formation_size(stage_index),
+            };
+            (size < required_size).then(|| {
+                let is_guarded = placement.is_guarded(stage_index, self.get_stage_count());
+                let (kind, members) = if is_guarded { ("guarded", "members") } else { ("unguarded", "vetted members") };
+                let is_provisional = !self.replicas[stage_index].is_disjoint(&self.admission.provisional_members);
+                let risk = if is_provisional { ", so its saves still depend on open members" } else { "" };
+                format!("{kind} stage {stage_index} needs vetted volunteers: it has {size} of {required_size} {members}{risk}")
+            })
+        };
+        self.get_vetted_sizes().into_iter().enumerate().filter_map(get_warning).collect()
+    }
+}

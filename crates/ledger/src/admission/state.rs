@@ -1,0 +1,287 @@
+//! The admission state inside the ledger: each member's standing, pacing and the exposure record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::certificate::Assignment;
+use super::containment::Containment;
+use super::draw::{Candidate, Draw};
+use super::invitation::{InvitationError, InvitationTerms};
+use super::proposal::Proposal;
+use super::signatures::SignatureSet;
+use super::voter_chain::{VoterSet, VoterSetChange};
+use crate::genesis::{Contact, Genesis};
+use crate::identity::PublicKey;
+use crate::{Ledger, MemberId};
+
+/// Beyond this count, the two oldest exposure intervals of a member are merged, which can only overstate exposure.
+const MAX_EXPOSURE_INTERVAL_COUNT: usize = 8;
+
+/// Whether a member may receive its stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// Assigned, and queued until pacing allows its stage.
+    Waiting,
+    /// A learner or a replica.
+    Active,
+    /// Evicted or absent. It may ask to return to its stage.
+    Inactive,
+    /// Removed permanently by the founders.
+    Removed,
+}
+
+/// Epochs in which a member was allowed to receive its stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExposureInterval {
+    /// The saved epoch when the member became active.
+    pub first_epoch: u64,
+    /// The newest allocated epoch when it ceased to be active; `None` while it is active.
+    pub last_epoch: Option<u64>,
+}
+
+/// What admission records for one member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberRecord {
+    /// `None` for a genesis voter.
+    pub invitation: Option<InvitationTerms>,
+    pub standing: Standing,
+    pub exposure: Vec<ExposureInterval>,
+}
+
+/// One row of the exposure record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exposure {
+    /// The member's identity.
+    pub identity: PublicKey,
+    /// The only stage that it has ever been assigned.
+    pub stage_index: usize,
+    /// Whether it is a genesis voter or has a vetted invitation.
+    pub is_vetted: bool,
+    /// Its present standing.
+    pub standing: Standing,
+    /// When it was allowed to receive the stage.
+    pub intervals: Vec<ExposureInterval>,
+}
+
+/// The part of the ledger that admission owns. It holds no certificates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdmissionState {
+    pub records: BTreeMap<MemberId, MemberRecord>,
+    /// Identities that have spent an invitation and have no stage yet, oldest first.
+    pub candidates: Vec<Candidate>,
+    pub draw: Draw,
+    pub(super) containment: Containment,
+    /// The members whose standing is `Waiting`, oldest first.
+    pub queue: Vec<MemberId>,
+    /// The stages that newcomers have received in `newcomer_epoch`.
+    newcomer_stages: BTreeSet<usize>,
+    newcomer_epoch: u64,
+    pub revoked_invitations: BTreeSet<PublicKey>,
+    pub(super) executed_proposals: BTreeSet<[u8; 16]>,
+    /// The proposal that removed each removed member, which proves the removal to that member.
+    pub removals: BTreeMap<MemberId, Proposal>,
+    /// The last set of the voter chain. It follows stage 0's replica set.
+    pub voter_set: VoterSet,
+    pub voter_set_changes: Vec<VoterSetChange>,
+    /// A replica set of stage 0, and the one that is to replace it once the voters have signed that.
+    pub proposed_voters: Option<(BTreeSet<MemberId>, BTreeSet<MemberId>)>,
+    /// The identities that the next change toggles, and the signatures collected for it.
+    pub pending_change: (Vec<PublicKey>, SignatureSet),
+    /// Open members of an upgraded run that count toward quorums until their stage has enough vetted replicas.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(crate) provisional_members: BTreeSet<MemberId>,
+}
+
+impl AdmissionState {
+    pub fn get_proposed_voter_ids(&self) -> impl Iterator<Item = &MemberId> {
+        self.proposed_voters.iter().flat_map(|(_, proposed)| proposed)
+    }
+
+    /// The state in which the genesis voters, which take the first member IDs, are active.
+    pub fn new(genesis: &Genesis) -> Self {
+        let exposure = vec![ExposureInterval { first_epoch: 0, last_epoch: None }];
+        let record = MemberRecord { invitation: None, standing: Standing::Active, exposure };
+        Self {
+            records: (0..).map(MemberId).zip(vec![record; genesis.voters.len()]).collect(),
+            candidates: Vec::new(),
+            draw: Draw::default(),
+            containment: Containment::default(),
+            queue: Vec::new(),
+            newcomer_stages: BTreeSet::new(),
+            newcomer_epoch: 0,
+            revoked_invitations: BTreeSet::new(),
+            executed_proposals: BTreeSet::new(),
+            removals: BTreeMap::new(),
+            voter_set: VoterSet::from_genesis(genesis),
+            voter_set_changes: Vec::new(),
+            proposed_voters: None,
+            pending_change: Default::default(),
+            provisional_members: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the standing of `member_id`, or `None` if it is not a member.
+    pub fn get_standing(&self, member_id: MemberId) -> Option<Standing> {
+        self.records.get(&member_id).map(|record| record.standing)
+    }
+
+    /// Whether `member_id` may receive its stage and become a replica.
+    pub fn is_active(&self, member_id: MemberId) -> bool {
+        self.get_standing(member_id) == Some(Standing::Active)
+    }
+
+    /// Whether `member_id` is a genesis voter or has a vetted invitation.
+    pub fn is_vetted(&self, member_id: MemberId) -> bool {
+        self.get_invitation(member_id).is_none_or(|terms| terms.is_vetted)
+    }
+
+    /// Whether the founders have removed `member_id`.
+    pub fn is_removed(&self, member_id: MemberId) -> bool {
+        self.removals.contains_key(&member_id)
+    }
+
+    /// Returns the number of members that wait for the next epoch. Any such member makes a rotation due.
+    pub fn get_waiting_count(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// Returns the voters that sign certificates.
+    pub fn get_voters(&self) -> &[PublicKey] {
+        &self.voter_set.voters
+    }
+
+    pub fn get_invitation(&self, member_id: MemberId) -> Option<InvitationTerms> {
+        self.records.get(&member_id)?.invitation
+    }
+
+    /// Returns the member that spent `invitation`.
+    pub(super) fn find_invitee(&self, invitation: PublicKey) -> Option<MemberId> {
+        let has_spent = |record: &MemberRecord| record.invitation.is_some_and(|terms| terms.key == invitation);
+        self.records.iter().find(|(_, record)| has_spent(record)).map(|(member_id, _)| *member_id)
+    }
+
+    /// Checks that `invitation` is neither revoked, nor spent, nor held by a candidate.
+    pub fn check_unspent(&self, invitation: PublicKey) -> Result<(), InvitationError> {
+        if self.revoked_invitations.contains(&invitation) {
+            return Err(InvitationError::Revoked(invitation));
+        }
+        let is_pending = self.candidates.iter().any(|candidate| candidate.terms.key == invitation);
+        if is_pending || self.find_invitee(invitation).is_some() {
+            return Err(InvitationError::Spent(invitation));
+        }
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// Returns which identity has held which stage over which epochs, in order of admission.
+    pub fn get_exposure_record(&self) -> Vec<Exposure> {
+        let get_exposure = |(member_id, record): (&MemberId, &MemberRecord)| {
+            let member = self.members.get(member_id)?;
+            Some(Exposure {
+                identity: member.public_key,
+                stage_index: member.stage_index,
+                is_vetted: self.admission.is_vetted(*member_id),
+                standing: record.standing,
+                intervals: record.exposure.clone(),
+            })
+        };
+        self.admission.records.iter().filter_map(get_exposure).collect()
+    }
+
+    /// Returns the identities that wait for admission, next first, each with its stage if that is drawn.
+    pub fn get_join_queue(&self) -> Vec<(PublicKey, Option<usize>)> {
+        let assigned = self.admission.queue.iter().filter_map(|member_id| self.members.get(member_id));
+        let candidates = self.admission.candidates.iter().map(|candidate| (candidate.contact.public_key, None));
+        assigned.map(|member| (member.public_key, Some(member.stage_index))).chain(candidates).collect()
+    }
+
+    /// Returns the replicas of stage 0 with their addresses, available ones first.
+    pub fn get_voter_contacts(&self) -> Vec<Contact> {
+        let mut voters: Vec<MemberId> = self.replicas[0].iter().copied().collect();
+        voters.sort_by_key(|member_id| !self.is_available(*member_id));
+        voters.into_iter().filter_map(|member_id| self.get_contact(member_id)).collect()
+    }
+
+    pub fn get_contact(&self, member_id: MemberId) -> Option<Contact> {
+        let member = self.members.get(&member_id)?;
+        Some(Contact { public_key: member.public_key, addresses: member.addresses.clone() })
+    }
+
+    /// Returns what a certificate of `member_id` states. A genesis voter needs none.
+    pub fn get_assignment(&self, member_id: MemberId) -> Option<Assignment> {
+        let (member, terms) = (self.members.get(&member_id)?, self.admission.get_invitation(member_id)?);
+        Some(Assignment { identity: member.public_key, stage_index: member.stage_index, terms })
+    }
+
+    /// Queues an inactive member unless it is suspended or its stage has no vacancy for it.
+    pub(super) fn enqueue_member(&mut self, member_id: MemberId) {
+        if self.get_suspension_end(member_id).is_some() || self.lacks_vacancy(member_id) {
+            return;
+        }
+        let record = self.admission.records.get_mut(&member_id);
+        if let Some(record) = record.filter(|record| record.standing == Standing::Inactive) {
+            record.standing = Standing::Waiting;
+            self.admission.queue.push(member_id);
+        }
+    }
+
+    /// Ends a member's access to its stage. A removal is final.
+    pub(crate) fn deactivate_member(&mut self, member_id: MemberId, standing: Standing) {
+        let record = self.admission.records.get_mut(&member_id);
+        let Some(record) = record.filter(|record| record.standing != Standing::Removed) else { return };
+        record.standing = standing;
+        if let Some(interval) = record.exposure.last_mut() {
+            interval.last_epoch.get_or_insert(self.next_epoch.saturating_sub(1));
+        }
+        self.admission.queue.retain(|queued| *queued != member_id);
+    }
+
+    /// Activates the queued members that pacing allows. It runs after every entry.
+    pub(crate) fn release_waiting_members(&mut self) {
+        let epoch = self.get_saved_position().map_or(0, |position| position.epoch);
+        if self.admission.newcomer_epoch != epoch {
+            self.admission.newcomer_epoch = epoch;
+            self.admission.newcomer_stages.clear();
+        }
+        let stage_limit = self.get_config().placement.get_newcomer_stage_limit(self.get_stage_count());
+        for member_id in std::mem::take(&mut self.admission.queue) {
+            let Some(stage_index) = self.get_member_stage(member_id) else { continue };
+            if !self.is_exempt_from_pacing(stage_index) {
+                let stages = &mut self.admission.newcomer_stages;
+                if stages.len() >= stage_limit && !stages.contains(&stage_index) {
+                    self.admission.queue.push(member_id);
+                    continue;
+                }
+                stages.insert(stage_index);
+            }
+            if let Some(record) = self.admission.records.get_mut(&member_id) {
+                record.activate(epoch);
+            }
+        }
+    }
+
+    /// A stage without a quorum blocks the rotation that its joiners would wait for, so it is exempt too.
+    fn is_exempt_from_pacing(&self, stage_index: usize) -> bool {
+        let minimum_size = self.get_config().placement.get_minimum_size(stage_index);
+        self.saved.is_none()
+            || self.count_available_quorum_replicas(stage_index) < minimum_size.max(self.get_quorum_size(stage_index))
+    }
+}
+
+impl MemberRecord {
+    fn activate(&mut self, epoch: u64) {
+        self.standing = Standing::Active;
+        match self.exposure.last_mut() {
+            Some(interval) if interval.last_epoch.is_none_or(|last_epoch| last_epoch >= epoch) => {
+                interval.last_epoch = None
+            }
+            _ => self.exposure.push(ExposureInterval { first_epoch: epoch, last_epoch: None }),
+        }
+        if self.exposure.len() > MAX_EXPOSURE_INTERVAL_COUNT {
+            self.exposure[0].last_epoch = self.exposure.remove(1).last_epoch;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The chain of voter sets from the genesis. A majority of each set signs the next.
+//!
+//! The ledger stores the chain, but a node does not trust the ledger for it: [`VerifiedVoterChain`] checks every link.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::proposal::{FounderAction, Proposal};
+use super::signatures::SignatureSet;
+use crate::genesis::Genesis;
+use crate::identity::{PublicKey, compute_digest};
+use crate::{Ledger, MemberId};
+
+pub const VOTER_SET_DOMAIN: &str = "shapeshift voter set v1";
+
+/// One set of voters, bound to the run and to its position in the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterSet {
+    /// The run that the voters belong to.
+    pub run_id: [u8; 32],
+    /// Position in the chain; the genesis voters have index 0.
+    pub index: usize,
+    /// The voters in ascending order.
+    pub voters: Vec<PublicKey>,
+}
+
+/// The difference between one voter set and the next, with the signatures that authorize it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VoterSetChange {
+    /// Identities that enter or leave the set.
+    pub toggled: Vec<PublicKey>,
+    /// Who signed the next set.
+    pub authority: ChangeAuthority,
+}
+
+/// The signers of a [`VoterSetChange`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChangeAuthority {
+    /// A majority of the previous voter set.
+    Voters(SignatureSet),
+    /// A majority of founders, in a recovery that names the next set.
+    Founders(Proposal),
+}
+
+impl VoterSetChange {
+    /// Returns the generation that this change starts, if it is a founders' recovery.
+    fn get_generation_number(&self) -> Option<u64> {
+        let ChangeAuthority::Founders(proposal) = &self.authority else { return None };
+        if let FounderAction::Recover { generation, .. } = proposal.terms.action { Some(generation) } else { None }
+    }
+}
+
+fn find_generation_number(changes: &[VoterSetChange]) -> Option<u64> {
+    changes.iter().rev().find_map(VoterSetChange::get_generation_number)
+}
+
+impl Ledger {
+    /// Returns the digest of the genesis, without computing it.
+    pub fn get_run_id(&self) -> [u8; 32] {
+        self.admission.voter_set.run_id
+    }
+
+    /// Whether `member_id` may endorse entries and name the coordinator: it is a replica of stage 0 or in the last set
+    /// of the voter chain, and the founders have not removed it.
+    pub fn is_voter(&self, member_id: MemberId) -> bool {
+        self.members.get(&member_id).is_some_and(|member| {
+            (self.replicas[0].contains(&member_id) || self.admission.voter_set.contains(&member.public_key))
+                && !self.admission.is_removed(member_id)
+        })
+    }
+
+    /// Returns the generation that the last recovery in the voter chain names. Unlike the index, the founders sign it.
+    pub fn get_chain_generation_number(&self) -> Option<u64> {
+        find_generation_number(&self.admission.voter_set_changes)
+    }
+
+    /// Whether this ledger's voter chain starts with that of `other`, or claims a later recovery.
+    pub fn supersedes_voter_chain(&self, other: &Self) -> bool {
+        self.admission.voter_set_changes.starts_with(&other.admission.voter_set_changes)
+            || self.get_chain_generation_number() > other.get_chain_generation_number()
+    }
+}
+
+impl VoterSet {
+    /// Returns the first set of the chain.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self { run_id: genesis.get_run_id(), index: 0, voters: genesis.get_voter_keys() }
+    }
+
+    /// Returns whether `identity` is in the set.
+    pub fn contains(&self, identity: &PublicKey) -> bool {
+        self.voters.binary_search(identity).is_ok()
+    }
+
+    /// Returns the next set, in which each of `toggled` has entered or left.
+    pub fn derive_next(&self, toggled: &[PublicKey]) -> Self {
+        let retained = self.voters.iter().filter(|voter| !toggled.contains(voter));
+        let mut voters: Vec<_> = retained.chain(toggled.iter().filter(|key| !self.contains(key))).copied().collect();
+        voters.sort_unstable();
+        voters.dedup();
+        Self { run_id: self.run_id, index: self.index + 1, voters }
+    }
+
+    /// Returns the next set if `change` is authorized.
+    pub fn verify_change(&self, genesis: &Genesis, change: &VoterSetChange) -> Option<Self> {
+        let next = self.derive_next(&change.toggled);
+        let is_authorized = match &change.authority {
+            ChangeAuthority::Voters(signatures) => {
+                signatures.verify_majority(&self.voters, VOTER_SET_DOMAIN, &next).is_ok()
+            }
+            ChangeAuthority::Founders(proposal) => {
+                let named_voters = BTreeSet::from_iter(proposal.get_recovery_voters()?);
+                named_voters.into_iter().eq(&next.voters) && proposal.verify_signatures(genesis).is_ok()
+            }
+        };
+        is_authorized.then_some(next)
+    }
+}
+
+/// The voter sets whose links this node has verified itself.
+pub struct VerifiedVoterChain {
+    sets: Vec<VoterSet>,
+    /// Digests of the verified changes, to notice that a founders' recovery replaced the end of the chain.
+    change_digests: Vec<[u8; 32]>,
+}
+
+impl VerifiedVoterChain {
+    /// Starts with the genesis voters.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { sets: vec![VoterSet::from_genesis(genesis)], change_digests: Vec::new() }
+    }
+
+    /// Returns the set at `index`, after verifying the links in `ledger` that lead to it.
+    pub fn verify_set(&mut self, ledger: &Ledger, index: usize) -> Option<&VoterSet> {
+        let changes = &ledger.admission.voter_set_changes;
+        let get_digest = |change| compute_digest(VOTER_SET_DOMAIN, change);
+        while let Some(last_digest) = self.change_digests.last()
+            && changes.get(self.change_digests.len() - 1).is_none_or(|change| get_digest(change) != *last_digest)
+        {
+            self.change_digests.pop();
+            self.sets.pop();
+        }
+        while self.sets.len() <= index {
+            let (earlier_changes, change) = (changes.get(..self.sets.len() - 1)?, changes.get(self.sets.len() - 1)?);
+            // A replayed recovery would return the chain to the voters that it names.
+            if change
+                .get_generation_number()
+                .is_some_and(|number| Some(number) <= find_generation_number(earlier_changes))
+            {
+                return None;
+            }
+            self.sets.push(self.sets.last()?.verify_change(&ledger.genesis, change)?);
+            self.change_digests.push(get_digest(change));
+        }
+        self.sets.get(index)
+    }
+}

@@ -1,0 +1,255 @@
+//! The ledger's rules: what each command requires and changes.
+
+use std::collections::BTreeSet;
+
+use super::{
+    Command, Ledger, Member, MemberId, Plan, Refusal, Rotation, Save, SavedStage, SavedVersion, Transition,
+    are_addresses_bounded,
+};
+use crate::admission::Standing;
+use crate::encoding::DecodeError;
+use crate::entry::extend_history;
+use crate::identity::PublicKey;
+use crate::version::Position;
+
+/// A command, and whether the ledger accepted it.
+type CommandResult = (Command, Result<(), Refusal>);
+
+impl Ledger {
+    /// Applies the commands of a committed entry and returns each with its result.
+    ///
+    /// If this build cannot decode the entry, the ledger is unchanged, and the caller must not apply later entries.
+    pub fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<Vec<CommandResult>, DecodeError> {
+        let commands = self.decode_entry(bytes)?;
+        (self.index, self.history_digest) = (index, extend_history(self.history_digest, index, bytes));
+        self.extend_lineage();
+        let apply = |command: Command| {
+            let result = self.apply_command(&command);
+            (command, result)
+        };
+        let results = commands.into_iter().map(apply).collect();
+        self.expire_provisional_members();
+        self.release_waiting_members();
+        Ok(results)
+    }
+
+    fn apply_command(&mut self, command: &Command) -> Result<(), Refusal> {
+        match command {
+            Command::Register { member_id, registration_count, incarnation, addresses } => {
+                self.register_process(*member_id, *registration_count, *incarnation, addresses.as_deref())
+            }
+            Command::SetAvailability { member_id, incarnation, is_available } => {
+                if !self.is_replica(*member_id) || self.members[member_id].incarnation != *incarnation {
+                    return Err(Refusal::UnknownMember(*member_id));
+                }
+                self.set_availability(*member_id, *is_available && self.admission.is_active(*member_id));
+                Ok(())
+            }
+            Command::SetReplicas { stage_index, replicas, position, holders, ledger_index } => {
+                self.set_replicas(*stage_index, replicas, *position, holders, *ledger_index)
+            }
+            Command::ActivateProtocolVersion(version) => self.activate_protocol_version(*version),
+            Command::SetPlan(plan) => self.set_plan(plan),
+            Command::BeginRotation { epoch, after_step } => self.begin_rotation(*epoch, *after_step),
+            Command::CommitSeed { epoch, boundary_index, commitment } => {
+                let rotation = self.rotation.as_mut().filter(|rotation| rotation.epoch == *epoch);
+                match rotation.and_then(|rotation| rotation.seed_commitments.get_mut(*boundary_index)) {
+                    Some(slot @ None) => *slot = Some(*commitment),
+                    _ => return Err(Refusal::UnexpectedCommitment { epoch: *epoch, boundary_index: *boundary_index }),
+                }
+                Ok(())
+            }
+            Command::Admission(command) => self.apply_admission_command(command),
+            Command::Lease(command) => self.apply_lease_command(command),
+            Command::Save(save) => self.save_version(save),
+            Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
+        }
+    }
+
+    /// Adds a learner. The caller has checked that `public_key` is new and that `stage_index` exists.
+    pub fn add_member(&mut self, public_key: PublicKey, stage_index: usize, addresses: Vec<String>) -> MemberId {
+        let member_id = MemberId(self.next_member_id);
+        self.next_member_id += 1;
+        let member = Member {
+            public_key,
+            stage_index,
+            addresses,
+            incarnation: 0,
+            registration_count: 0,
+            incarnation_index: self.index,
+            is_available: false,
+        };
+        self.members.insert(member_id, member);
+        self.member_ids.insert(public_key, member_id);
+        member_id
+    }
+
+    /// Invalidates all unsaved work. Any change of `total_steps` or `is_paused` must call this, because replicas
+    /// drop the versions that leave the schedule, and their votes must not count afterwards.
+    pub fn abort_attempt(&mut self) {
+        self.attempt += 1;
+        self.rotation = None;
+    }
+
+    /// A member that becomes unavailable loses its share of every plan. It gets work again only from a new plan.
+    pub fn set_availability(&mut self, member_id: MemberId, is_available: bool) {
+        let Some(member) = self.members.get_mut(&member_id) else { return };
+        member.is_available = is_available;
+        if !is_available {
+            for plan in &mut self.plans {
+                plan.stages[member.stage_index].deactivate_member(member_id, self.index);
+            }
+        }
+    }
+
+    fn register_process(
+        &mut self,
+        member_id: MemberId,
+        registration_count: u64,
+        incarnation: u64,
+        addresses: Option<&[String]>,
+    ) -> Result<(), Refusal> {
+        let member = self.members.get_mut(&member_id).filter(|member| {
+            member.registration_count + 1 == registration_count && addresses.is_none_or(are_addresses_bounded)
+        });
+        let member = member.ok_or(Refusal::InvalidRegistration { member_id, registration_count })?;
+        member.registration_count = registration_count;
+        addresses.into_iter().for_each(|addresses| member.addresses = addresses.to_vec());
+        if member.incarnation != incarnation {
+            (member.incarnation, member.incarnation_index) = (incarnation, self.index);
+            if let Some(saved) = &mut self.saved {
+                saved.stages[member.stage_index].holders.remove(&member_id);
+            }
+            self.set_availability(member_id, false);
+        }
+        Ok(())
+    }
+
+    /// Checks that `required_count` of `holders` are quorum members in `replicas` that have not restarted since
+    /// `ledger_index`.
+    fn check_holders(
+        &self,
+        stage_index: usize,
+        replicas: &BTreeSet<MemberId>,
+        holders: &BTreeSet<MemberId>,
+        ledger_index: u64,
+        required_count: usize,
+    ) -> Result<BTreeSet<MemberId>, Refusal> {
+        let is_same_process = |member_id: &&MemberId| self.members[member_id].incarnation_index <= ledger_index;
+        let holders: BTreeSet<_> = replicas.intersection(holders).filter(is_same_process).copied().collect();
+        let holder_count = self.count_quorum_members(&holders);
+        if holder_count < required_count {
+            return Err(Refusal::TooFewHolders { stage_index, holder_count, required_count });
+        }
+        Ok(holders)
+    }
+
+    fn set_replicas(
+        &mut self,
+        stage_index: usize,
+        replicas: &BTreeSet<MemberId>,
+        position: Option<Position>,
+        holders: &BTreeSet<MemberId>,
+        ledger_index: u64,
+    ) -> Result<(), Refusal> {
+        if let Some(stranger) = replicas.iter().find(|id| self.get_member_stage(**id) != Some(stage_index)) {
+            return Err(Refusal::UnknownMember(*stranger));
+        }
+        self.check_replica_admission(stage_index, replicas)?;
+        if position != self.get_saved_position() {
+            return Err(Refusal::WrongPosition { expected: self.get_saved_position(), received: position });
+        }
+        let majority_size = self.count_quorum_members(replicas) / 2 + 1;
+        let holders = self.check_holders(stage_index, replicas, holders, ledger_index, majority_size)?;
+        if stage_index == 0 && !self.authorize_voters(replicas) {
+            return Ok(());
+        }
+        if let Some(saved) = &mut self.saved {
+            saved.stages[stage_index].holders = holders;
+        }
+        let previous = std::mem::replace(&mut self.replicas[stage_index], replicas.clone());
+        for evicted in previous.difference(replicas) {
+            self.set_availability(*evicted, false);
+            self.deactivate_member(*evicted, Standing::Inactive);
+        }
+        Ok(())
+    }
+
+    fn set_plan(&mut self, plan: &Plan) -> Result<(), Refusal> {
+        if !plan.is_complete(self.get_config()) {
+            return Err(Refusal::IncompleteCommand { stage_count: self.get_stage_count() });
+        }
+        let mut plan = plan.clone();
+        for (stage_index, stage) in plan.stages.iter_mut().enumerate() {
+            stage.revision = self.index;
+            for share in &mut stage.shares {
+                share.is_active =
+                    self.replicas[stage_index].contains(&share.member_id) && self.is_available(share.member_id);
+            }
+        }
+        self.plans.retain(|earlier| earlier.first_step < plan.first_step);
+        self.plans.push(plan);
+        self.remove_finished_plans();
+        Ok(())
+    }
+
+    fn remove_finished_plans(&mut self) {
+        let next_step = self.get_saved_step() + 1;
+        let current_index = self.plans.iter().rposition(|plan| plan.first_step <= next_step);
+        self.plans.drain(..current_index.unwrap_or(0));
+    }
+
+    fn begin_rotation(&mut self, epoch: u64, after_step: u64) -> Result<(), Refusal> {
+        let saved_step = self.get_saved_step();
+        let last_step = if self.is_training() { self.get_last_scheduled_step() } else { saved_step };
+        if self.rotation.is_some() || epoch != self.next_epoch || !(saved_step..=last_step).contains(&after_step) {
+            return Err(Refusal::InvalidRotation { epoch, after_step });
+        }
+        self.next_epoch += 1;
+        let seed_commitments = vec![None; self.get_stage_count()];
+        self.rotation = Some(Rotation { epoch, after_step, is_frozen: after_step == saved_step, seed_commitments });
+        Ok(())
+    }
+
+    fn check_attempt(&self, received_attempt: u64) -> Result<(), Refusal> {
+        if received_attempt == self.attempt {
+            return Ok(());
+        }
+        Err(Refusal::WrongAttempt { expected_attempt: self.attempt, received_attempt })
+    }
+
+    fn save_version(&mut self, save: &Save) -> Result<(), Refusal> {
+        self.check_attempt(save.attempt)?;
+        let transition = self.get_transition(self.get_saved_position());
+        let expected = transition.map(Transition::get_position);
+        if expected != Some(save.position) {
+            return Err(Refusal::WrongPosition { expected, received: Some(save.position) });
+        }
+        let is_fold = matches!(transition, Some(Transition::Fold(_)));
+        if is_fold && self.rotation.iter().any(|rotation| rotation.seed_commitments.contains(&None)) {
+            return Err(Refusal::MissingCommitment { epoch: save.position.epoch });
+        }
+        if save.stages.len() != self.get_stage_count() {
+            return Err(Refusal::IncompleteCommand { stage_count: self.get_stage_count() });
+        }
+        let mut stages = Vec::with_capacity(save.stages.len());
+        for (stage_index, stage) in save.stages.iter().enumerate() {
+            if stage.parent_digest != self.get_saved_version(stage_index).map(|parent| parent.digest) {
+                return Err(Refusal::WrongParent { stage_index });
+            }
+            let (replicas, quorum_size) = (&self.replicas[stage_index], self.get_quorum_size(stage_index));
+            let holders = self.check_holders(stage_index, replicas, &stage.holders, save.ledger_index, quorum_size)?;
+            stages.push(SavedStage { digest: stage.digest, holders });
+        }
+        if is_fold {
+            self.rotation = None;
+            self.rotation_count += u64::from(self.saved.is_some());
+        } else {
+            self.credit_training_step(save.position.step);
+        }
+        let training_loss = save.training_loss.or(self.saved.as_ref().and_then(|saved| saved.training_loss));
+        self.saved = Some(SavedVersion { position: save.position, stages, training_loss });
+        self.remove_finished_plans();
+        Ok(())
+    }
+}

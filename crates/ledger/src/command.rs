@@ -1,0 +1,186 @@
+//! The changes that a ledger entry can contain, and the reasons for refusing one.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, MemberId, Plan};
+use crate::admission::{AdmissionCommand, AdmissionRefusal};
+use crate::identity::{SecretKey, Signature};
+use crate::metering::MeteringError;
+use crate::serving::LeaseCommand;
+use crate::version::{Digest, Position};
+
+/// One change. Every copy of the ledger checks it when it applies it, so a stale proposal is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Makes a process the only one that acts for its identity, or updates its addresses.
+    Register {
+        member_id: MemberId,
+        registration_count: u64,
+        incarnation: u64,
+        /// `None` keeps the recorded addresses.
+        addresses: Option<Vec<String>>,
+    },
+    SetAvailability {
+        member_id: MemberId,
+        incarnation: u64,
+        is_available: bool,
+    },
+    /// Replaces a stage's replica set. `holders` held `position` durably when the ledger was at `ledger_index`.
+    /// At stage 0 it first collects the voters' signatures, and takes effect when it is repeated after that.
+    SetReplicas {
+        stage_index: usize,
+        #[serde(with = "super::compact::member_set")]
+        replicas: BTreeSet<MemberId>,
+        position: Option<Position>,
+        #[serde(with = "super::compact::member_set")]
+        holders: BTreeSet<MemberId>,
+        ledger_index: u64,
+    },
+    SetPlan(Plan),
+    BeginRotation {
+        epoch: u64,
+        after_step: u64,
+    },
+    CommitSeed {
+        epoch: u64,
+        boundary_index: usize,
+        commitment: Digest,
+    },
+    Save(Save),
+    /// Updates or expires a gateway's pinned versions and reservations.
+    Lease(LeaseCommand),
+    /// Invalidates all unsaved versions and the rotation in progress.
+    Abort {
+        attempt: u64,
+    },
+    Admission(AdmissionCommand),
+    /// Activates every feature up to this protocol version. A node that lacks the version exits.
+    ActivateProtocolVersion(u32),
+}
+
+impl Command {
+    /// Whether the coordinator proposes this command on behalf of `proposer`. It originates the others itself.
+    pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
+        match self {
+            Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
+            Self::Lease(command) => command.accepts_proposer(ledger, proposer),
+            _ => false,
+        }
+    }
+
+    /// Whether this changes the voters or their addresses, which a node needs to find a coordinator after a restart.
+    pub fn changes_voters(&self, ledger: &Ledger) -> bool {
+        match self {
+            Self::Register { member_id, .. } => ledger.get_member_stage(*member_id) == Some(0),
+            Self::SetReplicas { stage_index, .. } => *stage_index == 0,
+            _ => false,
+        }
+    }
+}
+
+/// A process's signed claim to an identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Registration {
+    pub member_id: MemberId,
+    pub registration_count: u64,
+    pub incarnation: u64,
+    pub addresses: Vec<String>,
+    signature: Signature,
+}
+
+const REGISTRATION_DOMAIN: &str = "shapeshift registration";
+const MAX_ADDRESS_COUNT: usize = 16;
+const MAX_ADDRESS_LENGTH: usize = 256;
+
+/// Whether `addresses` are few and short enough for the ledger.
+pub(crate) fn are_addresses_bounded(addresses: &[String]) -> bool {
+    addresses.len() <= MAX_ADDRESS_COUNT && addresses.iter().all(|address| address.len() <= MAX_ADDRESS_LENGTH)
+}
+
+impl Registration {
+    /// Signs the registration that follows the one in `ledger`. `member_id` must be a member.
+    pub fn new(ledger: &Ledger, member_id: MemberId, incarnation: u64, addresses: &[String], key: &SecretKey) -> Self {
+        let registration_count = ledger.members[&member_id].registration_count + 1;
+        let signature =
+            key.sign(REGISTRATION_DOMAIN, &(ledger.genesis.nonce, registration_count, incarnation, addresses));
+        Self { member_id, registration_count, incarnation, addresses: addresses.to_vec(), signature }
+    }
+
+    /// Whether this is a bounded registration that directly follows the one in `ledger`.
+    pub fn is_next(&self, ledger: &Ledger) -> bool {
+        ledger
+            .members
+            .get(&self.member_id)
+            .is_some_and(|member| member.registration_count + 1 == self.registration_count)
+            && are_addresses_bounded(&self.addresses)
+    }
+
+    /// Omits the signature and unchanged addresses, which are most of the bytes when all nodes restart at once.
+    pub fn into_command(self, ledger: &Ledger) -> Command {
+        let Self { member_id, registration_count, incarnation, addresses, .. } = self;
+        let is_unchanged = ledger.members.get(&member_id).is_some_and(|member| member.addresses == addresses);
+        let addresses = (!is_unchanged).then_some(addresses);
+        Command::Register { member_id, registration_count, incarnation, addresses }
+    }
+
+    /// Only the coordinator checks the signature: on every copy, a restart of all nodes would cost quadratic time.
+    pub fn verify(&self, ledger: &Ledger) -> bool {
+        let content = (ledger.genesis.nonce, self.registration_count, self.incarnation, &self.addresses);
+        self.is_next(ledger)
+            && ledger.members[&self.member_id].public_key.verify(REGISTRATION_DOMAIN, &content, &self.signature)
+    }
+}
+
+/// The commit record of an update or a fold, for all stages at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Save {
+    pub position: Position,
+    pub attempt: u64,
+    /// The ledger index at which the coordinator matched the holders' signatures to their incarnations.
+    pub ledger_index: u64,
+    pub stages: Vec<StageSave>,
+    pub training_loss: Option<f32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageSave {
+    pub parent_digest: Option<Digest>,
+    pub digest: Digest,
+    #[serde(with = "super::compact::member_set")]
+    pub holders: BTreeSet<MemberId>,
+}
+
+/// Why the ledger left its state unchanged.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error(transparent)]
+    Admission(#[from] AdmissionRefusal),
+    #[error("{0:?} is not a member, or not in the required stage or incarnation")]
+    UnknownMember(MemberId),
+    #[error("registration {registration_count} of {member_id:?} is oversized or does not follow the recorded one")]
+    InvalidRegistration { member_id: MemberId, registration_count: u64 },
+    #[error(transparent)]
+    Metering(#[from] MeteringError),
+    #[error("lease command {received_number} is not the expected command {expected_number}")]
+    WrongLeaseNumber { expected_number: u64, received_number: u64 },
+    #[error("protocol version {version} is not above the active version {active_version}")]
+    OutdatedProtocolVersion { version: u32, active_version: u32 },
+    #[error("attempt {received_attempt} is not the current attempt {expected_attempt}")]
+    WrongAttempt { expected_attempt: u64, received_attempt: u64 },
+    #[error("position {received:?} is not the expected position {expected:?}")]
+    WrongPosition { expected: Option<Position>, received: Option<Position> },
+    #[error("the parent digest of stage {stage_index} is not the saved digest")]
+    WrongParent { stage_index: usize },
+    #[error("stage {stage_index} has {holder_count} holders, but needs {required_count}")]
+    TooFewHolders { stage_index: usize, holder_count: usize, required_count: usize },
+    #[error("a rotation to epoch {epoch} after step {after_step} does not fit the schedule")]
+    InvalidRotation { epoch: u64, after_step: u64 },
+    #[error("boundary {boundary_index} does not await a commitment for epoch {epoch}")]
+    UnexpectedCommitment { epoch: u64, boundary_index: usize },
+    #[error("epoch {epoch} has a boundary without a seed commitment")]
+    MissingCommitment { epoch: u64 },
+    #[error("the command does not cover each of the {stage_count} stages exactly once")]
+    IncompleteCommand { stage_count: usize },
+}

@@ -1,0 +1,248 @@
+//! The settings of a run. They are part of the genesis, so every node has the same ones.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_model::compute::StageConfig;
+use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig, get_encoded_byte_count};
+
+use crate::admission::{ContainmentConfig, PlacementConfig, PlacementConfigError};
+use crate::serving::ServingConfig;
+use crate::version::Digest;
+
+/// Bounds the routing tables and the per-step bookkeeping of a node.
+const MAX_MICROBATCH_COUNT: usize = 1 << 16;
+/// Keeps the sizes that derive from a microbatch far from overflow. In f32 this many values take 16 GiB.
+pub(crate) const MAX_MICROBATCH_VALUE_COUNT: usize = 1 << 32;
+
+/// Everything that the founders configure.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RunConfig {
+    pub model: ModelConfig,
+    pub optimizer: OptimizerConfig,
+    pub codec: CodecConfig,
+    pub training: TrainingConfig,
+    pub rotation: RotationConfig,
+    pub membership: MembershipConfig,
+    pub placement: PlacementConfig,
+    pub serving: ServingConfig,
+    /// The digest of each stage of an imported model. Without them the initial weights are random.
+    pub imported_digests: Vec<Digest>,
+    pub containment: ContainmentConfig,
+}
+
+/// The batch and the length of the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrainingConfig {
+    /// The total step count. It sets the learning-rate schedule.
+    pub steps: u64,
+    /// Tokens in one step; a multiple of the sequence length.
+    pub batch_tokens: usize,
+    /// Sequences in one message. Every hop of a step waits for one whole microbatch, so small is fast.
+    pub microbatch_sequences: usize,
+    /// How many steps may run ahead of the saved step.
+    pub max_unsaved_steps: u64,
+    /// Starts a step halfway through the previous one, on weights that are one update old. It nearly doubles the steps
+    /// a second where latency binds. It is off because a synchronous run with twice the batch reaches a lower loss in
+    /// the same time; try it once a larger batch no longer helps (`journal/staleness.md`).
+    pub overlap_steps: bool,
+    pub routing: Routing,
+    /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
+    /// one matrix overlap the transfer of others.
+    pub reduction_stripe_bytes: usize,
+}
+
+/// How microbatches are assigned to replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Routing {
+    /// By measured compute speed, uplink rate and round-trip time.
+    #[default]
+    Measured,
+    /// An equal split over random routes. It gains nothing, so it is off; it is the baseline of the `uneven`
+    /// benchmark (`journal/planning.md`).
+    Random,
+}
+
+impl Default for TrainingConfig {
+    fn default() -> Self {
+        Self {
+            steps: 300,
+            batch_tokens: 8192,
+            microbatch_sequences: 1,
+            max_unsaved_steps: 2,
+            overlap_steps: false,
+            routing: Routing::default(),
+            reduction_stripe_bytes: 2 << 20,
+        }
+    }
+}
+
+/// When boundaries are rotated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RotationConfig {
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+}
+
+impl Default for RotationConfig {
+    fn default() -> Self {
+        Self { interval: Duration::from_secs(30) }
+    }
+}
+
+/// How replica sets follow the live population.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MembershipConfig {
+    /// A replica that is absent for this long no longer counts toward its stage's majority.
+    #[serde(with = "humantime_serde")]
+    pub eviction_timeout: Duration,
+}
+
+impl Default for MembershipConfig {
+    fn default() -> Self {
+        Self { eviction_timeout: Duration::from_secs(60) }
+    }
+}
+
+/// A setting that no run can use.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    Model(#[from] ModelError),
+    #[error(transparent)]
+    Placement(#[from] PlacementConfigError),
+    #[error("{name} is {value}, but must be {requirement}")]
+    InvalidValue { name: &'static str, value: String, requirement: String },
+}
+
+fn require(is_met: bool, name: &'static str, value: impl ToString, requirement: &str) -> Result<(), ConfigError> {
+    if is_met {
+        return Ok(());
+    }
+    Err(ConfigError::InvalidValue { name, value: value.to_string(), requirement: requirement.to_owned() })
+}
+
+impl RunConfig {
+    /// Returns the settings under which the jobs of stage `stage_index` run.
+    pub fn get_stage_config(&self, stage_index: usize) -> StageConfig<'_> {
+        let Self { model, optimizer, codec, containment, training, .. } = self;
+        StageConfig { model, optimizer, codec, containment, batch_tokens: training.batch_tokens, stage_index }
+    }
+
+    /// Checks every section and the constraints between sections.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.model.validate()?;
+        self.optimizer.validate()?;
+        self.codec.validate()?;
+        for (name, limit) in self.containment.list_limits() {
+            require(limit > 0.0 && limit.is_finite(), name, limit, "positive and finite")?;
+        }
+        let TrainingConfig { batch_tokens, microbatch_sequences, max_unsaved_steps, .. } = self.training;
+        let sequence_length = self.model.sequence_length;
+        require(self.model.stage_count >= 2, "model.stage_count", self.model.stage_count, "at least 2")?;
+        self.placement.validate(self.model.stage_count)?;
+        require(
+            batch_tokens > 0 && batch_tokens.is_multiple_of(sequence_length),
+            "training.batch_tokens",
+            batch_tokens,
+            &format!("a positive multiple of model.sequence_length ({sequence_length})"),
+        )?;
+        let max_sequences = (MAX_MICROBATCH_VALUE_COUNT / (sequence_length * self.model.get_boundary_width())).max(1);
+        require(
+            (1..=max_sequences).contains(&microbatch_sequences),
+            "training.microbatch_sequences",
+            microbatch_sequences,
+            &format!("between 1 and {max_sequences}"),
+        )?;
+        require(
+            self.get_sequences_per_step().div_ceil(microbatch_sequences) <= MAX_MICROBATCH_COUNT,
+            "training.batch_tokens",
+            batch_tokens,
+            &format!("at most {MAX_MICROBATCH_COUNT} microbatches; raise training.microbatch_sequences"),
+        )?;
+        require(
+            (1..=8).contains(&max_unsaved_steps),
+            "training.max_unsaved_steps",
+            max_unsaved_steps,
+            "between 1 and 8",
+        )?;
+        require(
+            !self.training.overlap_steps || max_unsaved_steps >= 3,
+            "training.max_unsaved_steps",
+            max_unsaved_steps,
+            "at least 3 with training.overlap_steps",
+        )?;
+        let stripe_bytes = self.training.reduction_stripe_bytes;
+        require(stripe_bytes >= 256, "training.reduction_stripe_bytes", stripe_bytes, "at least 256")?;
+        let (digest_count, stage_count) = (self.imported_digests.len(), self.model.stage_count);
+        let requirement = format!("0 or model.stage_count ({stage_count})");
+        require(
+            [0, stage_count].contains(&digest_count),
+            "the length of imported_digests",
+            digest_count,
+            &requirement,
+        )?;
+        let ServingConfig { cache_bytes, max_request_count, progress_timeout, validation_tokens, .. } = self.serving;
+        require(
+            (1 << 20..=1 << 44).contains(&cache_bytes),
+            "serving.cache_bytes",
+            cache_bytes,
+            "between 2^20 and 2^44",
+        )?;
+        require(
+            (1..=1 << 16).contains(&max_request_count),
+            "serving.max_request_count",
+            max_request_count,
+            "between 1 and 65536",
+        )?;
+        require(!progress_timeout.is_zero(), "serving.progress_timeout", format!("{progress_timeout:?}"), "positive")?;
+        require(validation_tokens > 0, "serving.validation_tokens", validation_tokens, "positive")?;
+        let (interval, eviction_timeout) = (self.rotation.interval, self.membership.eviction_timeout);
+        require(!interval.is_zero(), "rotation.interval", format!("{interval:?}"), "positive")?;
+        require(
+            eviction_timeout >= Duration::from_secs(2),
+            "membership.eviction_timeout",
+            format!("{eviction_timeout:?}"),
+            "at least 2s",
+        )
+    }
+
+    fn get_microbatch_tokens(&self) -> usize {
+        self.training.batch_tokens.min(self.training.microbatch_sequences * self.model.sequence_length)
+    }
+
+    /// The encoded size of one microbatch's activations.
+    pub fn get_activation_bytes(&self) -> usize {
+        get_encoded_byte_count(
+            self.get_microbatch_tokens(),
+            self.model.get_boundary_width(),
+            self.codec.activation_bits,
+        )
+    }
+
+    /// Bounds a microbatch's activations, gradients and targets: no codec needs over five bytes a value and a row's scale.
+    pub fn get_max_tensor_bytes(&self) -> usize {
+        self.get_microbatch_tokens() * (5 * self.model.get_boundary_width() + 16)
+    }
+
+    pub fn get_sequences_per_step(&self) -> usize {
+        self.training.batch_tokens / self.model.sequence_length
+    }
+
+    pub fn get_microbatch_count(&self) -> u32 {
+        self.get_sequences_per_step().div_ceil(self.training.microbatch_sequences) as u32
+    }
+
+    /// The indices in the run of the sequences of one microbatch. Steps count from 1.
+    pub fn get_microbatch_sequences(&self, step: u64, microbatch_index: u32) -> Range<u64> {
+        let (step_size, size) = (self.get_sequences_per_step() as u64, self.training.microbatch_sequences as u64);
+        let start = (step - 1) * step_size + u64::from(microbatch_index) * size;
+        start..(start + size).min(step * step_size)
+    }
+}

@@ -1,0 +1,315 @@
+//! The replicated run state. Consensus orders its entries, and every node applies them to its own copy.
+//!
+//! The ledger holds digests and public keys, never weights or seeds, and its size does not depend on the
+//! number of steps or rotations.
+
+mod activation;
+pub mod admission;
+mod apply;
+mod command;
+mod compact;
+pub mod config;
+mod entry;
+pub mod genesis;
+mod lineage;
+pub mod metering;
+mod plan;
+mod quorum;
+pub mod serving;
+pub mod size_limits;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shapeshift_formats::{compression, encoding, feature, identity, merkle, migration, version};
+
+pub(crate) use self::command::are_addresses_bounded;
+pub use self::command::{Command, Refusal, Registration, Save, StageSave};
+pub use self::config::RunConfig;
+pub use self::entry::{Entry, extend_history};
+pub use self::genesis::{Genesis, GenesisContents};
+pub use self::lineage::DeliveredHistory;
+pub use self::plan::{Plan, Share, StageLoad, StagePlan};
+pub use self::quorum::get_quorum_size;
+use crate::admission::AdmissionState;
+use crate::encoding::{DecodeError, encode_versioned};
+use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
+use crate::identity::PublicKey;
+use crate::metering::Metering;
+use crate::migration::decode_snapshot;
+use crate::serving::ServingLedger;
+use crate::version::{Digest, Position, Version};
+
+/// No run counts this far, so a snapshot or an entry that does is invalid.
+const MAX_COUNTER: u64 = 1 << 56;
+
+/// A compact name for an admitted identity. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(pub u32);
+
+/// An admitted identity.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub public_key: PublicKey,
+    /// Fixed for life.
+    pub stage_index: usize,
+    pub addresses: Vec<String>,
+    /// A random number that names the one process that may act for this identity.
+    pub incarnation: u64,
+    /// The number of accepted registrations; it prevents their replay.
+    pub registration_count: u64,
+    /// The ledger index at which `incarnation` took over.
+    pub incarnation_index: u64,
+    /// Whether the member is a reachable replica that follows the saved version.
+    pub is_available: bool,
+}
+
+/// The newest version that is durable in every stage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedVersion {
+    pub position: Position,
+    pub stages: Vec<SavedStage>,
+    /// The training loss of `position.step`, in nats per token.
+    pub training_loss: Option<f32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedStage {
+    pub digest: Digest,
+    /// Members that acknowledged the version and have not restarted since.
+    pub holders: BTreeSet<MemberId>,
+}
+
+/// A rotation in progress. Before anything is saved, it creates the initial weights instead of folding.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rotation {
+    pub epoch: u64,
+    /// The fold applies to the version that this step produces.
+    pub after_step: u64,
+    /// Whether no update lies between this fold and the saved version, so that rounding errors could accumulate.
+    pub is_frozen: bool,
+    /// The agreed commitment for each boundary. Boundary `i` is the input of stage `i`.
+    pub seed_commitments: Vec<Option<Digest>>,
+}
+
+/// The operation that follows a position, with the position that it produces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transition {
+    Update(Position),
+    Fold(Position),
+}
+
+impl Transition {
+    pub fn get_position(self) -> Position {
+        match self {
+            Self::Update(position) | Self::Fold(position) => position,
+        }
+    }
+}
+
+/// The run state. Only `apply_entry` changes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    #[serde(default = "get_base_protocol_version")]
+    protocol_version: u32,
+    pub genesis: Arc<Genesis>,
+    /// The consensus index of the last applied entry.
+    pub index: u64,
+    /// The end of a hash chain over all applied entries.
+    pub history_digest: Digest,
+    /// The newest ranges of entries, oldest first.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    lineage: Vec<lineage::EntryRange>,
+    pub members: BTreeMap<MemberId, Member>,
+    #[serde(skip)]
+    member_ids: BTreeMap<PublicKey, MemberId>,
+    next_member_id: u32,
+    /// Each stage's replica set. Stage 0's is the consensus membership.
+    pub replicas: Vec<BTreeSet<MemberId>>,
+    pub saved: Option<SavedVersion>,
+    /// Rises with every abort, which invalidates all unsaved work.
+    pub attempt: u64,
+    /// The epoch that the next rotation takes. An aborted number is never reused.
+    pub next_epoch: u64,
+    pub rotation: Option<Rotation>,
+    /// Committed rotations, not counting the initial weights.
+    pub rotation_count: u64,
+    /// The plans for unsaved steps, ordered by `first_step`.
+    pub plans: Vec<Plan>,
+    pub total_steps: u64,
+    pub is_paused: bool,
+    pub rotation_interval: Duration,
+    pub admission: AdmissionState,
+    pub serving: ServingLedger,
+    pub metering: Metering,
+}
+
+fn get_base_protocol_version() -> u32 {
+    BASE_PROTOCOL_VERSION
+}
+
+impl Ledger {
+    /// The state before the first entry: the genesis voters are the replicas of stage 0.
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        let config = &genesis.config;
+        let mut ledger = Self {
+            protocol_version: genesis.get_protocol_version(),
+            index: 0,
+            history_digest: Digest([0; 32]),
+            lineage: Vec::new(),
+            members: BTreeMap::new(),
+            member_ids: BTreeMap::new(),
+            next_member_id: 0,
+            replicas: vec![BTreeSet::new(); config.model.stage_count],
+            saved: None,
+            attempt: 0,
+            next_epoch: 0,
+            rotation: None,
+            rotation_count: 0,
+            plans: Vec::new(),
+            total_steps: config.training.steps,
+            is_paused: false,
+            rotation_interval: config.rotation.interval,
+            admission: AdmissionState::new(&genesis),
+            serving: ServingLedger::default(),
+            metering: Metering::default(),
+            genesis: genesis.clone(),
+        };
+        for voter in &genesis.voters {
+            let member_id = ledger.add_member(voter.public_key, 0, voter.addresses.clone());
+            ledger.replicas[0].insert(member_id);
+        }
+        ledger
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode_versioned(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut ledger: Self = decode_snapshot(bytes)?;
+        check_protocol_version(ledger.protocol_version, PROTOCOL_VERSION)?;
+        if !ledger.is_well_formed() {
+            return Err(DecodeError::Inconsistent("ledger snapshot"));
+        }
+        ledger.member_ids = ledger.members.iter().map(|(id, member)| (member.public_key, *id)).collect();
+        Ok(ledger)
+    }
+
+    /// Whether every per-stage list and every reference to a member is valid and every counter is in range, so that
+    /// neither indexing nor counting can panic.
+    fn is_well_formed(&self) -> bool {
+        let stage_count = self.get_stage_count();
+        let Position { step, epoch } = self.get_saved_position().unwrap_or(Position { step: 0, epoch: 0 });
+        let mut counters = [self.index, self.attempt, self.next_epoch, self.rotation_count, step, epoch]
+            .into_iter()
+            .chain(self.members.values().map(|member| member.registration_count))
+            .chain(self.rotation.iter().flat_map(|rotation| [rotation.epoch, rotation.after_step]));
+        self.get_config().validate().is_ok()
+            && counters.all(|counter| counter < MAX_COUNTER)
+            && self.next_member_id < u32::MAX / 2
+            && self.get_config().training.batch_tokens.checked_mul(2 * step as usize).is_some()
+            && self.replicas.len() == stage_count
+            && self.members.values().all(|member| member.stage_index < stage_count)
+            && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))
+            && self.admission.get_proposed_voter_ids().all(|member_id| self.members.contains_key(member_id))
+            && self.saved.as_ref().is_none_or(|saved| saved.stages.len() == stage_count)
+            && self.rotation.as_ref().is_none_or(|rotation| rotation.seed_commitments.len() == stage_count)
+            && self.plans.iter().all(|plan| plan.is_complete(self.get_config()))
+    }
+
+    pub fn get_config(&self) -> &RunConfig {
+        &self.genesis.config
+    }
+
+    pub fn get_stage_count(&self) -> usize {
+        self.get_config().model.stage_count
+    }
+
+    pub fn find_member_id(&self, public_key: &PublicKey) -> Option<MemberId> {
+        self.member_ids.get(public_key).copied()
+    }
+
+    pub fn get_member_stage(&self, member_id: MemberId) -> Option<usize> {
+        self.members.get(&member_id).map(|member| member.stage_index)
+    }
+
+    pub fn is_replica(&self, member_id: MemberId) -> bool {
+        self.get_member_stage(member_id).is_some_and(|stage_index| self.replicas[stage_index].contains(&member_id))
+    }
+
+    pub fn is_available(&self, member_id: MemberId) -> bool {
+        self.members.get(&member_id).is_some_and(|member| member.is_available)
+    }
+
+    pub fn get_available_replicas(&self, stage_index: usize) -> impl Iterator<Item = MemberId> + '_ {
+        self.replicas[stage_index].iter().copied().filter(|member_id| self.is_available(*member_id))
+    }
+
+    pub fn get_saved_position(&self) -> Option<Position> {
+        self.saved.as_ref().map(|saved| saved.position)
+    }
+
+    pub fn get_saved_step(&self) -> u64 {
+        self.get_saved_position().map_or(0, |position| position.step)
+    }
+
+    pub fn get_saved_version(&self, stage_index: usize) -> Option<Version> {
+        self.saved.as_ref().map(|saved| Version { position: saved.position, digest: saved.stages[stage_index].digest })
+    }
+
+    /// The last step that may run. A scheduled rotation always gets the steps that it waits for.
+    pub fn get_last_scheduled_step(&self) -> u64 {
+        let last_step = if self.is_paused { self.get_saved_step() } else { self.total_steps };
+        last_step.max(self.rotation.as_ref().map_or(0, |rotation| rotation.after_step))
+    }
+
+    pub fn is_training(&self) -> bool {
+        self.saved.is_some() && self.get_saved_step() < self.get_last_scheduled_step()
+    }
+
+    /// The operation that is scheduled after `position`, which is the saved position or descends from it.
+    pub fn get_transition(&self, position: Option<Position>) -> Option<Transition> {
+        match (position, &self.rotation) {
+            (None, rotation) => rotation.as_ref().map(|next| Transition::Fold(Position { step: 0, epoch: next.epoch })),
+            (Some(Position { step, epoch }), Some(next)) if step == next.after_step && epoch < next.epoch => {
+                Some(Transition::Fold(Position { step, epoch: next.epoch }))
+            }
+            (Some(Position { step, epoch }), _) => {
+                (step < self.get_last_scheduled_step()).then(|| Transition::Update(Position { step: step + 1, epoch }))
+            }
+        }
+    }
+
+    /// The epoch in which the unsaved `step` runs, or `None` if it is saved or not scheduled.
+    pub fn get_step_epoch(&self, step: u64) -> Option<u64> {
+        let saved = self.get_saved_position()?;
+        let rotation = self.rotation.as_ref().filter(|rotation| step > rotation.after_step);
+        (step > saved.step && step <= self.get_last_scheduled_step())
+            .then(|| rotation.map_or(saved.epoch, |rotation| rotation.epoch))
+    }
+
+    /// The boundaries whose seeds `stage_index` folds, incoming first. Initial seeds stay within one stage.
+    pub fn get_seed_boundaries(&self, stage_index: usize) -> std::ops::Range<usize> {
+        let boundary_count = if self.saved.is_some() { 2 } else { 1 };
+        stage_index..(stage_index + boundary_count).min(self.get_stage_count())
+    }
+
+    /// The stages that may know the seed of `boundary_index`.
+    pub fn get_seed_stages(&self, boundary_index: usize) -> std::ops::RangeInclusive<usize> {
+        boundary_index.saturating_sub(usize::from(self.saved.is_some()))..=boundary_index
+    }
+
+    /// The agreed commitments for the fold of `stage_index`, once all of them are recorded.
+    pub fn get_seed_commitments(&self, stage_index: usize) -> Option<Vec<Digest>> {
+        self.rotation.as_ref()?.seed_commitments[self.get_seed_boundaries(stage_index)].iter().copied().collect()
+    }
+
+    pub fn get_plan(&self, step: u64) -> Option<&Plan> {
+        self.plans.iter().rev().find(|plan| plan.first_step <= step)
+    }
+}

@@ -1,0 +1,158 @@
+//! A paying member's balance, quota and usage.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
+
+use super::charge::SharedHold;
+
+/// The hash of an API key. The ledger never holds the key itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyHash(pub [u8; 32]);
+
+impl KeyHash {
+    /// Hashes `api_key`. Keys are 256 random bits, so a fast hash suffices.
+    pub fn from_api_key(api_key: &str) -> Self {
+        Self(blake3::derive_key("shapeshift api key v1", api_key.as_bytes()))
+    }
+}
+
+/// Identifies the retries of one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Idempotency {
+    /// Hash of the `Idempotency-Key` header.
+    pub key: [u8; 16],
+    /// Hash of the prompt and parameters, which detects the reuse of a key for another request.
+    pub fingerprint: [u8; 8],
+}
+
+impl Idempotency {
+    /// Hashes a request's identifier and contents. `secret_request_id` must be unknown to readers of the ledger, so that
+    /// they cannot test a guess of the prompt.
+    pub fn new(secret_request_id: &[u8; 32], request_bytes: &[u8]) -> Self {
+        let mut idempotency = Self { key: [0; 16], fingerprint: [0; 8] };
+        let mut hasher = blake3::Hasher::new_keyed(secret_request_id);
+        hasher.update(b"key").finalize_xof().fill(&mut idempotency.key);
+        hasher.update(request_bytes).finalize_xof().fill(&mut idempotency.fingerprint);
+        idempotency
+    }
+}
+
+/// Token counts of one request or of a sum of requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenCounts {
+    /// Tokens in the prompt.
+    pub prompt: u64,
+    /// Generated tokens.
+    pub completion: u64,
+}
+
+impl TokenCounts {
+    /// Returns the sum of both counts.
+    pub fn get_total(self) -> u64 {
+        self.prompt.saturating_add(self.completion)
+    }
+
+    /// Returns the amounts by which the counts exceed `other`.
+    pub(super) fn get_excess(self, other: Self) -> Self {
+        Self {
+            prompt: self.prompt.saturating_sub(other.prompt),
+            completion: self.completion.saturating_sub(other.completion),
+        }
+    }
+
+    pub(super) fn add_counts(&mut self, other: Self) {
+        self.prompt = self.prompt.saturating_add(other.prompt);
+        self.completion = self.completion.saturating_add(other.completion);
+    }
+}
+
+/// Prices per token, in the collective's smallest currency unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prices {
+    /// Price of a prompt token.
+    pub prompt: u64,
+    /// Price of a generated token.
+    pub completion: u64,
+}
+
+impl Default for Prices {
+    fn default() -> Self {
+        Self { prompt: 1, completion: 4 }
+    }
+}
+
+impl Prices {
+    /// Returns the cost of `tokens`.
+    pub fn compute_cost(self, tokens: TokenCounts) -> u64 {
+        self.prompt.saturating_mul(tokens.prompt).saturating_add(self.completion.saturating_mul(tokens.completion))
+    }
+}
+
+/// One member's state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    /// Deposits minus charges.
+    pub balance: u64,
+    /// The largest total of prompt and completion tokens that the member may ever use.
+    pub token_quota: Option<u64>,
+    /// The number of charged requests.
+    pub request_count: u64,
+    /// The charged tokens.
+    pub usage: TokenCounts,
+    /// The sum of all charges.
+    pub charged_amount: u64,
+    /// Tokens held by requests in progress.
+    pub reserved_tokens: u64,
+    /// The part of the balance held by requests in progress.
+    pub reserved_amount: u64,
+    pub(super) receipts: Receipts,
+    /// By idempotency key, for the keys that have attempts in progress.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(super) shared_holds: BTreeMap<[u8; 16], SharedHold>,
+}
+
+/// What has been charged under each recent idempotency key.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Receipts {
+    /// Every endorsement serializes all receipts, and a `ByteArray` is written at once instead of byte by byte.
+    by_key: BTreeMap<ByteArray<16>, Receipt>,
+    insertion_order: VecDeque<ByteArray<16>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    #[serde(with = "serde_bytes")]
+    pub fingerprint: [u8; 8],
+    pub charged_tokens: TokenCounts,
+    /// The step that produced the charged answer. `None` before `Feature::StepBoundReceipts`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub step: Option<u64>,
+}
+
+impl Receipts {
+    pub fn get_count(&self) -> usize {
+        self.by_key.len()
+    }
+
+    pub fn get_receipt(&self, idempotency: &Idempotency) -> Option<&Receipt> {
+        self.by_key.get(&idempotency.key)
+    }
+
+    /// Replaces the receipt of `idempotency`, and returns whether it had none.
+    pub fn set_receipt(&mut self, idempotency: Idempotency, step: Option<u64>, charged_tokens: TokenCounts) -> bool {
+        let receipt = Receipt { fingerprint: idempotency.fingerprint, charged_tokens, step };
+        let is_new = self.by_key.insert(idempotency.key.into(), receipt).is_none();
+        if is_new {
+            self.insertion_order.push_back(idempotency.key.into());
+        }
+        is_new
+    }
+
+    pub fn remove_oldest(&mut self) {
+        if let Some(key) = self.insertion_order.pop_front() {
+            self.by_key.remove(&key);
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Reservations and charges for answers.
+//!
+//! An answer is a function of its request and its step. The attempts under one idempotency key therefore pay once for
+//! each step that answers them, and concurrent attempts share one step and one hold.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Account, Idempotency, KeyHash, Metering, MeteringError, Prices, TokenCounts};
+use crate::version::Position;
+
+/// Idempotency keys that the ledger remembers, over all members.
+pub(super) const MAX_RECEIPT_COUNT: usize = 16_384;
+/// Only this many overlapping attempts get the first one's version, so that free retries cannot keep it pinned.
+const MAX_PINNING_ATTEMPT_COUNT: u64 = 8;
+
+/// A gateway's request to hold quota and balance for one answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReservationRequest {
+    /// The member's API key.
+    pub key_hash: KeyHash,
+    /// The prompt's length and the longest allowed completion.
+    pub limit: TokenCounts,
+    /// Present if the client sent an `Idempotency-Key`.
+    pub idempotency: Option<Idempotency>,
+}
+
+/// Quota and balance held for one answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub member: String,
+    prices: Prices,
+    /// The request's limit, less what earlier attempts under the same idempotency key have paid.
+    held_tokens: TokenCounts,
+    limit: TokenCounts,
+    idempotency: Option<Idempotency>,
+    /// The version that must compute the answer. `None` before `Feature::StepBoundReceipts`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub position: Option<Position>,
+}
+
+/// The versions that a new reservation can get.
+pub struct AvailableVersions {
+    /// The version of a new answer.
+    pub newest: Position,
+    /// The versions of the answers in progress.
+    pub pinned: BTreeSet<Position>,
+}
+
+/// What the concurrent attempts under one idempotency key hold together.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SharedHold {
+    fingerprint: [u8; 8],
+    position: Position,
+    prices: Prices,
+    /// Supersedes `Reservation::held_tokens`, and decreases with each attempt's charge.
+    held_tokens: TokenCounts,
+    attempt_count: u64,
+    settled_count: u64,
+}
+
+impl SharedHold {
+    /// Returns the version for one more attempt.
+    fn select_position(&self, versions: &AvailableVersions) -> Result<Position, MeteringError> {
+        if versions.newest.step == self.position.step {
+            Ok(versions.newest)
+        } else if versions.pinned.contains(&self.position) && self.attempt_count < MAX_PINNING_ATTEMPT_COUNT {
+            Ok(self.position)
+        } else {
+            Err(MeteringError::AttemptInProgress { step: self.position.step })
+        }
+    }
+}
+
+impl MeteringError {
+    /// Whether the settlement of other requests can remove the cause.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::FundsReserved { .. } | Self::AttemptInProgress { .. })
+    }
+}
+
+impl Account {
+    fn check_funds(&self, tokens: TokenCounts, prices: Prices) -> Result<(), MeteringError> {
+        let (required_tokens, required_amount) = (tokens.get_total(), prices.compute_cost(tokens));
+        let available_tokens = self.token_quota.unwrap_or(u64::MAX).saturating_sub(self.usage.get_total());
+        let Self { balance, reserved_amount, reserved_tokens, .. } = *self;
+        if required_tokens > available_tokens {
+            Err(MeteringError::QuotaExceeded { required_tokens, available_tokens })
+        } else if required_amount > balance {
+            Err(MeteringError::InsufficientBalance { required_amount, available_amount: balance })
+        } else if required_tokens > available_tokens.saturating_sub(reserved_tokens)
+            || required_amount > balance - reserved_amount
+        {
+            Err(MeteringError::FundsReserved { reserved_amount, reserved_tokens })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn hold_funds(&mut self, tokens: TokenCounts, prices: Prices) {
+        self.reserved_tokens += tokens.get_total();
+        self.reserved_amount += prices.compute_cost(tokens);
+    }
+}
+
+impl Metering {
+    /// Returns the reservation that [`Metering::reserve_tokens`] would make now.
+    pub fn check_reservation(
+        &self,
+        request: &ReservationRequest,
+        versions: Option<&AvailableVersions>,
+    ) -> Result<Reservation, MeteringError> {
+        let ReservationRequest { key_hash, limit, idempotency } = *request;
+        let member = self.get_member(&key_hash)?.to_owned();
+        let account = self.accounts.get(&member).ok_or(MeteringError::UnknownKey)?;
+        let receipt = idempotency.and_then(|idempotency| account.receipts.get_receipt(&idempotency));
+        let hold = idempotency.and_then(|idempotency| account.shared_holds.get(&idempotency.key));
+        let fingerprint = hold.map(|hold| hold.fingerprint).or(receipt.map(|receipt| receipt.fingerprint));
+        if idempotency.zip(fingerprint).is_some_and(|(own, expected)| own.fingerprint != expected) {
+            return Err(MeteringError::IdempotencyKeyReused);
+        }
+        let (prices, held_tokens, position) = match hold.zip(versions) {
+            Some((hold, versions)) => (hold.prices, hold.held_tokens, Some(hold.select_position(versions)?)),
+            None => {
+                let position = versions.map(|versions| versions.newest);
+                let receipt = receipt.filter(|receipt| receipt.step == position.map(|position| position.step));
+                let held_tokens = receipt.map_or(limit, |receipt| limit.get_excess(receipt.charged_tokens));
+                account.check_funds(held_tokens, self.prices)?;
+                (self.prices, held_tokens, position)
+            }
+        };
+        Ok(Reservation { member, prices, held_tokens, limit, idempotency, position })
+    }
+
+    /// Holds quota and balance until the result is passed to [`Metering::settle_reservation`]. `versions` is `None`
+    /// before `Feature::StepBoundReceipts`.
+    pub fn reserve_tokens(
+        &mut self,
+        request: &ReservationRequest,
+        versions: Option<&AvailableVersions>,
+    ) -> Result<Reservation, MeteringError> {
+        let reservation = self.check_reservation(request, versions)?;
+        let Reservation { prices, held_tokens, idempotency, position, .. } = reservation;
+        let account = self.accounts.get_mut(&reservation.member).ok_or(MeteringError::UnknownKey)?;
+        if let Some((Idempotency { key, fingerprint }, position)) = idempotency.zip(position) {
+            let new_hold =
+                SharedHold { fingerprint, position, prices, held_tokens, attempt_count: 0, settled_count: 0 };
+            let hold = account.shared_holds.entry(key).or_insert(new_hold);
+            (hold.position, hold.attempt_count) = (position, hold.attempt_count + 1);
+            if hold.attempt_count > 1 {
+                return Ok(reservation);
+            }
+        }
+        account.hold_funds(held_tokens, prices);
+        Ok(reservation)
+    }
+
+    /// Releases a reservation, charges for the prompt and `completion_tokens` unless that is `None`, and returns the
+    /// number of tokens charged.
+    ///
+    /// All attempts with one idempotency key and step together pay for the prompt once and for their longest completion.
+    pub fn settle_reservation(&mut self, mut reservation: Reservation, completion_tokens: Option<u64>) -> u64 {
+        let Some(account) = self.accounts.get_mut(&reservation.member) else { return 0 };
+        let shared_idempotency = reservation.position.and(reservation.idempotency);
+        let shared_hold =
+            shared_idempotency.and_then(|idempotency| account.shared_holds.remove_entry(&idempotency.key));
+        reservation.held_tokens = shared_hold.map_or(reservation.held_tokens, |(_, hold)| hold.held_tokens);
+        account.reserved_tokens -= reservation.held_tokens.get_total();
+        account.reserved_amount -= reservation.prices.compute_cost(reservation.held_tokens);
+        let charged_tokens =
+            completion_tokens.and_then(|count| self.charge_tokens(&reservation, count)).unwrap_or_default();
+        if let Some((key, mut hold)) = shared_hold.filter(|(_, hold)| hold.settled_count + 1 < hold.attempt_count)
+            && let Some(account) = self.accounts.get_mut(&reservation.member)
+        {
+            hold.settled_count += 1;
+            hold.held_tokens = hold.held_tokens.get_excess(charged_tokens);
+            account.hold_funds(hold.held_tokens, hold.prices);
+            account.shared_holds.insert(key, hold);
+        }
+        charged_tokens.get_total()
+    }
+
+    /// Charges for what no earlier attempt has paid, up to `reservation.held_tokens`, and returns those tokens.
+    fn charge_tokens(&mut self, reservation: &Reservation, completion_tokens: u64) -> Option<TokenCounts> {
+        let Reservation { prices, held_tokens, limit, idempotency, position, .. } = *reservation;
+        let account = self.accounts.get_mut(&reservation.member)?;
+        let step = position.map(|position| position.step);
+        let used_tokens = TokenCounts { prompt: limit.prompt, completion: completion_tokens.min(limit.completion) };
+        let receipt = idempotency.and_then(|idempotency| account.receipts.get_receipt(&idempotency).copied());
+        let receipt = receipt.filter(|receipt| receipt.step == step);
+        let (idempotency, mut paid_tokens) = match (idempotency, receipt) {
+            // Before `Feature::StepBoundReceipts`, two different requests could run concurrently under one key.
+            (Some(own), Some(receipt)) if own.fingerprint != receipt.fingerprint => (None, TokenCounts::default()),
+            (_, Some(receipt)) => (idempotency, receipt.charged_tokens),
+            // Non-zero if the receipt was evicted while this retry ran.
+            (_, None) => (idempotency, limit.get_excess(held_tokens)),
+        };
+        let unpaid_tokens = used_tokens.get_excess(paid_tokens);
+        let charged_tokens = unpaid_tokens.get_excess(unpaid_tokens.get_excess(held_tokens));
+        let cost = prices.compute_cost(charged_tokens);
+        account.request_count += u64::from(paid_tokens == TokenCounts::default());
+        account.usage.add_counts(charged_tokens);
+        account.balance -= cost;
+        account.charged_amount = account.charged_amount.saturating_add(cost);
+        paid_tokens.add_counts(charged_tokens);
+        let recorded_tokens = if receipt.is_some() { paid_tokens } else { used_tokens };
+        if idempotency.is_some_and(|idempotency| account.receipts.set_receipt(idempotency, step, recorded_tokens)) {
+            self.count_new_receipt();
+        }
+        Some(charged_tokens)
+    }
+
+    /// Evicts from the member with the most receipts, so that a busy member cannot displace those of the others.
+    fn count_new_receipt(&mut self) {
+        if self.receipt_count < MAX_RECEIPT_COUNT {
+            self.receipt_count += 1;
+        } else if let Some(account) = self.accounts.values_mut().max_by_key(|account| account.receipts.get_count()) {
+            account.receipts.remove_oldest();
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The changes to accounts, prices and payouts that a majority of founders signs.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use humantime_serde::re::humantime::format_rfc3339_seconds;
+use serde::{Deserialize, Serialize};
+
+use super::{KeyHash, MeteringError, Prices, SealedName};
+use crate::Ledger;
+use crate::feature::Feature;
+use crate::identity::PublicKey;
+
+/// A change that a majority of founders signs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MeteringCommand {
+    /// Sets the prices of requests that are reserved from now on.
+    SetPrices(Prices),
+    /// Creates or changes an account by its plaintext name. It is refused once [`Feature::Accounting`] is active.
+    UpdateAccount(AccountUpdate),
+    /// Changes an account, or creates it if [`AccountUpdate::may_create_account`].
+    UpdateSealedAccount {
+        update: Box<AccountUpdate<SealedName>>,
+        /// Whether the proposer compared the name with the names that an upgrade has sealed. The ledger cannot.
+        has_checked_names: bool,
+    },
+    /// Records amounts that the collective has paid to volunteers.
+    RecordPayouts(BTreeMap<PublicKey, u64>),
+    /// Ends the open accounting period. The ledger has no clock, so the proposer's time labels the period.
+    ClosePeriod { unix_time: u64 },
+}
+
+/// Changes to one account, applied together or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AccountUpdate<Name = String> {
+    /// Identifies the account.
+    pub member: Name,
+    /// Revokes the member's existing API keys.
+    pub revoke_keys: bool,
+    /// An API key to add.
+    pub new_key: Option<KeyHash>,
+    /// An amount to add to the balance.
+    pub deposit: u64,
+    /// Replaces the token quota; the inner `None` removes the limit.
+    #[serde(with = "crate::encoding::nested_option")]
+    pub token_quota: Option<Option<u64>>,
+}
+
+impl<Name> AccountUpdate<Name> {
+    /// Returns the same changes for `member`.
+    pub fn replace_member<Other>(&self, member: Other) -> AccountUpdate<Other> {
+        let Self { revoke_keys, new_key, deposit, token_quota, .. } = *self;
+        AccountUpdate { member, revoke_keys, new_key, deposit, token_quota }
+    }
+
+    /// An account starts with its first key. Any other update of an unknown name is a mistake.
+    pub fn may_create_account(&self) -> bool {
+        self.new_key.is_some() && !self.revoke_keys
+    }
+
+    fn describe_update(&self, name: Option<&str>) -> String {
+        let changes = [
+            self.revoke_keys.then(|| "revoke its API keys".to_owned()),
+            self.new_key.map(|key_hash| format!("add the API key with hash {}", hex::encode(key_hash.0))),
+            Some(format!("deposit {}", self.deposit)),
+            self.token_quota.map(|quota| {
+                quota.map_or("remove its quota".to_owned(), |quota| format!("set its quota to {quota} tokens"))
+            }),
+        ];
+        let account = name.map_or("an account".to_owned(), |name| format!("account {name:?}"));
+        let verb = if self.may_create_account() { "create or update" } else { "update" };
+        format!("{verb} {account}: {}", changes.into_iter().flatten().collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// Formats `unix_time` according to RFC 3339, which has no year after 9999.
+pub fn format_unix_time(unix_time: u64) -> String {
+    const MAX_UNIX_TIME: u64 = 253_402_300_799;
+    format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_time.min(MAX_UNIX_TIME))).to_string()
+}
+
+impl MeteringCommand {
+    /// Returns the name of the account that the command changes.
+    pub fn get_sealed_name(&self) -> Option<&SealedName> {
+        if let Self::UpdateSealedAccount { update, .. } = self { Some(&update.member) } else { None }
+    }
+
+    /// Whether executing the command twice has twice the effect.
+    pub fn is_cumulative(&self) -> bool {
+        match self {
+            Self::SetPrices(_) => false,
+            Self::UpdateAccount(update) => update.deposit > 0,
+            Self::UpdateSealedAccount { update, .. } => update.deposit > 0,
+            Self::RecordPayouts(_) | Self::ClosePeriod { .. } => true,
+        }
+    }
+
+    /// Whether the commands differ at most in who proposed them and when.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::UpdateSealedAccount { update, .. }, Self::UpdateSealedAccount { update: other, .. }) => {
+                update.member.is_same_name(&other.member) && update.replace_member(()) == other.replace_member(())
+            }
+            (Self::ClosePeriod { .. }, Self::ClosePeriod { .. }) => true,
+            _ => self == other,
+        }
+    }
+
+    /// Returns the description that a founder reads before signing. `name` is the decrypted [`Self::get_sealed_name`].
+    pub fn describe_command(&self, name: Option<&str>) -> String {
+        match self {
+            Self::SetPrices(Prices { prompt, completion }) => {
+                format!("set the price of a prompt token to {prompt} and of a generated token to {completion}")
+            }
+            Self::UpdateAccount(update) => update.describe_update(Some(&update.member)),
+            Self::UpdateSealedAccount { update, .. } => update.describe_update(name),
+            Self::RecordPayouts(payouts) => {
+                let payouts: Vec<_> =
+                    payouts.iter().map(|(identity, amount)| format!("{amount} to {identity}")).collect();
+                format!("record a payout of {}", payouts.join(", "))
+            }
+            Self::ClosePeriod { unix_time } => {
+                format!("close the accounting period as of {}", format_unix_time(*unix_time))
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// Applies a command whose founder signatures the caller has verified.
+    pub(crate) fn apply_metering_command(&mut self, command: &MeteringCommand) -> Result<(), MeteringError> {
+        match (command, self.is_active(Feature::Accounting)) {
+            (MeteringCommand::SetPrices(prices), _) => self.metering.prices = *prices,
+            (MeteringCommand::UpdateAccount(update), false) => self.metering.update_account(update)?,
+            (MeteringCommand::UpdateAccount(_), true) => return Err(MeteringError::PlaintextName),
+            (_, false) => return Err(MeteringError::UpgradePending),
+            (MeteringCommand::UpdateSealedAccount { update, has_checked_names }, true) => {
+                self.metering.update_sealed_account(&self.genesis, update, *has_checked_names)?
+            }
+            (MeteringCommand::RecordPayouts(payouts), true) => self.metering.record_payouts(payouts)?,
+            (MeteringCommand::ClosePeriod { unix_time }, true) => self.metering.close_period(*unix_time)?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Volunteers' credit for training and serving.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::revenue::{RevenueOffset, RevenuePool};
+use super::{Metering, MeteringError};
+use crate::identity::PublicKey;
+use crate::{Ledger, StagePlan};
+
+/// A trained token costs a forward and a backward pass, about three times the work of a served token.
+const TRAINING_TOKEN_WEIGHT: u64 = 3;
+
+/// The tokens that one identity has processed in its stage, and what it has been paid for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    /// Tokens of saved training steps.
+    pub training_tokens: u64,
+    /// Tokens of charged answers.
+    pub served_tokens: u64,
+    /// The sum of recorded payouts.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub paid_amount: u64,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    revenue_offset: RevenueOffset,
+}
+
+impl Credit {
+    /// Returns the work in units of one served token.
+    pub fn get_work(&self) -> u64 {
+        self.training_tokens.saturating_mul(TRAINING_TOKEN_WEIGHT).saturating_add(self.served_tokens)
+    }
+}
+
+/// Credit by identity. An entry outlives its identity's eviction.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Credits(pub BTreeMap<PublicKey, Credit>);
+
+impl Metering {
+    /// Credits `identity` with its share of a saved step.
+    pub fn add_training_tokens(&mut self, identity: PublicKey, token_count: u64) {
+        self.update_credit(identity, |credit| {
+            credit.training_tokens = credit.training_tokens.saturating_add(token_count)
+        });
+    }
+
+    /// Credits `identity` with tokens of answers whose route it was on.
+    pub fn add_served_tokens(&mut self, identity: PublicKey, token_count: u64) {
+        self.update_credit(identity, |credit| credit.served_tokens = credit.served_tokens.saturating_add(token_count));
+    }
+
+    fn update_credit(&mut self, identity: PublicKey, add_tokens: impl FnOnce(&mut Credit)) {
+        let credit = self.credits.0.entry(identity).or_default();
+        let previous_work = credit.get_work();
+        add_tokens(credit);
+        let added_work = credit.get_work() - previous_work;
+        if let Some(pool) = &mut self.revenue_pool {
+            pool.add_work(&mut credit.revenue_offset, added_work);
+        }
+    }
+
+    /// Divides the charges since the previous call in proportion to the present work.
+    pub fn allocate_revenue(&mut self) {
+        let mut pool = self.revenue_pool.unwrap_or_else(|| RevenuePool::new(self.sum_work()));
+        pool.allocate_revenue(self.sum_revenue());
+        self.revenue_pool = Some(pool);
+    }
+
+    pub(super) fn sum_work(&self) -> u64 {
+        self.credits.0.values().map(Credit::get_work).fold(0, u64::saturating_add)
+    }
+
+    pub(super) fn sum_revenue(&self) -> u64 {
+        self.accounts.values().map(|account| account.charged_amount).fold(0, u64::saturating_add)
+    }
+
+    pub(super) fn compute_earnings(&self, credit: &Credit) -> u64 {
+        self.revenue_pool.map_or(0, |pool| pool.compute_earnings(credit.revenue_offset, credit.get_work()))
+    }
+
+    pub(super) fn compute_unpaid_amount(&self, credit: &Credit) -> u64 {
+        self.compute_earnings(credit).saturating_sub(credit.paid_amount)
+    }
+
+    /// Records all of `payouts` or none.
+    pub(super) fn record_payouts(&mut self, payouts: &BTreeMap<PublicKey, u64>) -> Result<(), MeteringError> {
+        for (&identity, &amount) in payouts {
+            let unpaid_amount = self.credits.0.get(&identity).map_or(0, |credit| self.compute_unpaid_amount(credit));
+            if amount > unpaid_amount {
+                return Err(MeteringError::ExcessivePayout { identity, amount, unpaid_amount });
+            }
+        }
+        for (identity, amount) in payouts {
+            self.credits.0.entry(*identity).and_modify(|credit| credit.paid_amount += amount);
+        }
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// Credits a step that is being saved to the owners of its microbatches. The coordinator assigned them, and a
+    /// majority of each stage has signed the digest of an update that needs every one of them.
+    pub(crate) fn credit_training_step(&mut self, step: u64) {
+        let Some(plan) = self.get_plan(step) else { return };
+        let stage_owners: Vec<_> = plan.stages.iter().map(StagePlan::get_microbatch_owners).collect();
+        let config = &self.genesis.config;
+        for owners in stage_owners {
+            let mut first_index = 0;
+            for owners in owners.chunk_by(|a, b| a == b) {
+                let last_index = first_index + owners.len() as u32 - 1;
+                let [first, last] = [first_index, last_index].map(|index| config.get_microbatch_sequences(step, index));
+                if let Some(member) = self.members.get(&owners[0]) {
+                    let token_count = (last.end - first.start) * config.model.sequence_length as u64;
+                    self.metering.add_training_tokens(member.public_key, token_count);
+                }
+                first_index = last_index + 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The ledger's record of members' API keys, balances and usage, and of volunteers' credit.
+//!
+//! A gateway reserves a request's largest possible cost before the work and settles the actual cost after it. The
+//! ledger applies both in one order on every node, so concurrent requests at different gateways cannot exceed a quota.
+
+mod account;
+#[cfg(test)]
+mod accounting_tests;
+mod charge;
+mod command;
+mod credit;
+mod name;
+mod registry;
+mod report;
+mod revenue;
+mod statement;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+
+pub use account::{Account, Idempotency, KeyHash, Prices, TokenCounts};
+pub use charge::{AvailableVersions, Reservation, ReservationRequest};
+pub use command::{AccountUpdate, MeteringCommand, format_unix_time};
+pub use credit::Credit;
+pub use name::{NameSealer, SealedName, normalize_name, validate_name};
+pub use report::{MemberUsage, UsageReport, VolunteerShare};
+pub use statement::{MemberStatement, Statement, VolunteerStatement};
+
+use self::credit::Credits;
+use self::name::MAX_MEMBER_NAME_LENGTH;
+use self::registry::{MAX_ACCOUNT_COUNT, MAX_KEY_COUNT, replace_name};
+use self::revenue::RevenuePool;
+use self::statement::Closing;
+use crate::Ledger;
+use crate::identity::{PublicKey, SecretKey, compute_digest};
+use crate::version::Digest;
+
+/// Why the ledger refuses a command or a reservation.
+#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+pub enum MeteringError {
+    /// The key is unknown or revoked.
+    #[error("the API key is unknown or revoked")]
+    UnknownKey,
+    /// The request could exceed the member's quota.
+    #[error("the request needs up to {required_tokens} tokens, but the quota has {available_tokens} left")]
+    QuotaExceeded { required_tokens: u64, available_tokens: u64 },
+    /// The request could cost more than the member's balance.
+    #[error("the request costs up to {required_amount}, but the available balance is {available_amount}")]
+    InsufficientBalance { required_amount: u64, available_amount: u64 },
+    /// The idempotency key belongs to another request.
+    #[error("the Idempotency-Key was already used with a different prompt or different parameters")]
+    IdempotencyKeyReused,
+    /// The name cannot be stored or displayed.
+    #[error("member={0:?} must have 1 to {MAX_MEMBER_NAME_LENGTH} bytes and no control characters")]
+    InvalidMemberName(String),
+    /// The key already belongs to an account.
+    #[error("the API key already belongs to an account (ID {0})")]
+    DuplicateKey(String),
+    /// The update neither names an account nor creates one.
+    #[error("no account has this name; an account is created by --api-key-file without --revoke-keys")]
+    UnknownAccount,
+    /// The name is probably a misspelling.
+    #[error("no account has this name, but another one's name differs from it only in case or spacing")]
+    SimilarName,
+    /// The name may belong to an account that an upgrade has converted.
+    #[error("this run has accounts from version 1, so `propose account` needs --data-dir to look up the name")]
+    UncheckedName,
+    /// Executing the proposal would reveal a name.
+    #[error("the proposal is from version 1 and holds the name in plaintext; create it again with `propose account`")]
+    PlaintextName,
+    /// The run's protocol version lacks the command.
+    #[error("the run has not activated this release's accounting yet; it does once its nodes run this release")]
+    UpgradePending,
+    /// The sum of all deposits would overflow.
+    #[error("deposit={deposit} exceeds {max_deposit}, the most that the ledger can still count")]
+    ExcessiveDeposit { deposit: u64, max_deposit: u64 },
+    /// The volunteer is not owed the amount.
+    #[error("amount={amount} exceeds the unpaid revenue of {unpaid_amount} of identity {identity}")]
+    ExcessivePayout { identity: PublicKey, amount: u64, unpaid_amount: u64 },
+    /// A later proposal has closed a period.
+    #[error("the proposal is from Unix time {unix_time}, but a period has been closed as of {previous_time}")]
+    OutdatedClosing { unix_time: u64, previous_time: u64 },
+    /// The period has not begun or is no longer retained.
+    #[error("period={period} is not available; the ledger holds periods {first_period} to {open_period}")]
+    UnknownPeriod { period: u64, first_period: u64, open_period: u64 },
+    /// The ledger is full.
+    #[error("the ledger holds at most {MAX_ACCOUNT_COUNT} accounts and {MAX_KEY_COUNT} API keys")]
+    CapacityExceeded,
+    /// The balance and the quota would cover the request without the member's other reservations.
+    #[error(
+        "the member's requests in progress hold {reserved_amount} of its balance and {reserved_tokens} tokens of its quota"
+    )]
+    FundsReserved { reserved_amount: u64, reserved_tokens: u64 },
+    /// An attempt under the same idempotency key uses a step that this one cannot get.
+    #[error("an earlier attempt with the same Idempotency-Key is still in progress at step {step}")]
+    AttemptInProgress { step: u64 },
+}
+
+/// Accounts, prices and credit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Metering {
+    /// Volunteers' attested work.
+    credits: Credits,
+    prices: Prices,
+    /// By account ID, which reveals nothing about the name.
+    accounts: BTreeMap<String, Account>,
+    members_by_key: Arc<BTreeMap<KeyHash, String>>,
+    receipt_count: usize,
+    /// By account ID.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    names: BTreeMap<String, SealedName>,
+    /// `None` until revenue is first allocated.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    revenue_pool: Option<RevenuePool>,
+    /// The most recent closings of accounting periods, oldest first.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    closings: Vec<Closing>,
+}
+
+impl Ledger {
+    /// Seals the names of a version 1 run, and fixes the shares of its revenue at the values that version 1 reported.
+    ///
+    /// Every node derives the same sealing key, from values that a member that joins later does not receive.
+    pub(crate) fn convert_accounts(&mut self, history_digest: Digest) {
+        let names: Vec<_> = self.metering.accounts.keys().collect();
+        let author = SecretKey::from_bytes(compute_digest("shapeshift name conversion v1", &(history_digest, names)));
+        let account_ids = self.metering.seal_names(&self.genesis, &author);
+        self.serving.get_reservations_mut().for_each(|reservation| replace_name(&mut reservation.member, &account_ids));
+        self.metering.allocate_revenue();
+    }
+}
+
+impl Metering {
+    /// Returns the owner of every valid key, without copying.
+    pub fn get_keys(&self) -> Arc<BTreeMap<KeyHash, String>> {
+        self.members_by_key.clone()
+    }
+
+    /// Returns the ID of the account that owns a key.
+    pub fn get_member(&self, key_hash: &KeyHash) -> Result<&str, MeteringError> {
+        self.members_by_key.get(key_hash).map(String::as_str).ok_or(MeteringError::UnknownKey)
+    }
+}

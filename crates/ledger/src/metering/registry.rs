@@ -1,0 +1,92 @@
+//! Finds, creates and changes accounts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{AccountUpdate, Metering, MeteringError, NameSealer, SealedName, validate_name};
+use crate::genesis::Genesis;
+use crate::identity::SecretKey;
+
+pub(super) const MAX_ACCOUNT_COUNT: usize = 4096;
+pub(super) const MAX_KEY_COUNT: usize = 16_384;
+
+impl Metering {
+    /// Returns every account's name, by account ID.
+    pub fn get_sealed_names(&self) -> &BTreeMap<String, SealedName> {
+        &self.names
+    }
+
+    /// Creates or changes the account whose ID is `update.member`.
+    pub fn update_account(&mut self, update: &AccountUpdate) -> Result<(), MeteringError> {
+        validate_name(&update.member)?;
+        if let Some(owner) = update.new_key.and_then(|key_hash| self.members_by_key.get(&key_hash)) {
+            return Err(MeteringError::DuplicateKey(owner.clone()));
+        }
+        let exceeds_accounts = self.accounts.len() >= MAX_ACCOUNT_COUNT && !self.accounts.contains_key(&update.member);
+        if exceeds_accounts || (update.new_key.is_some() && self.members_by_key.len() >= MAX_KEY_COUNT) {
+            return Err(MeteringError::CapacityExceeded);
+        }
+        let members_by_key = Arc::make_mut(&mut self.members_by_key);
+        if update.revoke_keys {
+            members_by_key.retain(|_, member| *member != update.member);
+        }
+        members_by_key.extend(update.new_key.map(|key_hash| (key_hash, update.member.clone())));
+        let account = self.accounts.entry(update.member.clone()).or_default();
+        account.balance = account.balance.saturating_add(update.deposit);
+        account.token_quota = update.token_quota.unwrap_or(account.token_quota);
+        Ok(())
+    }
+
+    pub(super) fn update_sealed_account(
+        &mut self,
+        genesis: &Genesis,
+        update: &AccountUpdate<SealedName>,
+        has_checked_names: bool,
+    ) -> Result<(), MeteringError> {
+        // Every other amount is at most the sum of all deposits, so none can overflow.
+        let deposited_amounts = self.accounts.values().flat_map(|account| [account.balance, account.charged_amount]);
+        let max_deposit = deposited_amounts.fold(u64::MAX, u64::saturating_sub);
+        if update.deposit > max_deposit {
+            return Err(MeteringError::ExcessiveDeposit { deposit: update.deposit, max_deposit });
+        }
+        let name = &update.member;
+        if let Some((account_id, _)) = self.names.iter().find(|(_, existing)| existing.is_same_name(name)) {
+            return self.update_account(&update.replace_member(account_id.clone()));
+        }
+        if self.names.values().any(|existing| existing.is_similar_name(name)) {
+            return Err(MeteringError::SimilarName);
+        }
+        if !has_checked_names && !self.names.values().all(|existing| existing.is_sealed_by_founder(genesis)) {
+            return Err(MeteringError::UncheckedName);
+        }
+        if !update.may_create_account() || !name.is_sealed_by_founder(genesis) {
+            return Err(MeteringError::UnknownAccount);
+        }
+        let account_id = name.derive_account_id();
+        self.update_account(&update.replace_member(account_id.clone()))?;
+        self.names.insert(account_id, name.clone());
+        Ok(())
+    }
+
+    /// Replaces the plaintext names by which version 1 identified accounts, and returns each name's account ID.
+    pub(super) fn seal_names(&mut self, genesis: &Genesis, author: &SecretKey) -> BTreeMap<String, String> {
+        let sealer = NameSealer::new(genesis, author);
+        let mut account_ids = BTreeMap::new();
+        for (name, account) in std::mem::take(&mut self.accounts) {
+            // Only a malformed snapshot holds a name that cannot be sealed.
+            let sealed_name = sealer.seal_name(&name).ok();
+            let account_id = sealed_name.as_ref().map_or_else(|| name.clone(), SealedName::derive_account_id);
+            self.names.extend(sealed_name.map(|sealed_name| (account_id.clone(), sealed_name)));
+            self.accounts.insert(account_id.clone(), account);
+            account_ids.insert(name, account_id);
+        }
+        Arc::make_mut(&mut self.members_by_key).values_mut().for_each(|member| replace_name(member, &account_ids));
+        account_ids
+    }
+}
+
+pub(super) fn replace_name(member: &mut String, account_ids: &BTreeMap<String, String>) {
+    if let Some(account_id) = account_ids.get(member) {
+        member.clone_from(account_id);
+    }
+}

@@ -1,0 +1,113 @@
+//! Plans: which replica computes which microbatch, and which one sums which part of the gradient.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::MemberId;
+use crate::config::RunConfig;
+
+/// The division of work in every stage, from `first_step` until the next plan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub first_step: u64,
+    pub stages: Vec<StagePlan>,
+}
+
+/// One stage's manifest. Shares cover the batch in order, so a replica exchanges tensors with few neighbors.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StagePlan {
+    /// The ledger index of the last change. A reduction combines only messages of one revision.
+    pub revision: u64,
+    #[serde(with = "super::compact::shares")]
+    pub shares: Vec<Share>,
+    pub load: StageLoad,
+}
+
+/// The predicted work of a stage's busiest replica in one step. The largest one is the run's bottleneck.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StageLoad {
+    pub milliseconds: u32,
+    /// Otherwise the uplink binds.
+    pub is_compute_bound: bool,
+}
+
+/// A run of consecutive microbatches for one replica. A replica may have several shares, or an empty one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub member_id: MemberId,
+    pub microbatch_count: u32,
+    /// The relative size of the part of the gradient that this share sums and broadcasts.
+    pub shard_weight: u16,
+    /// False once the replica has failed. The active shares then take over its microbatches.
+    pub is_active: bool,
+}
+
+impl Plan {
+    /// Whether every stage covers the batch exactly once.
+    pub fn is_complete(&self, config: &RunConfig) -> bool {
+        let covers_batch = |stage: &StagePlan| {
+            let total: u64 = stage.shares.iter().map(|share| u64::from(share.microbatch_count)).sum();
+            total == u64::from(config.get_microbatch_count())
+        };
+        self.stages.len() == config.model.stage_count && self.stages.iter().all(covers_batch)
+    }
+}
+
+impl StagePlan {
+    pub(super) fn deactivate_member(&mut self, member_id: MemberId, ledger_index: u64) {
+        for share in self.shares.iter_mut().filter(|share| share.member_id == member_id && share.is_active) {
+            share.is_active = false;
+            self.revision = ledger_index;
+        }
+    }
+
+    pub fn get_active_shares(&self) -> impl Iterator<Item = &Share> {
+        self.shares.iter().filter(|share| share.is_active)
+    }
+
+    /// The owner of each microbatch, or an empty list if no share is active.
+    ///
+    /// An inactive share's microbatches are spread by weighted rendezvous hashing, so that a further failure moves
+    /// only the failed replica's microbatches and nobody has to discard a partial sum.
+    pub fn get_microbatch_owners(&self) -> Vec<MemberId> {
+        let mut owners = Vec::new();
+        for share in &self.shares {
+            for _ in 0..share.microbatch_count {
+                let index = owners.len();
+                let substitute = || self.get_active_shares().max_by_key(|share| share.get_rendezvous_score(index));
+                let Some(owner) = Some(share).filter(|share| share.is_active).or_else(substitute) else {
+                    return Vec::new();
+                };
+                owners.push(owner.member_id);
+            }
+        }
+        owners
+    }
+
+    /// Divides `block_count` gradient blocks among the active shares, in ranges of at most `max_shard_blocks`.
+    pub fn get_shards(&self, block_count: usize, max_shard_blocks: usize) -> Vec<(MemberId, Range<usize>)> {
+        let has_weights = self.get_active_shares().any(|share| share.shard_weight > 0);
+        let get_weight = |share: &Share| if has_weights { u64::from(share.shard_weight) } else { 1 };
+        let total_weight: u64 = self.get_active_shares().map(get_weight).sum();
+        let (mut shards, mut start, mut cumulative_weight) = (Vec::new(), 0, 0);
+        for share in self.get_active_shares() {
+            cumulative_weight += get_weight(share);
+            let end = (block_count as u64 * cumulative_weight / total_weight) as usize;
+            let starts = (start..end).step_by(max_shard_blocks);
+            shards.extend(starts.map(|first| (share.member_id, first..(first + max_shard_blocks).min(end))));
+            start = end;
+        }
+        shards
+    }
+}
+
+impl Share {
+    /// Orders like `microbatch_count / -ln(uniform)`, which picks a share in proportion to its size.
+    fn get_rendezvous_score(&self, microbatch_index: usize) -> (u64, u64) {
+        let key = (microbatch_index as u64) << 32 | u64::from(self.member_id.0);
+        let hash = shapeshift_model::sampler::mix_bits(key);
+        let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
+        ((f64::from(self.microbatch_count) / libm::fabs(libm::log(uniform))).to_bits(), hash)
+    }
+}

@@ -1,0 +1,217 @@
+//! Serving's part of the ledger: which versions are pinned, and what each gateway has reserved.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::feature::Feature;
+use crate::metering::{AvailableVersions, MeteringError, Reservation, ReservationRequest};
+use crate::version::{Digest, Position, Version};
+use crate::{Ledger, MemberId, Refusal};
+
+/// The most versions that are pinned for one purpose.
+const MAX_PINNED_VERSION_COUNT: usize = 2;
+
+/// Scoring has its own pins, so that long answers cannot keep a probe from the newest version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    Generation,
+    Scoring,
+}
+
+/// A validation loss measured through the live cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Validation {
+    pub position: Position,
+    /// In nats per token.
+    pub loss: f64,
+    pub token_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServingLedger {
+    /// The measurement of the newest version.
+    pub validation: Option<Validation>,
+    /// Each pinned version's digests, by stage.
+    versions: BTreeMap<Position, Vec<Digest>>,
+    pub leases: BTreeMap<MemberId, Lease>,
+}
+
+/// What one gateway holds. Every update renews it; without updates it is expired by another node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lease {
+    incarnation: u64,
+    /// The only number with which a command is accepted, so that none is applied twice.
+    pub next_number: u64,
+    /// The number of the last applied update, which an expiry does not change.
+    pub applied_number: Option<u64>,
+    pub pins: BTreeSet<(Purpose, Position)>,
+    /// The pins that the last update acquired.
+    pub granted_pins: BTreeMap<Purpose, Position>,
+    /// By request number.
+    pub reservations: BTreeMap<u64, Reservation>,
+}
+
+impl Lease {
+    pub fn is_empty(&self) -> bool {
+        self.pins.is_empty() && self.reservations.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaseCommand {
+    pub gateway: MemberId,
+    pub number: u64,
+    /// `None` expires the lease.
+    pub update: Option<LeaseUpdate>,
+}
+
+/// Everything that a gateway has accumulated since its previous update.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeaseUpdate {
+    pub incarnation: u64,
+    pub released_pins: Vec<(Purpose, Position)>,
+    pub acquired_purposes: BTreeSet<Purpose>,
+    pub settlements: Vec<Settlement>,
+    pub reservations: Vec<(u64, ReservationRequest)>,
+    pub validation: Option<Validation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settlement {
+    pub request_id: u64,
+    /// `None` releases the reservation free of charge.
+    pub completion_tokens: Option<u64>,
+    /// The member of each stage that earns credit for the charged tokens.
+    pub route: Vec<MemberId>,
+}
+
+impl LeaseCommand {
+    /// A gateway updates only its own lease, and any gateway may expire another's.
+    pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId) -> bool {
+        ledger.get_member_stage(proposer) == Some(0) && (self.update.is_none() || self.gateway == proposer)
+    }
+}
+
+impl ServingLedger {
+    /// Returns the pinned versions of one stage, oldest first.
+    pub fn get_pinned_versions(&self, stage_index: usize) -> impl Iterator<Item = Version> + '_ {
+        let get_version = move |(position, digests): (&Position, &Vec<Digest>)| {
+            Some(Version { position: *position, digest: *digests.get(stage_index)? })
+        };
+        self.versions.iter().filter_map(get_version)
+    }
+
+    pub(crate) fn get_reservations_mut(&mut self) -> impl Iterator<Item = &mut Reservation> {
+        self.leases.values_mut().flat_map(|lease| lease.reservations.values_mut())
+    }
+
+    pub fn is_pinned_by(&self, gateway: MemberId, position: Position) -> bool {
+        self.leases.get(&gateway).is_some_and(|lease| lease.pins.iter().any(|pin| pin.1 == position))
+    }
+
+    /// Returns the versions that `leases` and `other_pins` pin for `purpose`.
+    fn get_positions(&self, purpose: Purpose, other_pins: &BTreeSet<(Purpose, Position)>) -> BTreeSet<Position> {
+        let pins = self.leases.values().flat_map(|lease| &lease.pins).chain(other_pins);
+        pins.filter(|pin| pin.0 == purpose).map(|pin| pin.1).collect()
+    }
+}
+
+/// Returns `saved_position` if there is room to pin it, and otherwise the newer of `pinned_positions`.
+fn select_position(saved_position: Position, pinned_positions: &BTreeSet<Position>) -> Position {
+    let has_room = pinned_positions.contains(&saved_position) || pinned_positions.len() < MAX_PINNED_VERSION_COUNT;
+    pinned_positions.last().copied().filter(|_| !has_room).unwrap_or(saved_position)
+}
+
+impl Ledger {
+    /// Returns the error with which the ledger would refuse `request` now.
+    pub fn find_reservation_error(&self, request: &ReservationRequest) -> Option<MeteringError> {
+        self.metering.check_reservation(request, self.get_available_versions(&BTreeSet::new()).as_ref()).err()
+    }
+
+    fn get_available_versions(&self, other_pins: &BTreeSet<(Purpose, Position)>) -> Option<AvailableVersions> {
+        let saved_position = self.get_saved_position().filter(|_| self.is_active(Feature::StepBoundReceipts))?;
+        let pinned = self.serving.get_positions(Purpose::Generation, other_pins);
+        Some(AvailableVersions { newest: select_position(saved_position, &pinned), pinned })
+    }
+
+    pub(crate) fn apply_lease_command(&mut self, command: &LeaseCommand) -> Result<(), Refusal> {
+        let LeaseCommand { gateway, number, update } = command;
+        let is_authorized = |update: &LeaseUpdate| {
+            let member = self.members.get(gateway);
+            member.is_some_and(|member| member.stage_index == 0 && member.incarnation == update.incarnation)
+        };
+        if !update.as_ref().map_or(self.serving.leases.contains_key(gateway), is_authorized) {
+            return Err(Refusal::UnknownMember(*gateway));
+        }
+        let expected_number = self.serving.leases.get(gateway).map_or(0, |lease| lease.next_number);
+        if *number != expected_number {
+            return Err(Refusal::WrongLeaseNumber { expected_number, received_number: *number });
+        }
+        let mut lease = self.serving.leases.remove(gateway).unwrap_or_default();
+        lease.next_number += 1;
+        lease.granted_pins.clear();
+        if update.as_ref().is_none_or(|update| update.incarnation != lease.incarnation) {
+            lease.pins.clear();
+            for reservation in std::mem::take(&mut lease.reservations).into_values() {
+                self.metering.settle_reservation(reservation, None);
+            }
+        }
+        if let Some(update) = update {
+            (lease.incarnation, lease.applied_number) = (update.incarnation, Some(*number));
+            self.update_pins(&mut lease, update);
+            self.update_reservations(&mut lease, update);
+            if self.is_active(Feature::Accounting) {
+                self.metering.allocate_revenue();
+            }
+            let recorded_position = self.serving.validation.map(|validation| validation.position);
+            if update.validation.is_some_and(|validation| Some(validation.position) >= recorded_position) {
+                self.serving.validation = update.validation;
+            }
+        }
+        let ServingLedger { versions, leases, .. } = &mut self.serving;
+        leases.insert(*gateway, lease);
+        versions.retain(|position, _| leases.values().flat_map(|lease| &lease.pins).any(|pin| pin.1 == *position));
+        Ok(())
+    }
+
+    /// Pins the saved version if there is room. Otherwise generation takes the newer pinned version, and scoring waits.
+    fn update_pins(&mut self, lease: &mut Lease, update: &LeaseUpdate) {
+        lease.pins.retain(|pin| !update.released_pins.contains(pin));
+        let Some(saved) = &self.saved else { return };
+        for &purpose in &update.acquired_purposes {
+            let position = select_position(saved.position, &self.serving.get_positions(purpose, &lease.pins));
+            if position == saved.position {
+                self.serving.versions.insert(position, saved.stages.iter().map(|stage| stage.digest).collect());
+            } else if purpose == Purpose::Scoring {
+                continue;
+            }
+            lease.pins.insert((purpose, position));
+            lease.granted_pins.insert(purpose, position);
+        }
+    }
+
+    fn update_reservations(&mut self, lease: &mut Lease, update: &LeaseUpdate) {
+        for Settlement { request_id, completion_tokens, route } in &update.settlements {
+            let Some(reservation) = lease.reservations.remove(request_id) else { continue };
+            let token_count = self.metering.settle_reservation(reservation, *completion_tokens);
+            for (stage_index, member_id) in route.iter().enumerate() {
+                if let Some(member) = self.members.get(member_id).filter(|member| member.stage_index == stage_index) {
+                    self.metering.add_served_tokens(member.public_key, token_count);
+                }
+            }
+        }
+        let versions = self.get_available_versions(&lease.pins);
+        for (request_id, request) in &update.reservations {
+            if lease.reservations.len() < 2 * self.get_config().serving.max_request_count
+                && !lease.reservations.contains_key(request_id)
+                && let Ok(reservation) = self.metering.reserve_tokens(request, versions.as_ref())
+            {
+                // A retry shares the version of an attempt in progress, which another gateway may have pinned.
+                let position = reservation.position.filter(|position| self.serving.versions.contains_key(position));
+                lease.pins.extend(position.map(|position| (Purpose::Generation, position)));
+                lease.reservations.insert(*request_id, reservation);
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! A voter's signature over one state of the ledger, which lets any member relay entries and snapshots.
+//!
+//! It covers the hash chain of all entries and the digest of the serialized state. One signature therefore
+//! authenticates any number of entries that end at that state, and also a snapshot of it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::admission::Gate;
+use crate::encoding::DecodeError;
+use crate::identity::{PublicKey, SecretKey, Signature};
+use crate::ledger::admission::Certificate;
+use crate::ledger::{Entry, Ledger, MemberId, extend_history};
+use crate::migration::encode_version1_snapshot;
+use crate::version::Digest;
+
+const ENDORSEMENT_DOMAIN: &str = "shapeshift ledger endorsement v1";
+
+/// The statement of `signer` that a ledger state is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub signer: MemberId,
+    /// The digest of `Ledger::to_bytes`.
+    pub state_digest: Digest,
+    pub signature: Signature,
+    /// Present only if `signer` votes but is not in the voter chain yet, which happens while a run forms.
+    pub(crate) certificate: Option<Box<Certificate>>,
+}
+
+/// Consecutive entries, and the endorsement of the state after the last one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntryBatch {
+    pub entries: Vec<Entry>,
+    pub endorsement: Endorsement,
+}
+
+/// The bytes of `Ledger::to_bytes`, and their endorsement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub bytes: Bytes,
+    pub endorsement: Endorsement,
+}
+
+/// Why relayed entries or a relayed snapshot were not applied.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum EndorsementError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("the ledger state with index {index} has no valid signature of {signer:?}")]
+    InvalidSignature { index: u64, signer: MemberId },
+    #[error("the ledger state with index {index} is endorsed by {signer:?}, which is not a voter")]
+    NotVoter { index: u64, signer: MemberId },
+    /// Not necessarily a forgery: the entries may be the ones that make `signer` a voter.
+    #[error("{signer:?} is not a voter at ledger index {index}")]
+    UnknownVoter { index: u64, signer: MemberId },
+}
+
+impl Endorsement {
+    /// Signs the present state of `ledger` as the member `signer`.
+    pub fn new(ledger: &Ledger, signer: MemberId, secret_key: &SecretKey) -> Self {
+        let state_digest = Digest::from_content(&ledger.to_bytes());
+        let content = (ledger.get_run_id(), ledger.index, ledger.history_digest, state_digest);
+        Self { signer, state_digest, signature: secret_key.sign(ENDORSEMENT_DOMAIN, &content), certificate: None }
+    }
+
+    fn verify_signature(
+        &self,
+        identity: PublicKey,
+        run_id: [u8; 32],
+        index: u64,
+        history_digest: Digest,
+    ) -> Result<(), EndorsementError> {
+        let content = (run_id, index, history_digest, self.state_digest);
+        let is_valid = identity.verify(ENDORSEMENT_DOMAIN, &content, &self.signature);
+        is_valid.then_some(()).ok_or(EndorsementError::InvalidSignature { index, signer: self.signer })
+    }
+}
+
+impl EntryBatch {
+    /// Checks that the entries continue `ledger`, and that one of its voters has endorsed the last.
+    pub(super) fn verify(&self, ledger: &Ledger) -> Result<(), EndorsementError> {
+        let (mut index, mut history_digest) = (ledger.index, ledger.history_digest);
+        for entry in &self.entries {
+            if !entry.follows_index(index) {
+                return Err(DecodeError::Inconsistent("sequence of ledger entries").into());
+            }
+            (index, history_digest) = (entry.index, extend_history(history_digest, entry.index, &entry.bytes));
+        }
+        let signer = self.endorsement.signer;
+        match ledger.members.get(&signer) {
+            Some(member) if ledger.is_voter(signer) => {
+                self.endorsement.verify_signature(member.public_key, ledger.get_run_id(), index, history_digest)
+            }
+            Some(member) if member.stage_index != 0 => Err(EndorsementError::NotVoter { index, signer }),
+            _ => Err(EndorsementError::UnknownVoter { index: ledger.index, signer }),
+        }
+    }
+}
+
+impl Snapshot {
+    /// Encodes `ledger` in the format that `endorsement` covers, which is version 1 until the first entry after an
+    /// upgrade from that version.
+    pub(super) fn new(ledger: &Ledger, endorsement: Endorsement) -> Self {
+        let mut bytes = ledger.to_bytes();
+        if Digest::from_content(&bytes) != endorsement.state_digest {
+            bytes = encode_version1_snapshot(ledger.genesis.get_json(), ledger).unwrap_or(bytes);
+        }
+        Self { bytes: bytes.into(), endorsement }
+    }
+
+    /// Checks the endorsement of `decoded`, the ledger in `bytes`. `current` is the receiver's ledger, if it has one.
+    pub(crate) fn verify(
+        &self,
+        decoded: &Ledger,
+        run_id: [u8; 32],
+        current: Option<&Ledger>,
+        gate: &mut Gate,
+    ) -> Result<(), EndorsementError> {
+        let Endorsement { signer, state_digest, ref certificate, .. } = self.endorsement;
+        let index = decoded.index;
+        if decoded.genesis.get_run_id() != run_id {
+            return Err(DecodeError::Inconsistent("run of the ledger snapshot").into());
+        }
+        let identity = decoded.members.get(&signer).ok_or(EndorsementError::NotVoter { index, signer })?.public_key;
+        if Digest::from_content(&self.bytes) != state_digest {
+            return Err(EndorsementError::InvalidSignature { index, signer });
+        }
+        self.endorsement.verify_signature(identity, run_id, index, decoded.history_digest)?;
+        let is_authorized = gate.verify_snapshot_signer(current, decoded, identity, certificate.as_deref());
+        is_authorized.then_some(()).ok_or(EndorsementError::NotVoter { index, signer })
+    }
+}

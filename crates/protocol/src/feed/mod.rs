@@ -1,0 +1,279 @@
+//! Keeps a node's copy of the ledger current and on its disk.
+//!
+//! The coordinator pushes committed entries to the stage leads, and each lead pushes them to its stage. A node that
+//! sees a gap, or hears a higher index from any peer, pulls what it lacks. Whatever does not come from this node's own
+//! consensus member needs a voter's [`Endorsement`].
+
+mod claims;
+mod endorsement;
+#[cfg(test)]
+mod format_tests;
+mod stored;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use self::claims::IndexClaims;
+use self::endorsement::EndorsementError;
+pub use self::endorsement::{Endorsement, EntryBatch, Snapshot};
+use self::stored::StoredRecord;
+pub(crate) use self::stored::read_endorsed_ledger;
+pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
+use crate::context::Environment;
+use crate::control::WitnessReport;
+use crate::encoding::encode_versioned;
+use crate::identity::PublicKey;
+use crate::io::{ExitReason, StorageRequest};
+use crate::ledger::{Command, Entry, Ledger, MemberId};
+use crate::message::Message;
+
+const MAX_STORED_ENTRY_COUNT: usize = 256;
+/// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
+const MAX_STORAGE_BACKLOG: u64 = 64;
+/// A node is a witness of an entry across a power loss after this delay, or after this many more entries.
+const MAX_SYNC_DELAY: Duration = Duration::from_secs(1);
+const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
+/// A peer that is further behind than this gets a snapshot.
+const MAX_TAIL_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedMessage {
+    /// Asks for everything after `index`.
+    Request {
+        index: u64,
+    },
+    /// Sent by a node whose ledger is too old to name the voter that endorsed the entries.
+    SnapshotRequest,
+    Entries(Box<EntryBatch>),
+    Snapshot(Box<Snapshot>),
+    /// A restarted voter asks what the recipient knows to be committed.
+    WitnessRequest {
+        survey_id: u64,
+    },
+    WitnessReport(Box<WitnessReport>),
+    /// The sender has stopped because of a fork. It answers a `SnapshotRequest` with both ledgers.
+    ForkNotice {
+        generation_number: u64,
+    },
+}
+
+/// A ledger, with an endorsement of its present state unless that state came from consensus or from the genesis.
+pub(crate) struct EndorsedLedger {
+    pub ledger: Ledger,
+    pub endorsement: Option<Endorsement>,
+}
+
+impl From<Ledger> for EndorsedLedger {
+    fn from(ledger: Ledger) -> Self {
+        Self { ledger, endorsement: None }
+    }
+}
+
+pub(crate) struct LedgerFeed {
+    ledger: Ledger,
+    endorsement: Option<Endorsement>,
+    member_id: MemberId,
+    /// Whether this node was a voter before the last entries, so that it can endorse its own departure.
+    was_voter: bool,
+    tail: VecDeque<Entry>,
+    tail_byte_count: usize,
+    stored_entry_count: usize,
+    /// When the oldest unsynced entry was written, and the number of unsynced entries.
+    unsynced: Option<(Instant, usize)>,
+    claims: IndexClaims,
+}
+
+impl Environment {
+    /// Makes the written entries durable before any later storage request, by appending an empty record.
+    pub(crate) fn sync_ledger_log(&mut self) {
+        let record = encode_versioned(&StoredRecord::Entries(Vec::new(), None)).into();
+        self.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync: true });
+    }
+}
+
+impl LedgerFeed {
+    pub fn new(environment: &mut Environment, member_id: MemberId, endorsed: EndorsedLedger) -> Self {
+        let mut feed = Self {
+            ledger: endorsed.ledger,
+            endorsement: endorsed.endorsement,
+            member_id,
+            was_voter: false,
+            tail: VecDeque::new(),
+            tail_byte_count: 0,
+            stored_entry_count: 0,
+            unsynced: None,
+            claims: IndexClaims::default(),
+        };
+        feed.store_snapshot(environment);
+        feed
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Drops the entries of `batch` that this node has, and returns the rest if they are next and endorsed.
+    pub fn verify_batch(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        mut batch: EntryBatch,
+    ) -> Option<EntryBatch> {
+        batch.entries.retain(|entry| entry.index > self.ledger.index);
+        let peer_index = batch.entries.last()?.index;
+        if batch.entries[0].previous_index > self.ledger.index {
+            self.observe_peer_index(environment, peer, peer_index);
+            return None;
+        }
+        match batch.verify(&self.ledger) {
+            Ok(()) => return Some(batch),
+            Err(EndorsementError::UnknownVoter { .. }) => {}
+            Err(error) => environment.reject_message(peer, error),
+        }
+        self.request_from_peer(environment, peer, peer_index, true);
+        None
+    }
+
+    /// Applies `entries`, which follow the ledger, and passes each successful command to `observe_command`. With
+    /// `sync`, this node stays a witness of them across a power loss.
+    pub fn append_entries(
+        &mut self,
+        environment: &mut Environment,
+        (entries, endorsement): (&[Entry], Option<Endorsement>),
+        sync: bool,
+        mut observe_command: impl FnMut(&Ledger, &Command),
+    ) -> Result<(), ExitReason> {
+        (self.was_voter, self.endorsement) = (self.ledger.is_voter(self.member_id), endorsement);
+        let mut has_voter_change = false;
+        let protocol_version = self.ledger.get_protocol_version();
+        for entry in entries {
+            let results = self.ledger.apply_entry(entry.index, &entry.bytes);
+            let results = results.map_err(|error| ExitReason::from_decode_error(entry.index, error))?;
+            environment.check_ledger_version(&self.ledger)?;
+            for (command, _) in results.iter().filter(|(_, result)| result.is_ok()) {
+                has_voter_change |= command.changes_voters(&self.ledger);
+                observe_command(&self.ledger, command);
+            }
+            self.tail_byte_count += entry.bytes.len();
+            self.tail.push_back(entry.clone());
+        }
+        while self.tail_byte_count > MAX_TAIL_BYTES {
+            self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
+        }
+        self.claims.remove_fulfilled(self.ledger.index);
+        self.stored_entry_count += entries.len();
+        if environment.get_storage_backlog() > MAX_STORAGE_BACKLOG {
+            self.stored_entry_count = MAX_STORED_ENTRY_COUNT;
+        } else if self.stored_entry_count > MAX_STORED_ENTRY_COUNT
+            || self.ledger.get_protocol_version() != protocol_version
+        {
+            // A conversion removes data, such as plaintext account names, that must also leave the disk.
+            self.store_snapshot(environment);
+        } else {
+            // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
+            let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
+            let (_, unsynced_count) = self.unsynced.get_or_insert((environment.now, 0));
+            *unsynced_count += entries.len();
+            let sync = self.unsynced.take_if(|(_, count)| sync || *count > MAX_UNSYNCED_ENTRY_COUNT).is_some();
+            let record = encode_versioned(&StoredRecord::Entries(entries.to_vec(), self.endorsement.clone())).into();
+            environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync });
+        }
+        Ok(())
+    }
+
+    /// Decodes `snapshot`, and returns its ledger if that is newer than this node's or conflicts with it.
+    pub fn verify_snapshot(
+        &self,
+        environment: &mut Environment,
+        snapshot: &Snapshot,
+    ) -> Result<Option<EndorsedLedger>, EndorsementError> {
+        let ledger = Ledger::from_bytes(&snapshot.bytes)?;
+        if ledger.index <= self.ledger.index && !ledger.conflicts_with(&self.ledger) {
+            return Ok(None);
+        }
+        snapshot.verify(&ledger, self.ledger.get_run_id(), Some(&self.ledger), &mut environment.gate)?;
+        Ok(Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement.clone()) }))
+    }
+
+    /// Replaces the ledger with an authentic one if that is newer, and returns whether it did.
+    pub fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) -> bool {
+        let is_newer = endorsed.ledger.index > self.ledger.index;
+        if is_newer {
+            let claims = std::mem::take(&mut self.claims);
+            *self = Self { claims, ..Self::new(environment, self.member_id, endorsed) };
+            self.claims.remove_fulfilled(self.ledger.index);
+        }
+        is_newer
+    }
+
+    /// Syncs the entries that are older than `MAX_SYNC_DELAY`.
+    pub fn sync_overdue_entries(&mut self, environment: &mut Environment) {
+        if self.unsynced.take_if(|(time, _)| environment.now - *time >= MAX_SYNC_DELAY).is_some() {
+            environment.sync_ledger_log();
+        }
+    }
+
+    fn store_snapshot(&mut self, environment: &mut Environment) {
+        (self.stored_entry_count, self.unsynced) = (0, None);
+        let record = StoredRecord::Snapshot(self.ledger.to_bytes().into(), self.endorsement.clone());
+        environment.store_record(LEDGER_LOG_NAME, &record);
+    }
+
+    /// Returns an endorsement of the present state. A voter signs one unless it has another voter's.
+    pub fn get_endorsement(&mut self, environment: &Environment) -> Option<Endorsement> {
+        let ledger = &self.ledger;
+        let should_sign = match &self.endorsement {
+            Some(endorsement) => !ledger.is_voter(endorsement.signer) && ledger.is_voter(self.member_id),
+            None => self.was_voter || ledger.is_voter(self.member_id),
+        };
+        if should_sign {
+            let is_in_chain = ledger.admission.get_voters().contains(&environment.public_key);
+            let certificate = environment.gate.get_own_certificate().filter(|_| !is_in_chain).cloned().map(Box::new);
+            let endorsement = Endorsement::new(ledger, self.member_id, &environment.secret_key);
+            self.endorsement = Some(Endorsement { certificate, ..endorsement });
+        }
+        self.endorsement.clone()
+    }
+
+    pub fn create_snapshot(&mut self, environment: &Environment) -> Option<Box<Snapshot>> {
+        let endorsement = self.get_endorsement(environment)?;
+        Some(Box::new(Snapshot::new(&self.ledger, endorsement)))
+    }
+
+    /// Pulls from `peer` if it claims a newer ledger.
+    pub fn observe_peer_index(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: u64) {
+        if peer_index > self.ledger.index {
+            self.request_from_peer(environment, peer, peer_index, false);
+        }
+    }
+
+    fn request_from_peer(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        peer_index: u64,
+        requires_snapshot: bool,
+    ) {
+        let indices = (self.ledger.index, peer_index);
+        if let Some(request) = self.claims.record_claim(environment.now, peer, indices, requires_snapshot) {
+            environment.send_to_peer(peer, Message::Feed(request));
+        }
+    }
+
+    /// Sends the entries after `peer_index`, or a snapshot if they are not retained or `peer_index` is `None`.
+    pub fn answer_request(&mut self, environment: &mut Environment, peer: PublicKey, peer_index: Option<u64>) {
+        let answer = match self.tail.iter().position(|entry| Some(entry.previous_index) == peer_index) {
+            Some(start) => self.get_endorsement(environment).map(|endorsement| {
+                let entries = self.tail.range(start..).cloned().collect();
+                FeedMessage::Entries(Box::new(EntryBatch { entries, endorsement }))
+            }),
+            None if peer_index < Some(self.ledger.index) => {
+                self.create_snapshot(environment).map(FeedMessage::Snapshot)
+            }
+            None => None,
+        };
+        answer.into_iter().for_each(|answer| environment.send_to_peer(peer, Message::Feed(answer)));
+    }
+}
