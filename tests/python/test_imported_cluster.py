@@ -4,11 +4,14 @@ import json
 import shutil
 import tomllib
 from pathlib import Path
+from typing import Any
 
+import openai
 import pytest
 import torch
 from imported_models import (
     PARAGRAPH,
+    TRANSFORMERS,
     run_command,
     run_successfully,
     save_llama_tokenizer,
@@ -27,6 +30,25 @@ boundary_learning_rate = 0.002
 embedding_learning_rate = 0.15
 head_learning_rate = 3.0
 """
+CHAT_TEMPLATE = """{{ bos_token }}{{ strftime_now('%C') }}{{ pad_token }}{{ unk_token }}{{ sep_token is defined }}
+{% if tools is not none or documents is not none or tools is iterable %}tools{% endif %}
+{% for message in messages %}
+    {% if message.role == 'assistant' %}
+        {%- generation %}
+{{ message | tojson }}{{ message.content }}{{ eos_token }}
+        {% endgeneration -%}
+    {% else %}
+{{ message | tojson(indent=1, sort_keys=true) }}{{ eos_token }}
+{{- [message.content, none, 1.5, {}] | tojson(ensure_ascii=true, separators=(',', ':')) }}
+    {% endif %}
+{% endfor %}{{ tools }}
+"""
+TOOL_CALL = {"id": "1", "type": "function", "function": {"name": "add", "arguments": '{"a": 1}'}}
+MESSAGES: list[Any] = [
+    {"role": "user", "content": "<a> & 'é🙂'"},
+    {"role": "assistant", "content": None, "tool_calls": [TOOL_CALL]},
+    {"role": "tool", "content": "2", "name": "add", "tool_call_id": "1"},
+]
 
 
 def test_imported_model_is_served_and_trained(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -66,6 +88,42 @@ def test_import_writes_a_configuration_that_init_accepts(tmp_path: Path) -> None
     result = run_command("init", *arguments, "--output", tmp_path / "genesis.json")
     assert result.returncode == 0, result.stderr
     assert len(json.loads((tmp_path / "genesis.json").read_text())["config"]["imported_digests"]) == 4
+
+
+def test_chat_answers_equal_those_of_transformers(tmp_path: Path) -> None:
+    directory = tmp_path / "model"
+    vocabulary_size = save_llama_tokenizer(directory, legacy=False, chat_template=CHAT_TEMPLATE)
+    update_json(directory / "special_tokens_map.json", pad_token="<pad>")
+    model = save_model(directory, vocab_size=vocabulary_size, max_position_embeddings=1024)
+    # With small embeddings, every token of an answer would be the same.
+    model.model.embed_tokens.weight.data *= 10
+    tokenizer = TRANSFORMERS.AutoTokenizer.from_pretrained(directory)
+    # Every answer then starts with a space marker, which decoding must strip.
+    other_tokens = [token for name, token in tokenizer.get_vocab().items() if not name.startswith("▁")]
+    model.lm_head.weight.data[other_tokens] = 0
+    prompts = [
+        tokenizer.apply_chat_template(messages, add_generation_prompt=True, return_tensors="pt")["input_ids"]
+        for messages in [MESSAGES[:1], MESSAGES]
+    ]
+    tokens = model.generate(prompts[0], max_new_tokens=6, do_sample=False)[0, -6:].tolist()
+    model.config.eos_token_id = [max(tokens, key=tokens.index)]
+    model.save_pretrained(directory)
+    (directory / "generation_config.json").unlink()
+    model = TRANSFORMERS.AutoModelForCausalLM.from_pretrained(directory)
+    answers = [model.generate(prompt, max_new_tokens=12, do_sample=False)[0, prompt.shape[1] :] for prompt in prompts]
+    texts = [tokenizer.decode(answer[answer != model.config.eos_token_id[0]]) for answer in answers]
+    assert 1 < len(answers[0]) <= 6
+
+    with run_cluster(tmp_path, 0, "--import", str(directory), "--context-length", "1024") as cluster:
+        options = ["--data-dir", cluster.data_directory, "--temperature", 0, "--max-tokens", 12]
+        assert run_successfully("generate", *options, "--chat", MESSAGES[0]["content"]).stdout == texts[0] + "\n"
+        client = openai.OpenAI(base_url=cluster.url + "/v1", api_key=cluster.read_api_key())
+        reply: Any = client.chat.completions.create(
+            model="shapeshift", messages=MESSAGES, temperature=0, max_tokens=12, logprobs=True
+        )
+        assert (reply.usage.prompt_tokens, reply.choices[0].message.content) == (prompts[1].shape[1], texts[1])
+        expected = model(prompts[1]).logits[0, -1].log_softmax(0).max().item()
+        assert reply.choices[0].logprobs.content[0].logprob == pytest.approx(expected, abs=1e-3)
 
 
 @pytest.mark.parametrize(
