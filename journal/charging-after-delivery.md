@@ -22,9 +22,10 @@ A socket write and a ledger commit cannot be atomic, so someone bears a crash be
 | Write the text, commit, then write `[DONE]` or the last HTTP chunk | The member's: clients raise an error for a truncated body | Rejected |
 | Write everything, then commit | The collective's, bounded by that gateway's reservations | Chosen |
 
-Only the last was built. It also takes one commit out of every answer's latency. In return `usage` can lag a response
-by one commit, and a member's next request can meet the previous reservation. A request therefore waits for funds that
-are only reserved, and is refused only if the balance itself is too low.
+Only the last was built. It also takes one commit out of every answer's latency. In return the ledger lags a response
+by one commit. `usage` and the end of `local` wait for the gateway's pending charges, so scripts see no difference. A
+member's next request can meet the previous reservation, so a request waits for funds that are only reserved, and
+is refused only if the balance itself is too low.
 
 "Written" is observed at the socket's flush, not when hyper takes a frame. A write to a connection that the client has
 already closed succeeds once, so the gateway first peeks for the end of the input. A close that is still in flight

@@ -80,6 +80,12 @@ def test_timed_out_attempts_are_free(cluster: LocalCluster, gateways: list[Node]
     assert account.wait_for_settlement() == 0
 
 
+def test_usage_includes_the_answer_that_just_ended(cluster: LocalCluster, gateways: list[Node]) -> None:
+    account = create_account(cluster, "immediate", 1000)
+    complete_prompt(account.create_client(find_follower(cluster, gateways)), 1)
+    assert account.fetch_usage()["charged_amount"] == compute_cost(1)
+
+
 def test_reused_idempotency_key_gives_no_other_free_answer(cluster: LocalCluster, gateways: list[Node]) -> None:
     account = create_account(cluster, "spent", compute_cost(4))
     clients = [account.create_client(gateway) for gateway in gateways]

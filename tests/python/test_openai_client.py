@@ -11,7 +11,6 @@ from typing import Any
 import openai
 import pytest
 from completion_client import create_session
-from gateways import Account
 from local_cluster import LocalCluster, run_cluster
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -157,14 +156,17 @@ def test_concurrent_large_prompts_use_bounded_memory(cluster: LocalCluster) -> N
 
 
 def test_retry_with_an_idempotency_key_is_charged_once(cluster: LocalCluster, client: openai.OpenAI) -> None:
-    account = Account(cluster, "local", cluster.read_api_key())
-    previous_count = account.wait_for_settlement()
+    def count_charged_tokens() -> int:
+        members = cluster.run_json_command("usage", "--json")["members"]
+        return sum(member["prompt_tokens"] + member["completion_tokens"] for member in members)
+
+    previous_count = count_charged_tokens()
     headers = {"Idempotency-Key": "first"}
     first, second = (complete_prompt(client, extra_headers=headers) for _ in range(2))
     assert (first.id, first.choices[0].text) == (second.id, second.choices[0].text)
     with pytest.raises(openai.ConflictError):
         complete_prompt(client, extra_headers=headers, seed=5)
-    assert account.wait_for_settlement() == previous_count + first.usage.total_tokens
+    assert count_charged_tokens() == previous_count + first.usage.total_tokens
 
 
 @pytest.mark.usefixtures("client")

@@ -73,6 +73,10 @@ impl Viewer {
 impl ReportOptions {
     /// Returns the run's metering state, and who may see which of its rows.
     pub fn read_metering(&self) -> anyhow::Result<(Metering, Viewer)> {
+        crate::runtime::block_on(async {
+            crate::target::wait_for_charges(&self.target.data_dir).await;
+            Ok(())
+        })?;
         let mut ledger = fetch_or_read_ledger(&self.target.data_dir)?;
         let viewer = self.identify_viewer(&ledger)?;
         // A version 1 ledger allocates its revenue only when it is upgraded.

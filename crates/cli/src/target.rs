@@ -14,6 +14,8 @@ use crate::cluster::ClusterDirectory;
 
 /// How long to wait for other nodes once one has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long to wait for charges, which a paused or partitioned gateway cannot commit.
+const CHARGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, clap::Args)]
 pub struct TargetOptions {
@@ -91,6 +93,18 @@ pub async fn find_node(directory: &Path) -> anyhow::Result<PathBuf> {
 /// Sends `request` to the node that [`find_node`] selects.
 pub async fn send_request(directory: &Path, request: &ControlRequest) -> anyhow::Result<ControlClient> {
     Ok(ControlClient::send_request(&find_node(directory).await?, request).await?)
+}
+
+/// Waits until the node in `directory`, or the first voters of the cluster there, have committed the charges for the
+/// answers that they have delivered.
+pub async fn wait_for_charges(directory: &Path) {
+    let mut queries = JoinSet::new();
+    let directories = list_node_directories(directory).unwrap_or_default();
+    for directory in directories.into_iter().take(shapeshift_protocol::ledger::admission::MINIMUM_VOTER_COUNT) {
+        queries
+            .spawn(async move { ControlClient::query_node::<()>(&directory, &ControlRequest::WaitForCharges).await });
+    }
+    let _ = tokio::time::timeout(CHARGE_TIMEOUT, queries.join_all()).await;
 }
 
 async fn query_nodes(directories: &[PathBuf]) -> Vec<(PathBuf, NodeStatus)> {

@@ -64,6 +64,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if let Some(signal) =
             signals.get_received_signal().filter(|_| !(is_training && supervisor.has_saved_last_step()))
         {
+            crate::target::wait_for_charges(&supervisor.cluster.directory.0).await;
             let message = format!("stopped by {signal} before the last step; the same command resumes the run");
             // With --keep-running a signal is the regular way to stop.
             ensure!(arguments.keep_running, message);
@@ -77,6 +78,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             supervisor.display.show_message("Rotating and serving until SIGINT or SIGTERM");
             supervisor.supervise_during(signals.wait_for_signal()).await?;
         }
+        crate::target::wait_for_charges(&supervisor.cluster.directory.0).await;
         Ok(())
     })
 }

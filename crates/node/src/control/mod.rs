@@ -35,4 +35,6 @@ pub enum ControlRequest {
     Generate(crate::PromptRequest),
     /// Changes the emulated link, including its side of a partition. Answered by `()`.
     SetLinkConditions(LinkConditions),
+    /// Answered by `()` once the charges for the answers that this node has delivered are committed.
+    WaitForCharges,
 }

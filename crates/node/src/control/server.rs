@@ -38,6 +38,10 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inferen
             write_reply(connection, inference.validate_model(max_sequence_count).await).await
         }
         ControlRequest::Generate(request) => inference.stream_answer(connection, request).await,
+        ControlRequest::WaitForCharges => {
+            inference.wait_for_charges().await;
+            write_reply(connection, Ok(())).await
+        }
         ControlRequest::ExportStage => export_stage(connection, handle).await,
         ControlRequest::GetLedger => send_ledger(connection, handle).await,
         ControlRequest::SubmitProposal(text) => {

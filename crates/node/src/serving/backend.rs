@@ -128,7 +128,7 @@ impl Inference {
             replay_cache.lock().insert_answer(idempotency, &answer[..*token_count]);
         }
         if let Ok(Outcome::Completed { token_count } | Outcome::Cancelled { token_count }) = outcome {
-            pending.send_finish(token_count);
+            pending.settle_charge(token_count).await;
         }
         Ok(())
     }

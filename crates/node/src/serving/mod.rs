@@ -8,6 +8,7 @@ mod terminal;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shapeshift_data::Dataset;
@@ -15,7 +16,7 @@ use shapeshift_protocol::config::RunConfig;
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
 use shapeshift_protocol::serving::{NgramModel, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
-use tokio::sync::{OnceCell, mpsc};
+use tokio::sync::{OnceCell, RwLock, mpsc};
 
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
 use crate::dataset::run_blocking;
@@ -24,6 +25,8 @@ use crate::handle::NodeHandle;
 
 /// The length of the corpus excerpts from which the n-gram model is built.
 const EXCERPT_LENGTH: usize = 128;
+/// How long a charge delays `wait_for_charges`. The state machine keeps proposing it afterwards.
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A node's inference requests in progress.
 pub(crate) struct Inference {
@@ -32,6 +35,8 @@ pub(crate) struct Inference {
     /// A channel holds at most one response per requested token.
     subscribers: Mutex<HashMap<u64, mpsc::UnboundedSender<ServingResponse>>>,
     run: OnceLock<Run>,
+    /// Each uncommitted charge holds a read guard.
+    settlement_lock: RwLock<()>,
     /// The ledger's API keys. The event loop updates them, so that a new key is valid as soon as it is committed.
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
 }
@@ -59,6 +64,7 @@ impl Inference {
             next_request_id: AtomicU64::new(0),
             subscribers: Mutex::default(),
             run: OnceLock::new(),
+            settlement_lock: RwLock::default(),
             keys: Mutex::default(),
         })
     }
@@ -87,6 +93,11 @@ impl Inference {
         if let Some(subscriber) = self.subscribers.lock().get(&request_id) {
             let _ = subscriber.send(response);
         }
+    }
+
+    /// Waits for the charges of the answers that were delivered before the call.
+    pub async fn wait_for_charges(&self) {
+        drop(self.settlement_lock.write().await);
     }
 
     /// Scores the fixed probe inputs.
@@ -162,7 +173,16 @@ impl PendingRequest {
         }
     }
 
-    /// Ends the request. The state machine then has the ledger charge for `delivered_tokens`.
+    /// Ends the request and waits until the ledger has charged for `delivered_tokens`.
+    async fn settle_charge(mut self, delivered_tokens: usize) {
+        self.send_finish(delivered_tokens);
+        let inference = self.inference.clone();
+        let _guard = inference.settlement_lock.read().await;
+        let receive_settlement =
+            async { while self.receive_response().await.is_ok_and(|response| response != ServingResponse::Settled) {} };
+        let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, receive_settlement).await;
+    }
+
     fn send_finish(&mut self, delivered_tokens: usize) {
         if !std::mem::replace(&mut self.is_finished, true) {
             let request = ServingRequest::Finish { delivered_tokens };
