@@ -23,6 +23,10 @@ Two more timeouts guarded safety, and both are gone:
 - A member refused logs older than the newest reported entry for only 8 s. Now only a quorum of witnesses lifts that limit.
 - Reports counted only after 3 s, so that a campaign with a forgotten vote had expired. That never covered a forgotten acknowledgement. Responses now carry notices of restarts. The first version made a leader step down at every old disk, which failed the test that expects one term; it now does so only if the lost reply is part of an unfinished quorum.
 
+## Wrong guess: three of four voters always intersect a commit
+
+Once the random consensus schedules no longer gave the damaged node an endless timeout, schedule 28 lost entries in one of eight runs. openraft skips the joint membership when the old and new majorities intersect, so two of four voters had removed the other two on their own. One of them got an old disk and formed a majority with the removed pair. Asking for all four voters would have been safe too, but sends every such restart to the witnesses. The leader now always commits a joint membership first.
+
 ## Detecting a fork
 
 | Option | Why not |

@@ -1,11 +1,12 @@
-//! Chooses the leader's next step from the current membership toward the desired voters.
+//! Chooses and commits the leader's next step from the current membership toward the desired voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use openraft::{ChangeMembers, EmptyNode};
+use openraft::errors::{ClientWriteError, RaftError};
+use openraft::{ChangeMembers, EmptyNode, EntryPayload, Precondition};
 
 use crate::PeerId;
-use crate::types::{Membership, RaftId};
+use crate::types::{Membership, Raft, RaftId, StoredMembership, Types};
 
 /// Returns the next membership change, if one is needed and cannot cost the group its quorum.
 ///
@@ -41,4 +42,22 @@ pub(crate) fn plan_change(
     } else {
         (!new_learners.is_empty()).then_some(ChangeMembers::AddNodes(new_learners))
     }
+}
+
+/// Commits `change` to `stored`, and changes voters only through a joint membership.
+///
+/// openraft would skip that step whenever the majorities intersect, so two of four voters could remove the other two.
+/// The restart rule needs a majority of the previous voters to hold every change.
+pub(crate) async fn commit_change(
+    raft: &Raft,
+    stored: &StoredMembership,
+    change: ChangeMembers<RaftId, EmptyNode>,
+) -> Result<(), RaftError<Types, ClientWriteError<Types>>> {
+    if let (ChangeMembers::ReplaceAllVoters(next_voters), [voters]) = (&change, stored.get_joint_config().as_slice()) {
+        let member_ids = stored.membership().nodes().map(|(id, _)| *id);
+        let joint = Membership::new_with_defaults(vec![voters.clone(), next_voters.clone()], member_ids);
+        let precondition = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+        raft.append_membership(joint, EntryPayload::Blank, [precondition]).await?;
+    }
+    raft.change_membership(change, false).await.map(drop)
 }

@@ -19,7 +19,7 @@ use crate::durable_state::DurableState;
 use crate::election::{ElectionTimer, TICKS_PER_TIMEOUT};
 use crate::log_store::LogStore;
 use crate::member::{Incoming, Interruption, Member, create_interval};
-use crate::membership::plan_change;
+use crate::membership::{commit_change, plan_change};
 use crate::message::{Body, Request, Response};
 use crate::raft_network::ClientFactory;
 use crate::raft_server::RaftServer;
@@ -360,9 +360,9 @@ impl<F: FileSystem> Session<'_, F> {
             }
         }
         if let Some(change) = plan_change(membership, &desired_ids, &self.get_current_ids(metrics)) {
-            let raft = self.raft.clone();
+            let (raft, stored) = (self.raft.clone(), metrics.membership_config.clone());
             self.membership_changes.spawn(async move {
-                if let Err(error) = raft.change_membership(change, false).await {
+                if let Err(error) = commit_change(&raft, &stored, change).await {
                     tracing::debug!(%error, "a membership change failed");
                 }
             });

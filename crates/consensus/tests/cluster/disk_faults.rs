@@ -81,6 +81,23 @@ async fn discard_acknowledgement_that_an_old_disk_has_forgotten() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keep_history_when_an_old_disk_meets_removed_voters() {
+    let mut cluster = Cluster::new(4, 4, 0).start_cluster().await;
+    let leader = cluster.find_leader().unwrap();
+    let [restored_node, removed_nodes @ ..] = [1, 2, 3].map(|offset| (leader + offset) % 4);
+    let old_disk = cluster.disks[restored_node].duplicate_disk();
+    cluster.crash_nodes(removed_nodes);
+    cluster.set_voters([leader, restored_node]);
+    cluster.run_load(Duration::from_secs(2)).await;
+    cluster.crash_nodes(0..4);
+    cluster.disks[restored_node] = old_disk;
+    cluster.run_load(Duration::from_millis(500)).await;
+    cluster.set_voters(0..4);
+    cluster.start_nodes((0..4).filter(|node| *node != leader));
+    cluster.wait_for_commit(removed_nodes).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn keep_commit_after_power_loss_and_one_wiped_disk() {
     for (seed, wiped_node) in (0..12).zip((0..3).cycle()) {
         let (mut cluster, _) = commit_without_node_2(seed).await;
