@@ -23,7 +23,7 @@ pub(crate) fn check_capacity(model: &ModelConfig, limits: &Limits, directory: &P
     check_memory_limits(model, stage_index, limits)?;
     let memory_bytes = estimate_memory_bytes(model, stage_index);
     check_resource("memory", memory_bytes, "the available memory", get_available_memory_bytes())?;
-    let disk_bytes = BASE_BYTES + count_parameters(model, stage_index) * DISK_BYTES_PER_PARAMETER;
+    let disk_bytes = estimate_disk_bytes(model, stage_index);
     check_resource("disk space", disk_bytes, "--max-disk", limits.disk_bytes)?;
     check_resource("disk space", disk_bytes, "the free space of --data-dir", get_available_disk_bytes(directory))
 }
@@ -42,6 +42,11 @@ fn count_parameters(model: &ModelConfig, stage_index: usize) -> u64 {
 
 fn estimate_memory_bytes(model: &ModelConfig, stage_index: usize) -> u64 {
     BASE_BYTES + count_parameters(model, stage_index) * MEMORY_BYTES_PER_PARAMETER
+}
+
+/// Returns the disk space that a replica of the stage needs.
+pub(crate) fn estimate_disk_bytes(model: &ModelConfig, stage_index: usize) -> u64 {
+    BASE_BYTES + count_parameters(model, stage_index) * DISK_BYTES_PER_PARAMETER
 }
 
 fn check_resource(

@@ -72,7 +72,8 @@ impl ComputePool {
     fn start_lane(&self, lane: JobLane) -> io::Result<Arc<JobQueue<ScheduledJob>>> {
         let queue = Arc::new(JobQueue::<ScheduledJob>::default());
         let (worker_queue, handle, backend) = (queue.clone(), self.handle.clone(), self.backend.clone());
-        let (thread_count, slowdown) = (self.thread_count.get(), self.slowdown);
+        let (thread_count, slowdown) =
+            (if lane == JobLane::Chunk { 1 } else { self.thread_count.get() }, self.slowdown);
         std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
             lower_thread_priority();
             // A pool shared between lanes could make a forward pass steal, and wait for, a whole fold.

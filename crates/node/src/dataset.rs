@@ -99,9 +99,7 @@ impl DatasetExchange {
             let mut reply = FileMessage::Unavailable;
             if names.contains(&name) && self.channel.peers.borrow().contains(&peer) {
                 let path = self.directory.join(&name);
-                if let Ok(bytes) = run_blocking(move || read_chunk(&path, offset)).await {
-                    reply = FileMessage::Chunk { name, offset, bytes };
-                }
+                reply = run_blocking(move || read_chunk(&path, name, offset)).await.unwrap_or(reply);
             }
             (self.channel.send_message)(peer, reply);
         }

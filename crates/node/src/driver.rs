@@ -9,13 +9,13 @@ use shapeshift_protocol::Node;
 use shapeshift_protocol::event::Event;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL};
+use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL, TransferSpool};
 use shapeshift_protocol::version::Version;
 use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
 
 use crate::breakpoint::Breakpoints;
-use crate::capacity::{check_capacity, check_memory_limits};
+use crate::capacity::{check_capacity, check_memory_limits, estimate_disk_bytes};
 use crate::compute::ComputePool;
 use crate::consensus;
 use crate::directory::NodeDirectory;
@@ -28,6 +28,7 @@ use crate::resources::get_peak_memory_bytes;
 use crate::run_log::{RunLog, log_event};
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
+use crate::spool::{LimitedSpool, TRANSFER_MEMORY_BYTES};
 use crate::stage_zero::StageZero;
 use crate::transport::{Transport, decode_protocol_message};
 
@@ -211,6 +212,9 @@ impl Driver {
         } else if let Some(seed) = self.settings.supervision.as_ref().and_then(|supervision| supervision.seed) {
             self.handle_input(Input::InitialWeights(InitialWeights::Seed(Seed::derive_stage_seed(seed, stage_index))));
         }
+        let reserved_bytes = estimate_disk_bytes(&genesis.config.model, stage_index);
+        let files = Arc::new(LimitedSpool::open(&self.directory.0, reserved_bytes, self.settings.limits.disk_bytes)?);
+        self.handle_input(Input::Spool(TransferSpool { files, memory_byte_limit: TRANSFER_MEMORY_BYTES }));
         if stage_index == 0 {
             self.state.stage_zero = Some(StageZero::start(self, genesis)?);
         }

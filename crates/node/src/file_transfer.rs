@@ -1,36 +1,26 @@
 //! Downloads a file in chunks from any of several peers.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
+use shapeshift_protocol::download::{CHUNK_SIZE, Downloader};
 use shapeshift_protocol::identity::PublicKey;
+use shapeshift_storage::read_file_range;
 use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
 
-const CHUNK_BYTES: usize = 256 << 10;
-/// Requests in flight: twice the bandwidth-delay product of 100 Mbit/s and 80 ms.
-const WINDOW_CHUNK_COUNT: usize = 8;
+/// A request at this offset returns an empty chunk, and thereby the size of the file.
+const SIZE_REQUEST_OFFSET: u64 = u64::MAX;
 pub(crate) const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FileMessage {
-    Request {
-        name: String,
-        offset: u64,
-    },
-    /// A chunk shorter than `CHUNK_BYTES` ends the file.
-    Chunk {
-        name: String,
-        offset: u64,
-        bytes: Bytes,
-    },
+    Request { name: String, offset: u64 },
+    Chunk { name: String, offset: u64, bytes: Bytes, file_byte_count: u64 },
     Unavailable,
 }
 
@@ -43,49 +33,84 @@ pub(crate) struct FileChannel {
 }
 
 impl FileChannel {
-    /// Returns at most one chunk more than `max_bytes`. When a source fails, a random one continues the file.
+    /// Returns a file of at most `max_bytes`. When a source fails, a random one continues the file.
+    ///
+    /// The caller can verify only the whole file, so one source at a time is used: otherwise a single faulty peer would
+    /// corrupt every attempt.
     pub async fn fetch_file(&mut self, name: &str, max_bytes: u64, report_progress: impl Fn(u64)) -> Vec<u8> {
-        let mut contents = Vec::new();
+        // The blob's ID is its size, so that sources which disagree about it do not share chunks.
+        let (mut downloader, mut previous_byte_count) = (Downloader::default(), None);
         loop {
-            let source = self.peers.borrow().iter().copied().choose(&mut rand::rng());
-            let mut next_offset = contents.len();
-            while let Some(source) = source {
-                while next_offset < contents.len() + WINDOW_CHUNK_COUNT * CHUNK_BYTES && next_offset as u64 <= max_bytes
-                {
-                    (self.send_message)(source, FileMessage::Request { name: name.into(), offset: next_offset as u64 });
-                    next_offset += CHUNK_BYTES;
+            if let Some((source, byte_count)) = self.find_source(name).await.filter(|(_, count)| *count <= max_bytes) {
+                if previous_byte_count.replace(byte_count) != Some(byte_count) {
+                    downloader = Downloader::default();
+                    downloader.add_blob(byte_count, byte_count as usize);
                 }
-                let Some(chunk) = self.receive_chunk(source, name, contents.len() as u64).await else { break };
-                contents.extend_from_slice(&chunk);
-                report_progress(contents.len() as u64);
-                if chunk.len() < CHUNK_BYTES || contents.len() as u64 > max_bytes {
-                    return contents;
+                downloader.add_source(byte_count, source, Instant::now());
+                self.fetch_chunks(&mut downloader, source, name, byte_count, &report_progress).await;
+                if downloader.is_complete(byte_count) {
+                    let chunks = downloader.remove_blob(byte_count);
+                    return crate::dataset::run_blocking(move || chunks.concat()).await;
                 }
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn receive_chunk(&mut self, source: PublicKey, expected_name: &str, expected_offset: u64) -> Option<Bytes> {
-        let deadline = Instant::now() + CHUNK_TIMEOUT;
+    /// Returns a random peer and its size of the file, unless it lacks the file or does not answer.
+    async fn find_source(&mut self, name: &str) -> Option<(PublicKey, u64)> {
+        let source = self.peers.borrow().iter().copied().choose(&mut rand::rng())?;
+        (self.send_message)(source, FileMessage::Request { name: name.into(), offset: SIZE_REQUEST_OFFSET });
+        match self.receive_reply(source, name).await? {
+            FileMessage::Chunk { file_byte_count, .. } => Some((source, file_byte_count)),
+            _ => None,
+        }
+    }
+
+    /// Runs until the file is complete or `source` has failed.
+    async fn fetch_chunks(
+        &mut self,
+        downloader: &mut Downloader<PublicKey, u64>,
+        source: PublicKey,
+        name: &str,
+        byte_count: u64,
+        report_progress: impl Fn(u64),
+    ) {
+        while !downloader.is_complete(byte_count) && downloader.has_source(byte_count, source) {
+            for (_, _, index) in downloader.schedule_requests(Instant::now()) {
+                let offset = (index * CHUNK_SIZE) as u64;
+                (self.send_message)(source, FileMessage::Request { name: name.into(), offset });
+            }
+            let Some(FileMessage::Chunk { offset, bytes, .. }) = self.receive_reply(source, name).await else {
+                return downloader.remove_source(source);
+            };
+            let (index, now) = (offset as usize / CHUNK_SIZE, Instant::now());
+            if bytes.len() > CHUNK_SIZE {
+                downloader.remove_source(source);
+            } else if downloader.receive_chunk(source, byte_count, index, now) {
+                downloader.insert_chunk(byte_count, index, bytes);
+                report_progress(downloader.get_progress(now).map_or(byte_count, |progress| progress.received_bytes));
+            }
+        }
+    }
+
+    /// Returns `Unavailable` or a chunk of `expected_name` from `source`, or `None` after `CHUNK_TIMEOUT`.
+    async fn receive_reply(&mut self, source: PublicKey, expected_name: &str) -> Option<FileMessage> {
+        let deadline = tokio::time::Instant::now() + CHUNK_TIMEOUT;
         loop {
             match tokio::time::timeout_at(deadline, self.incoming.recv()).await.ok()?? {
                 (peer, FileMessage::Request { .. }) => (self.send_message)(peer, FileMessage::Unavailable),
                 (peer, _) if peer != source => {}
-                (_, FileMessage::Unavailable) => return None,
-                (_, FileMessage::Chunk { name, offset, bytes }) => {
-                    if name == expected_name && offset == expected_offset {
-                        return (bytes.len() <= CHUNK_BYTES).then_some(bytes);
-                    }
-                }
+                (_, FileMessage::Chunk { name, .. }) if name != expected_name => {}
+                (_, reply) => return Some(reply),
             }
         }
     }
 }
 
-pub(crate) fn read_chunk(path: &Path, offset: u64) -> std::io::Result<Bytes> {
-    let file = File::open(path)?;
-    let mut chunk = vec![0; file.metadata()?.len().saturating_sub(offset).min(CHUNK_BYTES as u64) as usize];
-    file.read_exact_at(&mut chunk, offset)?;
-    Ok(chunk.into())
+/// Answers a request for the chunk of `name` at `offset` from the file at `path`. It blocks.
+pub(crate) fn read_chunk(path: &Path, name: String, offset: u64) -> std::io::Result<FileMessage> {
+    let file_byte_count = path.metadata()?.len();
+    let [start, end] = [offset, offset.saturating_add(CHUNK_SIZE as u64)].map(|it| it.min(file_byte_count) as usize);
+    Ok(FileMessage::Chunk { name, offset, bytes: read_file_range(path, start..end)?, file_byte_count })
 }

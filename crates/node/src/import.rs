@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shapeshift_model::{Layout, StageState};
+use shapeshift_protocol::download::CHUNK_SIZE;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{InitialWeights, Input};
 use shapeshift_protocol::{Genesis, RunConfig};
@@ -116,12 +117,13 @@ impl ImportExchange {
             let mut reply = FileMessage::Unavailable;
             if request_times.len() < MAX_DOWNLOAD_COUNT
                 && let Some(path) = self.find_permitted_file(peer, &name).await
-                && let Ok(bytes) = run_blocking(move || read_chunk(&path, offset)).await
+                && let Ok(chunk) = run_blocking(move || read_chunk(&path, name, offset)).await
             {
-                if !bytes.is_empty() {
+                // The last chunk and a request for the size leave no download in progress.
+                if matches!(&chunk, FileMessage::Chunk { bytes, .. } if bytes.len() == CHUNK_SIZE) {
                     request_times.insert(peer, Instant::now());
                 }
-                reply = FileMessage::Chunk { name, offset, bytes };
+                reply = chunk;
             }
             (self.channel.send_message)(peer, reply);
         }

@@ -25,6 +25,7 @@ mod rolling_file;
 mod run_log;
 mod serving;
 mod settings;
+mod spool;
 mod stage_zero;
 mod start;
 mod stopped;

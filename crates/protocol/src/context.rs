@@ -46,7 +46,7 @@ pub(crate) struct Environment {
     /// Commands on their way to the coordinator.
     pub proposals: Vec<Command>,
     pub gate: Gate,
-    /// The unfinished jobs, oldest first.
+    /// The unfinished jobs for which a step may wait, oldest first.
     pub job_submission_times: BTreeMap<u64, Instant>,
     next_request_id: u64,
     pub finished_request_id: u64,
@@ -214,7 +214,8 @@ impl Context<'_> {
     fn schedule_task(&mut self, lane: JobLane, priority: JobPriority, task: Task) {
         let environment = &mut *self.environment;
         let id = environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1);
-        environment.job_submission_times.insert(id, self.now);
+        let id = matches!(lane, JobLane::Pipeline | JobLane::State).then_some(id);
+        environment.job_submission_times.extend(id.map(|id| (id, self.now)));
         environment.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, id, task }));
     }
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use shapeshift_data::Dataset;
 use shapeshift_model::Seed;
 use shapeshift_model::compute::Backend;
-use shapeshift_storage::Contents;
 pub use shapeshift_storage::StorageRequest;
+use shapeshift_storage::{Contents, Spool};
 
 use crate::encoding::DecodeError;
 use crate::event::Event;
@@ -54,6 +54,12 @@ pub enum InitialWeights {
     Imported(Bytes),
 }
 
+/// Where a node keeps the snapshots and updates that learners have pinned, beyond `memory_byte_limit`.
+pub struct TransferSpool {
+    pub files: Arc<dyn Spool>,
+    pub memory_byte_limit: usize,
+}
+
 /// The files and logs of the node's directory at the start.
 #[derive(Default)]
 pub struct StoredContents {
@@ -92,6 +98,8 @@ pub enum Input {
     AddressesChanged(Vec<String>),
     /// The verified corpus. A replica of stage 0 takes no work without it.
     Dataset(Arc<Dataset>),
+    /// Follows `Output::Admitted`. Without it, a learner that falls far behind loses its pin.
+    Spool(TransferSpool),
     /// A seed must directly follow `Output::Admitted`. An imported stage may come at any time.
     InitialWeights(InitialWeights),
     /// Passes a founder proposal toward the ledger. It may be lost, so the caller repeats it until it is executed.
@@ -235,8 +243,10 @@ pub enum JobLane {
     Pipeline,
     /// Reductions, updates, folds and snapshots.
     State,
-    /// Snapshots for learners, which must not wait for a long update.
+    /// Snapshots and spooled files for learners, which must not wait for a long update.
     Transfer,
+    /// Reads, compresses and verifies the chunks of a transfer, on one thread.
+    Chunk,
 }
 
 /// Within a lane, the first priority runs first, and equal priorities run in order.
@@ -249,11 +259,12 @@ pub enum JobPriority {
 
 pub(crate) type Task = Box<dyn FnOnce(&dyn Backend) -> JobOutput + Send>;
 
-/// A backend's job, or a function of encoded bytes, with the address of its result. It does no I/O but corpus reads.
+/// A backend's job, or a function of encoded bytes, with the address of its result.
+/// Its only I/O is on the corpus and the spool.
 pub struct ScheduledJob {
     pub lane: JobLane,
     pub priority: JobPriority,
-    pub(crate) id: u64,
+    pub(crate) id: Option<u64>,
     pub(crate) task: Task,
 }
 
@@ -267,7 +278,7 @@ impl ScheduledJob {
 }
 
 pub struct JobResult {
-    pub(crate) id: u64,
+    pub(crate) id: Option<u64>,
     pub(crate) output: JobOutput,
     /// How long the job ran, without its time in the queue. The planner derives the node's speed from it.
     pub duration: Duration,

@@ -6,6 +6,7 @@
 pub mod admission;
 mod context;
 pub mod control;
+pub mod download;
 pub mod event;
 pub mod feed;
 pub mod io;

@@ -134,14 +134,18 @@ fn decode_variant<T: DeserializeOwned>(content: &[u8], max_byte_count: usize) ->
 mod tests {
     use super::*;
     use crate::ledger::Command;
-    use crate::version::{Digest, Position, Version};
+    use crate::replica::OperationOffer;
+    use crate::version::{Digest, Position, Version, VersionRecord};
 
     #[test]
     fn refuse_oversized_lists() {
         let version = Version { position: Position { step: 0, epoch: 0 }, digest: Digest([0; 32]) };
+        let seed_commitments = vec![version.digest; 1 << 18];
+        let record = VersionRecord { version, parent: None, attempt: 0, seed_commitments, training_loss: None };
+        let fold = OperationOffer::Fold { seeds: Vec::new(), is_frozen: false };
         for message in [
             Message::Control(ControlMessage::Proposals(vec![Command::Abort { attempt: u64::MAX }; 200_000])),
-            Message::Transfer(TransferMessage::Snapshot { version, chunk_digests: vec![version.digest; 1 << 18] }),
+            Message::Transfer(TransferMessage::Successors { operations: vec![(record, fold)], is_pushed: false }),
         ] {
             assert!(matches!(Message::decode(&message.encode()), Err(DecodeError::Oversized { .. })));
         }

@@ -14,7 +14,9 @@ use crate::encoding::DecodeError;
 use crate::feature::UnsupportedProtocolVersion;
 use crate::feed::read_endorsed_ledger;
 use crate::identity::PublicKey;
-use crate::io::{ExitReason, FOLLOWER_TICK_INTERVAL, Input, NodeOptions, Output, StoredContents, TICK_INTERVAL};
+use crate::io::{
+    ExitReason, FOLLOWER_TICK_INTERVAL, Input, JobResult, NodeOptions, Output, StoredContents, TICK_INTERVAL,
+};
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken};
 use crate::message::Message;
@@ -111,7 +113,9 @@ impl Node {
         self.environment.now = now;
         match &input {
             Input::StorageFinished { request_id, .. } => self.environment.finished_request_id = *request_id,
-            Input::JobFinished(result) => drop(self.environment.job_submission_times.remove(&result.id)),
+            Input::JobFinished(JobResult { id: Some(id), .. }) => {
+                self.environment.job_submission_times.remove(id);
+            }
             Input::SendCredit(credit) => self.environment.return_credit(*credit),
             _ => {}
         }

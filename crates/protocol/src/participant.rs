@@ -193,6 +193,7 @@ impl Participant {
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::SendCredit(_) => self.replica.handle_send_credit(context),
             Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
+            Input::Spool(spool) => self.replica.set_spool(spool),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
             Input::SubmitProposal(proposal) => self.admission.submit_proposal(context, proposal),
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),

@@ -24,6 +24,7 @@ mod planted_bug;
 mod rollback;
 mod samples;
 mod scenario;
+mod spool;
 mod voter;
 mod world;
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,7 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::compute::JobError;
 use shapeshift_protocol::genesis::Contact;
-use shapeshift_protocol::io::{ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest};
+use shapeshift_protocol::io::{
+    ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,
+};
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
@@ -23,6 +26,7 @@ use crate::network::{Network, QUEUE_TIMEOUT, choose_send_window};
 use crate::planted_bug::Saboteur;
 use crate::rollback::Rollback;
 use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
+use crate::spool::SimulatedSpool;
 use crate::voter::VoterDisk;
 use crate::{Options, Statistics};
 
@@ -56,6 +60,7 @@ pub(crate) struct World {
     timer_count: u64,
     pub machines: Vec<Machine>,
     pub machine_indices: BTreeMap<PublicKey, MachineIndex>,
+    pub spool: Arc<SimulatedSpool>,
     pub network: Network,
     pub consensus: Consensus,
     pub faults: Faults,
@@ -80,6 +85,7 @@ impl World {
             timer_count: 0,
             machines: Vec::new(),
             machine_indices: BTreeMap::new(),
+            spool: Arc::default(),
             network: Network::new(scenario.one_way_delay, scenario.loss_probability),
             consensus: Consensus::new(Ledger::new(scenario.genesis.clone())),
             faults: Faults::default(),
@@ -358,6 +364,8 @@ impl World {
                         self.start_voter(index);
                         self.handle_input(index, Input::Dataset(self.scenario.dataset.clone()));
                     }
+                    let spool = TransferSpool { files: self.spool.clone(), memory_byte_limit: 0 };
+                    self.handle_input(index, Input::Spool(spool));
                 }
                 Output::Event(event) => {
                     self.check_event(index, &event);

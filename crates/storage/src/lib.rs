@@ -9,6 +9,7 @@ mod file_system;
 mod log_format;
 mod memory_file_system;
 mod os_file_system;
+mod spool;
 mod store;
 
 pub use emulated_file_system::{DiskConditions, DiskEmulator, EmulatedFileSystem};
@@ -16,4 +17,5 @@ pub use error::StorageError;
 pub use file_system::FileSystem;
 pub use memory_file_system::MemoryFileSystem;
 pub use os_file_system::OsFileSystem;
+pub use spool::{DirectorySpool, Spool, SpooledFile, read_file_range};
 pub use store::{Contents, StorageRequest, Store, read_contents, read_log};

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use shapeshift_model::compute::Backend;
-use shapeshift_protocol::replica::{CompressedChunk, StepBody, StepMessage, TensorKind, TransferMessage};
-use shapeshift_protocol::version::Digest;
+use shapeshift_protocol::replica::{Blob, StepBody, StepMessage, TensorKind, TransferMessage};
 use shapeshift_protocol::{Event, Message, Node, PublicKey};
 
 use crate::harness::Workspace;
@@ -49,7 +48,7 @@ struct Forger {
     deliveries: Arc<Mutex<BTreeMap<Forgery, Delivery>>>,
     /// The first payload of each kind, with its epoch.
     old_messages: BTreeMap<Forgery, StepMessage>,
-    old_snapshot: Option<Vec<u8>>,
+    old_snapshot: Option<Blob>,
     is_serving_old_snapshot: bool,
 }
 
@@ -92,19 +91,19 @@ impl Forger {
     fn forge_transfer_message(&mut self, recipient: PublicKey, message: &mut TransferMessage) {
         let Some(old_snapshot) = self.old_snapshot.clone() else { return };
         match message {
-            TransferMessage::Snapshot { version, chunk_digests } => {
+            TransferMessage::Snapshot { blob_id, byte_count } => {
                 let is_first = |forgery, reason: &str| {
                     self.record_delivery(forgery, recipient, "snapshot".into(), reason.to_owned())
                 };
                 if is_first(Forgery::RelabeledState, "does not fit saved") {
-                    version.position.epoch += 1000;
+                    blob_id.version.position.epoch += 1000;
                 } else if is_first(Forgery::OutdatedState, "does not match its digest") {
-                    *chunk_digests = vec![Digest::from_content(&old_snapshot)];
+                    (blob_id.root, *byte_count) = (old_snapshot.id.root, old_snapshot.byte_count);
                     self.is_serving_old_snapshot = true;
                 }
             }
             TransferMessage::Chunk { bytes: bytes @ None, .. } if self.is_serving_old_snapshot => {
-                (*bytes, self.is_serving_old_snapshot) = (Some(CompressedChunk::compress(&old_snapshot)), false);
+                (*bytes, self.is_serving_old_snapshot) = (old_snapshot.read_chunk(0).map(Box::new), false);
             }
             _ => {}
         }
@@ -121,7 +120,8 @@ impl Interceptor for Forger {
     ) -> Message {
         if let Some((version, state)) = node.get_saved_state().filter(|_| self.old_snapshot.is_none()) {
             let state = backend.get_host_state(&state).unwrap();
-            self.old_snapshot = Some(state.to_safetensors(version.position.step, version.position.epoch));
+            let bytes = state.to_safetensors(version.position.step, version.position.epoch);
+            self.old_snapshot = Some(Blob::new(version, bytes.into()));
         }
         match &mut message {
             Message::Step(message) => self.forge_step_message(recipient, message),

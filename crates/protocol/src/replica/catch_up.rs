@@ -1,38 +1,40 @@
 //! Brings a lagging or empty replica to the saved version while its stage keeps moving.
 //!
-//! The replica asks peers for the operation after the newest version that it has, and fetches the next operation
-//! while it applies the previous one. If no peer has that operation, it fetches a pinned snapshot and continues from
-//! there. Nothing that it fetches is trusted until the resulting digest equals the ledger's.
+//! The replica asks peers for the operations after the newest version that it has, and fetches later ones while it
+//! applies earlier ones. If no peer has them, it fetches a pinned snapshot and continues from there. Nothing that it
+//! fetches is trusted until the resulting digest equals the ledger's.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use shapeshift_model::Seed;
-use shapeshift_model::compute::{DeriveJob, StoredState, UpdateId, UpdateInputs};
+use shapeshift_model::compute::StoredState;
 
-use super::blob::compute_blob_id;
-use super::chain::{Chain, Derivation};
-use super::chunk_compression::CompressedChunk;
-use super::download::Download;
-use super::transfer::{OperationOffer, TransferMessage};
+use super::ReplicaJobResult;
+use super::backlog::{Backlog, get_max_blob_byte_count};
+use super::blob::{BlobId, ProvenChunk, build_tree};
+use super::chain::Chain;
+use super::transfer_message::{PUSH_CREDIT_BYTES, TransferMessage};
 use crate::context::Context;
+use crate::download::CHUNK_SIZE;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
-use crate::io::{StorageRequest, StoredContents};
-use crate::ledger::{MemberId, Transition};
+use crate::io::{JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::ledger::MemberId;
 use crate::message::Message;
 use crate::migration::version1;
 use crate::status::DownloadProgress;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
-use crate::version::{Digest, Version, VersionRecord};
+use crate::version::{Digest, Version};
 
 /// Holds the chunks of a snapshot, so that a restart resumes its download.
 const DOWNLOAD_LOG_NAME: &str = "download.log";
+/// Bounds what a damaged log can make the downloader allocate.
+const MAX_SNAPSHOT_BYTES: usize = 1 << 38;
 const MAX_SOURCE_COUNT: usize = 4;
-const MAX_FETCHED_OPERATION_COUNT: usize = 2;
+const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// An available replica waits this long for the last shards of a broadcast before it fetches the update.
 const BROADCAST_GRACE: Duration = Duration::from_millis(500);
@@ -45,18 +47,28 @@ const MAX_SNAPSHOT_COUNT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 enum DownloadRecord {
-    Header { version: Version, chunk_digests: Vec<Digest> },
-    Chunk { chunk_index: usize, bytes: Bytes },
+    /// The first record of a log from the first release.
+    Header {
+        version: Version,
+        chunk_digests: Vec<Digest>,
+    },
+    Chunk {
+        chunk_index: usize,
+        bytes: Bytes,
+    },
+    /// The first record.
+    Snapshot {
+        blob_id: BlobId,
+        byte_count: usize,
+    },
 }
 
-enum Target {
-    Snapshot(Version),
-    Update { record: VersionRecord, learning_rate_scale: f32 },
-}
-
-enum FetchedOperation {
-    Update { learning_rate_scale: f32, chunks: Vec<Bytes> },
-    Fold { seeds: Vec<Seed>, is_frozen: bool },
+/// A received chunk. `bytes` is `None` if its proof has failed.
+pub(crate) struct VerifiedChunk {
+    sender: MemberId,
+    blob_id: BlobId,
+    chunk_index: usize,
+    bytes: Option<Bytes>,
 }
 
 /// One round of requests that name `version`.
@@ -70,12 +82,11 @@ struct Round {
 pub(super) struct CatchUp {
     sources: Vec<MemberId>,
     round: Option<Round>,
-    download: Option<(Target, Download)>,
+    backlog: Backlog,
+    /// The snapshot that is being downloaded.
+    snapshot: Option<BlobId>,
     sourceless_round_count: u32,
-    /// Each stays here until the chain holds its result.
-    operations: VecDeque<(VersionRecord, Option<FetchedOperation>)>,
-    /// The downloaded snapshot that is being decoded. The link meanwhile fetches its successor.
-    loading_version: Option<Version>,
+    renewal_time: Option<Instant>,
     behind_since: Option<Instant>,
     fetching_since: Option<Instant>,
     snapshot_count: u32,
@@ -95,17 +106,37 @@ impl CatchUp {
     pub fn new(contents: &StoredContents) -> Self {
         let mut catch_up = Self { has_download_log: contents.logs.contains_key(DOWNLOAD_LOG_NAME), ..Self::default() };
         for record in read_download_records(contents).expect(CHECKED_AT_START) {
-            match (record, &mut catch_up.download) {
-                (DownloadRecord::Header { version, chunk_digests }, slot) => {
-                    *slot = Some((Target::Snapshot(version), Download::new(chunk_digests)));
-                }
-                (DownloadRecord::Chunk { chunk_index, bytes }, Some((_, download))) => {
-                    download.insert_chunk(chunk_index, bytes);
-                }
-                _ => {}
-            }
+            catch_up.replay_record(record);
         }
         catch_up
+    }
+
+    fn replay_record(&mut self, record: DownloadRecord) {
+        match record {
+            DownloadRecord::Header { version, chunk_digests } => {
+                let root = Digest(build_tree(chunk_digests.iter().copied()).get_root());
+                self.start_snapshot(BlobId { version, root }, chunk_digests.len() * CHUNK_SIZE);
+            }
+            DownloadRecord::Snapshot { blob_id, byte_count } => self.start_snapshot(blob_id, byte_count),
+            DownloadRecord::Chunk { chunk_index, bytes } => {
+                if let Some(blob_id) = self.snapshot {
+                    self.backlog.downloader.insert_chunk(blob_id, chunk_index, bytes);
+                }
+            }
+        }
+    }
+
+    fn start_snapshot(&mut self, blob_id: BlobId, byte_count: usize) {
+        if self.snapshot.is_none() && byte_count <= MAX_SNAPSHOT_BYTES {
+            self.snapshot = Some(blob_id);
+            self.backlog.downloader.add_blob(blob_id, byte_count);
+        }
+    }
+
+    fn abandon_snapshot(&mut self, context: &mut Context) {
+        if let Some(blob_id) = self.snapshot.take() {
+            context.free_buffers(self.backlog.downloader.remove_blob(blob_id));
+        }
     }
 
     pub fn is_lagging(&self, now: Instant) -> bool {
@@ -117,30 +148,20 @@ impl CatchUp {
     }
 
     pub fn get_progress(&self, now: Instant) -> Option<DownloadProgress> {
-        self.download.as_ref().map(|(_, download)| download.get_progress(now))
+        self.backlog.downloader.get_progress(now)
     }
 
     /// After an operation or a snapshot turned out wrong, starts over with other sources.
-    pub fn discard_operations(&mut self) {
-        self.operations.clear();
+    pub fn discard_operations(&mut self, context: &mut Context) {
+        self.backlog.truncate_operations(context, 0);
+        self.round = None;
         self.sources.clear();
     }
 
-    /// The newest version that this replica holds or can compute.
-    fn get_frontier(&self, chain: &Chain) -> Option<Version> {
-        self.operations.back().map(|(record, _)| record.version).or(chain.get_tip_version()).or(self.loading_version)
-    }
-
-    /// Whether the frontier is about to change by other means, or enough operations are waiting.
-    fn is_saturated(&self, chain: &Chain) -> bool {
-        let is_frontier_changing = chain.is_deriving() && self.operations.is_empty() && self.loading_version.is_none();
-        self.operations.len() >= MAX_FETCHED_OPERATION_COUNT || is_frontier_changing
-    }
-
     pub fn advance(&mut self, context: &mut Context, chain: &mut Chain, last_shard_time: Option<Instant>) {
-        self.loading_version.take_if(|_| !chain.is_deriving());
-        self.advance_download(context, chain);
-        self.apply_next_operation(context, chain);
+        self.backlog.apply_next_operation(context, chain);
+        self.advance_downloads(context, chain);
+        self.renew_pins(context, chain);
         let saved = context.ledger.get_saved_version(context.stage_index);
         let Some(saved) = saved.filter(|_| !chain.is_anchored(context)) else {
             return self.finish(context, saved);
@@ -149,11 +170,10 @@ impl CatchUp {
             return;
         }
         let behind_since = *self.behind_since.get_or_insert(context.now);
-        let frontier = self.get_frontier(chain);
-        let is_busy = match &self.download {
-            Some((Target::Snapshot(_), download)) => download.get_source_count() >= MAX_SOURCE_COUNT,
-            Some((Target::Update { .. }, _)) => true,
-            None => self.is_saturated(chain),
+        let frontier = self.backlog.get_frontier(chain);
+        let is_busy = match self.snapshot {
+            Some(blob_id) => self.backlog.downloader.count_sources(blob_id) >= MAX_SOURCE_COUNT,
+            None => self.backlog.is_saturated(chain),
         };
         let awaits_broadcast = self.fetching_since.is_none()
             && context.ledger.is_available(context.member_id)
@@ -162,10 +182,25 @@ impl CatchUp {
             return;
         }
         self.fetching_since.get_or_insert(context.now);
-        match (frontier, &self.download) {
-            (Some(parent), _) => self.request_successor(context, chain, parent),
-            (None, Some((Target::Snapshot(version), _))) => self.request_snapshot(context, *version),
-            (None, _) => self.request_snapshot(context, saved),
+        match frontier {
+            Some(parent) => self.request_successors(context, chain, parent),
+            None => self.request_snapshot(context, self.snapshot.map_or(saved, |blob_id| blob_id.version)),
+        }
+    }
+
+    /// Tells the sources how far this replica has come. Near the saved version, it subscribes to the first of them.
+    fn renew_pins(&mut self, context: &mut Context, chain: &Chain) {
+        let is_due = self.renewal_time.is_none_or(|time| context.now - time >= PIN_RENEWAL_INTERVAL);
+        if let Some(Version { position, .. }) = chain.get_base_version().or(self.backlog.deriving_version)
+            && is_due
+            && !context.ledger.is_available(context.member_id)
+        {
+            self.renewal_time = Some(context.now);
+            let has_capacity = self.backlog.downloader.count_bytes() < PUSH_CREDIT_BYTES;
+            for (index, source) in self.sources.iter().enumerate() {
+                let is_subscription = has_capacity && index == 0;
+                context.send(*source, Message::Transfer(TransferMessage::RenewPin { position, is_subscription }));
+            }
         }
     }
 
@@ -179,7 +214,7 @@ impl CatchUp {
         }
     }
 
-    fn request_successor(&mut self, context: &mut Context, chain: &mut Chain, parent: Version) {
+    fn request_successors(&mut self, context: &mut Context, chain: &mut Chain, parent: Version) {
         if let Some(round) = self.round.as_ref().filter(|round| round.version == parent) {
             let has_timed_out = context.now - round.time > REQUEST_TIMEOUT;
             if !has_timed_out && round.refusals.len() < self.sources.len() {
@@ -187,8 +222,12 @@ impl CatchUp {
             }
             // Only a peer that follows the ledger can say that the operation is gone.
             if round.refusals.iter().any(|source| context.ledger.is_available(*source)) && !chain.is_deriving() {
-                (self.round, self.operations) = (None, VecDeque::new());
-                return chain.clear();
+                self.round = None;
+                if !self.backlog.discard_speculative_operations(context) {
+                    self.backlog.truncate_operations(context, 0);
+                    chain.clear(context);
+                }
+                return;
             }
             if !has_timed_out {
                 return;
@@ -196,18 +235,19 @@ impl CatchUp {
             self.sources.clear();
         }
         self.send_requests(context, parent, TransferMessage::SuccessorRequest { parent });
+        self.renewal_time = None;
     }
 
     fn request_snapshot(&mut self, context: &mut Context, version: Version) {
         if self.round.as_ref().is_some_and(|round| context.now - round.time <= REQUEST_TIMEOUT) {
             return;
         }
-        let download = self.download.as_ref().map(|(_, download)| download);
-        self.sources.retain(|source| download.is_some_and(|download| download.has_source(*source)));
-        let is_sourceless = download.is_some_and(|download| download.get_source_count() == 0);
+        let downloader = &self.backlog.downloader;
+        self.sources.retain(|source| self.snapshot.is_some_and(|blob_id| downloader.has_source(blob_id, *source)));
+        let is_sourceless = self.snapshot.is_some_and(|blob_id| downloader.count_sources(blob_id) == 0);
         self.sourceless_round_count = if is_sourceless { self.sourceless_round_count + 1 } else { 0 };
         if self.sourceless_round_count > MAX_SOURCELESS_ROUND_COUNT {
-            self.download = None;
+            self.abandon_snapshot(context);
         } else {
             self.send_requests(context, version, TransferMessage::SnapshotRequest { version });
         }
@@ -224,7 +264,7 @@ impl CatchUp {
         self.sources.extend(others.into_iter().take(MAX_SOURCE_COUNT - self.sources.len()));
         self.round = Some(Round { version, time: context.now, refusals: BTreeSet::new() });
         let is_serving =
-            |source: &MemberId| self.download.as_ref().is_some_and(|(_, download)| download.has_source(*source));
+            |source: &MemberId| self.snapshot.is_some_and(|id| self.backlog.downloader.has_source(id, *source));
         for source in self.sources.iter().filter(|source| !is_serving(source)) {
             context.send(*source, Message::Transfer(request.clone()));
         }
@@ -232,11 +272,13 @@ impl CatchUp {
 
     pub fn handle_answer(&mut self, context: &mut Context, chain: &Chain, sender: MemberId, answer: TransferMessage) {
         match answer {
-            TransferMessage::Successor { record, operation } => {
-                self.handle_successor(context, chain, sender, record, operation);
+            TransferMessage::Successors { operations, is_pushed } => {
+                self.backlog.add_offers(context, chain, sender, operations, is_pushed);
+                let frontier = self.backlog.get_frontier(chain);
+                self.round.take_if(|round| frontier.is_some_and(|frontier| frontier != round.version));
             }
-            TransferMessage::Snapshot { version, chunk_digests } => {
-                self.handle_snapshot(context, chain, sender, version, chunk_digests);
+            TransferMessage::Snapshot { blob_id, byte_count } => {
+                self.handle_snapshot(context, chain, sender, blob_id, byte_count);
             }
             TransferMessage::Unavailable { version } => {
                 if let Some(round) = self.round.as_mut().filter(|round| round.version == version) {
@@ -250,168 +292,90 @@ impl CatchUp {
         }
     }
 
-    fn handle_successor(
-        &mut self,
-        context: &mut Context,
-        chain: &Chain,
-        sender: MemberId,
-        record: VersionRecord,
-        offer: OperationOffer,
-    ) {
-        if let Some((target, download)) = &mut self.download {
-            if matches!(target, Target::Update { record: expected, .. } if *expected == record) {
-                download.add_source(sender, context.now);
-            }
-            return;
-        }
-        let Some(parent) = record.parent.filter(|parent| Some(*parent) == self.get_frontier(chain)) else { return };
-        let is_fold = matches!(offer, OperationOffer::Fold { .. });
-        if !is_plausible_successor(context, parent, &record, is_fold) || !context.ledger.is_replica(sender) {
-            let (received, expected) = (record.version.position, context.ledger.get_saved_position());
-            return context
-                .reject_message(sender, format_args!("state at {received:?} does not fit saved {expected:?}"));
-        }
-        if self.is_saturated(chain) {
-            return;
-        }
-        self.round = None;
-        match offer {
-            OperationOffer::Update { learning_rate_scale, chunk_digests } => {
-                let mut download = Download::new(chunk_digests);
-                download.add_source(sender, context.now);
-                self.download = Some((Target::Update { record, learning_rate_scale }, download));
-            }
-            OperationOffer::Fold { seeds, is_frozen } => {
-                if seeds.len() == context.ledger.get_seed_boundaries(context.stage_index).len() {
-                    let operation = FetchedOperation::Fold { seeds, is_frozen };
-                    self.operations.push_back((record, Some(operation)));
-                }
-            }
-        }
-    }
-
     fn handle_snapshot(
         &mut self,
         context: &mut Context,
         chain: &Chain,
         sender: MemberId,
-        version: Version,
-        chunk_digests: Vec<Digest>,
+        blob_id: BlobId,
+        byte_count: usize,
     ) {
+        let (version, max_byte_count) = (blob_id.version, get_max_blob_byte_count(context));
+        if byte_count > max_byte_count {
+            return context
+                .reject_message(sender, format_args!("a snapshot of {byte_count} bytes exceeds {max_byte_count}"));
+        }
         let Some(saved) = context.ledger.get_saved_version(context.stage_index) else { return };
         let (offered, expected) = (version.position, saved.position);
         if version != saved && (offered.step > expected.step || offered.epoch > expected.epoch || offered == expected) {
             return context
                 .reject_message(sender, format_args!("state at {offered:?} does not fit saved {expected:?}"));
         }
-        if let Some((_, download)) = &mut self.download {
-            if download.blob_id == compute_blob_id(&chunk_digests) {
-                download.add_source(sender, context.now);
-            }
-        } else if chain.get_tip_version().is_none() && !chain.is_deriving() && context.ledger.is_replica(sender) {
-            let header = DownloadRecord::Header { version, chunk_digests: chunk_digests.clone() };
-            context.environment.store_record(DOWNLOAD_LOG_NAME, &header);
-            let mut download = Download::new(chunk_digests);
-            download.add_source(sender, context.now);
-            let byte_count = download.get_progress(context.now).total_bytes;
-            context.emit_event(Event::DownloadStarted { version, byte_count });
-            (self.download, self.has_download_log) = (Some((Target::Snapshot(version), download)), true);
+        if self.snapshot.is_none()
+            && chain.get_tip_version().is_none()
+            && !chain.is_deriving()
+            && context.ledger.is_replica(sender)
+        {
+            context.environment.store_record(DOWNLOAD_LOG_NAME, &DownloadRecord::Snapshot { blob_id, byte_count });
+            context.emit_event(Event::DownloadStarted { version, byte_count: byte_count as u64 });
+            self.start_snapshot(blob_id, byte_count);
+            self.has_download_log = true;
             self.snapshot_count += 1;
         }
+        self.backlog.downloader.add_source(blob_id, sender, context.now);
     }
 
     fn handle_chunk(
         &mut self,
         context: &mut Context,
         sender: MemberId,
-        blob_id: Digest,
+        blob_id: BlobId,
         chunk_index: usize,
-        bytes: Option<CompressedChunk>,
+        chunk: Option<Box<ProvenChunk>>,
     ) {
-        let Some((target, download)) = self.download.as_mut().filter(|(_, download)| download.blob_id == blob_id)
-        else {
-            return;
+        let downloader = &mut self.backlog.downloader;
+        match chunk {
+            None if downloader.has_source(blob_id, sender) => downloader.remove_source(sender),
+            Some(chunk) if downloader.receive_chunk(sender, blob_id, chunk_index, context.now) => {
+                context.submit_task(JobLane::Chunk, JobPriority::CriticalPath, move || {
+                    let bytes = chunk.verify_bytes(blob_id, chunk_index);
+                    JobOutput::Replica(ReplicaJobResult::Chunk(VerifiedChunk { sender, blob_id, chunk_index, bytes }))
+                });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn store_chunk(&mut self, context: &mut Context, chunk: VerifiedChunk) {
+        let VerifiedChunk { sender, blob_id, chunk_index, bytes } = chunk;
+        let Some(bytes) = bytes else {
+            self.backlog.downloader.reject_chunk(sender, blob_id, chunk_index);
+            let root = blob_id.root;
+            return context
+                .reject_message(sender, format_args!("chunk {chunk_index} does not match the root {root:?}"));
         };
-        let Some(bytes) = bytes else { return download.remove_source(sender) };
-        let bytes = bytes.decompress().unwrap_or_default();
         self.fetched_byte_count += bytes.len() as u64;
-        if !download.insert_chunk(chunk_index, bytes.clone()) {
-            download.remove_source(sender);
-            return context.reject_message(sender, format_args!("chunk {chunk_index} does not match its digest"));
-        }
-        download.record_delivery(sender, chunk_index, context.now);
-        if matches!(target, Target::Snapshot(_)) {
+        if self.backlog.downloader.insert_chunk(blob_id, chunk_index, bytes.clone()) && self.snapshot == Some(blob_id) {
             let record = encode_versioned(&DownloadRecord::Chunk { chunk_index, bytes }).into();
-            context.environment.store(StorageRequest::AppendLog {
-                name: DOWNLOAD_LOG_NAME.to_owned(),
-                record,
-                sync: false,
-            });
+            let name = DOWNLOAD_LOG_NAME.to_owned();
+            context.environment.store(StorageRequest::AppendLog { name, record, sync: false });
         }
     }
 
-    fn advance_download(&mut self, context: &mut Context, chain: &mut Chain) {
-        let frontier = self.get_frontier(chain);
-        self.download.take_if(|(target, download)| match target {
-            Target::Snapshot(_) => frontier.is_some(),
-            Target::Update { record, .. } => record.parent != frontier || download.get_source_count() == 0,
-        });
-        let Some((_, download)) = &mut self.download else { return };
-        download.request_chunks(context);
-        let is_ready = |(target, download): &mut (Target, Download)| {
-            download.is_complete() && (matches!(target, Target::Update { .. }) || !chain.is_deriving())
-        };
-        let Some((target, download)) = self.download.take_if(is_ready) else { return };
-        let chunks = download.into_chunks();
-        match target {
-            Target::Update { record, learning_rate_scale } => {
-                self.operations.push_back((record, Some(FetchedOperation::Update { learning_rate_scale, chunks })));
-            }
-            Target::Snapshot(version) => {
-                (self.round, self.loading_version) = (None, Some(version));
-                let stored =
-                    StoredState { snapshot_parts: chunks, snapshot_digest: version.digest.0, updates: Vec::new() };
-                chain.load_base(context, version, stored);
-            }
+    fn advance_downloads(&mut self, context: &mut Context, chain: &mut Chain) {
+        if chain.get_tip_version().is_some() {
+            self.abandon_snapshot(context);
         }
-    }
-
-    fn apply_next_operation(&mut self, context: &mut Context, chain: &mut Chain) {
-        if chain.is_deriving() {
-            return;
+        let downloader = &mut self.backlog.downloader;
+        for (source, blob_id, chunk_index) in downloader.schedule_requests(context.now) {
+            context.send(source, Message::Transfer(TransferMessage::ChunkRequest { blob_id, chunk_index }));
         }
-        let tip = chain.get_tip_version();
-        while self.operations.pop_front_if(|(record, operation)| operation.is_none() || record.parent != tip).is_some()
+        if let Some(blob_id) = self.snapshot.take_if(|blob_id| downloader.is_complete(*blob_id) && !chain.is_deriving())
         {
-        }
-        let Some((record, slot)) = self.operations.front_mut() else { return };
-        let Some((operation, parent)) = slot.take().zip(chain.get_tip_state()) else { return };
-        let VersionRecord { version, attempt, seed_commitments, training_loss, .. } = record.clone();
-        let (position, expected_digest) = (version.position, Some(version.digest));
-        let derivation = Derivation { position, attempt, seed_commitments, training_loss, expected_digest };
-        match operation {
-            FetchedOperation::Update { learning_rate_scale, chunks } => {
-                let inputs = UpdateInputs { parent, learning_rate_scale, shards: chunks };
-                chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress: UpdateId::default() });
-            }
-            FetchedOperation::Fold { seeds, is_frozen } => chain.apply_fold(context, derivation, &seeds, is_frozen),
+            let (snapshot_parts, version) = (downloader.remove_blob(blob_id), blob_id.version);
+            (self.round, self.backlog.deriving_version) = (None, Some(version));
+            let stored = StoredState { snapshot_parts, snapshot_digest: version.digest.0, updates: Vec::new() };
+            chain.load_base(context, version, stored);
         }
     }
-}
-
-/// Whether `record` can lie on the path from `parent` through the saved version, as far as the ledger can tell.
-/// In particular, an update never changes the epoch.
-fn is_plausible_successor(context: &Context, parent: Version, record: &VersionRecord, is_fold: bool) -> bool {
-    let ledger = context.ledger;
-    let (from, to) = (parent.position, record.version.position);
-    let is_adjacent = if is_fold {
-        to.step == from.step && to.epoch > from.epoch
-    } else {
-        (to.step, to.epoch) == (from.step + 1, from.epoch)
-    };
-    let Some(saved) = ledger.get_saved_version(context.stage_index).filter(|_| is_adjacent) else { return false };
-    if from < saved.position {
-        return record.version == saved || (to < saved.position && to.epoch <= saved.position.epoch);
-    }
-    record.attempt == ledger.attempt && ledger.get_transition(Some(from)).map(Transition::get_position) == Some(to)
 }

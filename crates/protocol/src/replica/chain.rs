@@ -27,6 +27,15 @@ pub(crate) enum Operation {
     },
 }
 
+impl Operation {
+    pub fn get_gradient(&self) -> Option<&Blob> {
+        match self {
+            Self::Update { gradient, .. } => Some(gradient),
+            Self::Fold { .. } => None,
+        }
+    }
+}
+
 pub(super) struct HeldVersion {
     pub version: Version,
     pub state: StateId,
@@ -103,20 +112,24 @@ impl Chain {
     }
 
     /// Gives up a base from which no peer can supply a path to the saved version.
-    pub fn clear(&mut self) {
-        self.versions.clear();
+    pub fn clear(&mut self, context: &mut Context) {
+        self.truncate_versions(context, 0);
+    }
+
+    fn truncate_versions(&mut self, context: &mut Context, length: usize) {
+        context.free_buffers(self.versions.split_off(length));
     }
 
     /// Drops the versions that the ledger has superseded, contradicted or aborted. Returns the operations that led
     /// to newly confirmed versions.
-    pub fn reconcile(&mut self, context: &Context) -> Vec<(VersionRecord, Operation)> {
+    pub fn reconcile(&mut self, context: &mut Context) -> Vec<(VersionRecord, Operation)> {
         let ledger = context.ledger;
         let saved = ledger.get_saved_version(context.stage_index);
         let mut confirmed = Vec::new();
         if let Some(saved) = saved {
             let index = self.versions.partition_point(|held| held.version.position < saved.position);
             if self.versions.get(index).is_some_and(|held| held.version != saved) {
-                self.versions.truncate(index);
+                self.truncate_versions(context, index);
             }
             while self.versions.get(1).is_some_and(|held| held.version.position <= saved.position) {
                 self.versions.pop_front();
@@ -134,7 +147,7 @@ impl Chain {
             })
         };
         if let Some(offset) = self.versions.iter().skip(first_unsaved).position(|held| !is_scheduled(held)) {
-            self.versions.truncate(first_unsaved + offset);
+            self.truncate_versions(context, first_unsaved + offset);
         }
         confirmed
     }
@@ -164,10 +177,10 @@ impl Chain {
         };
         self.start_job(context, derivation.position, job, move |DerivedState { state, digest, gradient }| {
             let Derivation { position, attempt, seed_commitments, training_loss, expected_digest } = derivation;
-            let create_update =
-                |learning_rate_scale| Operation::Update { learning_rate_scale, gradient: Blob::new(gradient) };
-            let operation = learning_rate_scale.map(create_update).or(fold);
             let version = Version { position, digest: Digest(digest) };
+            let create_update =
+                |learning_rate_scale| Operation::Update { learning_rate_scale, gradient: Blob::new(version, gradient) };
+            let operation = learning_rate_scale.map(create_update).or(fold);
             if let Some(expected) = expected_digest.filter(|expected| *expected != version.digest) {
                 return Err(format!("a fetched operation gives {version:?}, not the digest {expected:?}"));
             }

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::compress_frame;
 
-use super::blob::CHUNK_SIZE;
+use crate::download::CHUNK_SIZE;
 
 const PLANE_COUNT: usize = size_of::<f32>();
 
 /// Plane `i` holds the bytes whose offset is `i` modulo the plane count, as a Zstandard frame.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CompressedChunk([Bytes; PLANE_COUNT]);
+pub(super) struct CompressedChunk([Bytes; PLANE_COUNT]);
 
 impl CompressedChunk {
     pub fn compress(chunk: &[u8]) -> Self {
@@ -22,7 +22,7 @@ impl CompressedChunk {
     }
 
     /// Returns `None` unless the planes form a chunk of at most `CHUNK_SIZE` bytes.
-    pub(super) fn decompress(&self) -> Option<Bytes> {
+    pub fn decompress(&self) -> Option<Bytes> {
         let planes = self.0.iter().map(|frame| zstd::bulk::decompress(frame, CHUNK_SIZE / PLANE_COUNT).ok());
         let planes: Vec<_> = planes.collect::<Option<_>>()?;
         let mut chunk = vec![0; planes.iter().map(Vec::len).sum()];

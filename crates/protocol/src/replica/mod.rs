@@ -4,6 +4,7 @@
 //! ledger schedules and starts whatever is missing, so that recovery has no code path of its own.
 
 mod accumulation;
+mod backlog;
 mod blob;
 mod catch_up;
 mod chain;
@@ -11,7 +12,6 @@ mod checked_message;
 mod chunk_compression;
 mod corpus;
 mod disk_format;
-mod download;
 mod partners;
 mod persistence;
 mod pipeline;
@@ -22,6 +22,8 @@ mod step;
 mod step_message;
 mod trainer;
 mod transfer;
+mod transfer_message;
+mod transfer_store;
 mod turnaround;
 mod warm_up;
 
@@ -31,10 +33,10 @@ use std::time::{Duration, Instant};
 use shapeshift_data::Dataset;
 use shapeshift_model::compute::{JobError, StateId};
 
-use self::catch_up::CatchUp;
+pub use self::blob::{Blob, BlobId, ProvenChunk};
 pub(crate) use self::catch_up::check_download_records;
+use self::catch_up::{CatchUp, VerifiedChunk};
 use self::chain::{Chain, Derived};
-pub use self::chunk_compression::CompressedChunk;
 pub(crate) use self::disk_format::check_update_records;
 pub use self::disk_format::{RestoreError, restore_stored_version};
 use self::partners::ReductionPartners;
@@ -44,11 +46,11 @@ pub use self::seeds::SeedMessage;
 use self::step::StepJobResult;
 pub use self::step_message::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
 use self::trainer::Trainer;
-pub use self::transfer::{OperationOffer, TransferMessage};
-use self::transfer::{PinnedSnapshot, TransferSource};
+use self::transfer::{SourceJobResult, TransferSource};
+pub use self::transfer_message::{OperationOffer, TransferMessage};
 use crate::context::Context;
 use crate::control::{Health, MemberReport, Performance};
-use crate::io::{InitialWeights, StoredContents};
+use crate::io::{InitialWeights, StoredContents, TransferSpool};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Message;
 use crate::planning::LinkSurvey;
@@ -59,7 +61,8 @@ pub(crate) enum ReplicaJobResult {
     Step(StepJobResult),
     Derived(Box<Derived>),
     Encoded(EncodedVersion),
-    Pinned(PinnedSnapshot),
+    Source(Box<SourceJobResult>),
+    Chunk(VerifiedChunk),
     WarmedUp(Result<(), JobError>),
 }
 
@@ -102,6 +105,10 @@ impl Replica {
 
     pub fn set_initial_weights(&mut self, weights: InitialWeights) {
         self.seeds.initial_weights = Some(weights);
+    }
+
+    pub fn set_spool(&mut self, spool: TransferSpool) {
+        self.source.store.spool = Some(spool);
     }
 
     pub fn find_state(&self, version: Version) -> Option<StateId> {
@@ -163,7 +170,10 @@ impl Replica {
         }
         match message {
             TransferMessage::SuccessorRequest { parent } => {
-                self.source.offer_successor(context, &self.chain, sender, parent);
+                self.source.offer_successors(context, &self.chain, sender, parent);
+            }
+            TransferMessage::RenewPin { position, is_subscription } => {
+                self.source.renew_pin(context, sender, position, is_subscription);
             }
             TransferMessage::SnapshotRequest { version } => {
                 self.source.offer_snapshot(context, &self.chain, sender, version);
@@ -188,11 +198,12 @@ impl Replica {
                 if self.persistence.is_restoring() {
                     self.persistence.finish_restoration(is_valid);
                 } else if !is_valid {
-                    self.catch_up.discard_operations();
+                    self.catch_up.discard_operations(context);
                 }
             }
             ReplicaJobResult::Encoded(encoded) => self.persistence.write_version(context, encoded),
-            ReplicaJobResult::Pinned(snapshot) => self.source.finish_pin(context, snapshot),
+            ReplicaJobResult::Source(result) => return self.source.handle_job_result(context, *result),
+            ReplicaJobResult::Chunk(chunk) => self.catch_up.store_chunk(context, chunk),
             ReplicaJobResult::WarmedUp(result) => {
                 return result.unwrap_or_else(|error| context.reject_message(context.member_id, error));
             }
@@ -213,9 +224,10 @@ impl Replica {
             return;
         }
         for (record, operation) in self.chain.reconcile(context) {
-            self.source.record_operation(record, operation);
+            self.source.store.record_operation(context, record, operation);
         }
         self.source.release_expired(context);
+        self.source.push_successors(context, &self.chain);
         let has_steps = context.ledger.get_saved_step() < context.ledger.get_last_scheduled_step();
         if let Some(held) = self.chain.iter().next().filter(|_| has_steps && !self.is_warmed_up) {
             self.is_warmed_up = true;
@@ -227,7 +239,7 @@ impl Replica {
             self.trainer.advance(context, &mut self.chain);
             self.persistence.advance(context, &mut self.chain);
             for (waiter, parent) in self.trainer.take_successor_waiters() {
-                self.source.offer_successor(context, &self.chain, waiter, parent);
+                self.source.offer_successors(context, &self.chain, waiter, parent);
             }
             self.catch_up.advance(context, &mut self.chain, self.trainer.get_last_shard_time());
         }

@@ -144,9 +144,11 @@ impl Persistence {
             JobOutput::Replica(ReplicaJobResult::Encoded(EncodedVersion { version, segment, bytes }))
         };
         let (lane, priority) = (JobLane::State, JobPriority::Deferred);
-        if let Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) = appendable {
+        if let Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) = appendable
+            && let Some(bytes) = gradient.get_bytes().cloned()
+        {
             context.submit_task(lane, priority, move || {
-                let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &gradient.bytes };
+                let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &bytes };
                 build_output(segment, Ok(encode_versioned(&update).into()))
             });
         } else {

@@ -1,173 +1,161 @@
-//! The source side of state transfer: pinned snapshots and recent operations for members of the same stage.
+//! The source side of state transfer: pins, offers and chunks for members of the same stage.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::iter::successors;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-use shapeshift_model::Seed;
-
 use super::ReplicaJobResult;
-use super::blob::Blob;
+use super::blob::{Blob, BlobId};
 use super::chain::{Chain, Operation};
-use super::chunk_compression::CompressedChunk;
+use super::transfer_message::{MAX_OFFER_COUNT, OperationOffer, PUSH_CREDIT_BYTES, TransferMessage};
+use super::transfer_store::TransferStore;
 use crate::context::Context;
+use crate::download::{CHUNK_SIZE, MAX_REQUEST_COUNT};
 use crate::event::Event;
 use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
 use crate::message::Message;
-use crate::version::{Digest, Position, Version, VersionRecord};
+use crate::version::{Position, Version, VersionRecord};
 
 /// A pin ends this long after its learner's last request, which leaves the learner time to restart.
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// A subscription ends this long after its last renewal.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SNAPSHOT_COUNT: usize = 2;
-/// History that is kept without a pin, for a replica that missed a broadcast.
-const UNPINNED_HISTORY_LIMIT: HistoryLimit = HistoryLimit { operation_count: 4, byte_count: 64 << 20 };
-/// A learner that falls further behind loses its pin.
-const PINNED_HISTORY_LIMIT: HistoryLimit = HistoryLimit { operation_count: 1024, byte_count: 512 << 20 };
+/// The chunks that may be in preparation for one learner: its requests, and as many that are pushed.
+const MAX_CHUNK_JOB_COUNT: usize = 2 * MAX_REQUEST_COUNT;
 
-/// At least one operation is kept, however large.
-struct HistoryLimit {
-    operation_count: usize,
-    byte_count: usize,
+pub(crate) enum SourceJobResult {
+    /// The snapshot of a version, unless the job has failed.
+    Encoded(Version, Option<Blob>),
+    Spooled(Option<Blob>),
+    /// A `TransferMessage::Chunk` and its recipient.
+    Chunk(MemberId, TransferMessage),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum TransferMessage {
-    /// Asks for the operation that follows `parent`.
-    SuccessorRequest {
-        parent: Version,
-    },
-    Successor {
-        record: VersionRecord,
-        operation: OperationOffer,
-    },
-    /// Asks the source to pin `version`, or its saved version if that is newer.
-    SnapshotRequest {
-        version: Version,
-    },
-    Snapshot {
-        version: Version,
-        chunk_digests: Vec<Digest>,
-    },
-    /// The source cannot answer the request that named `version`.
-    Unavailable {
-        version: Version,
-    },
-    ChunkRequest {
-        blob_id: Digest,
-        chunk_index: usize,
-    },
-    /// `bytes` is `None` if the source does not have the blob.
-    Chunk {
-        blob_id: Digest,
-        chunk_index: usize,
-        bytes: Option<CompressedChunk>,
-    },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum OperationOffer {
-    Update { learning_rate_scale: f32, chunk_digests: Vec<Digest> },
-    Fold { seeds: Vec<Seed>, is_frozen: bool },
-}
-
-pub(crate) struct PinnedSnapshot {
-    version: Version,
-    blob: Option<Blob>,
+impl From<SourceJobResult> for JobOutput {
+    fn from(result: SourceJobResult) -> Self {
+        Self::Replica(ReplicaJobResult::Source(Box::new(result)))
+    }
 }
 
 /// Keeps the history after `position` for one learner, and the snapshot that it is downloading.
 struct Pin {
     position: Position,
     snapshot: Option<Version>,
+    /// The newest version that the learner was offered.
+    offered: Version,
     request_time: Instant,
+    /// When the learner last subscribed, and the bytes that may still be pushed to it.
+    subscription: Option<(Instant, usize)>,
+}
+
+impl Pin {
+    fn new(offered: Version, request_time: Instant) -> Self {
+        Self { position: offered.position, snapshot: None, offered, request_time, subscription: None }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct TransferSource {
-    history: VecDeque<(VersionRecord, Operation)>,
+    pub store: TransferStore,
     pins: BTreeMap<MemberId, Pin>,
-    /// `None` while the snapshot is being encoded.
-    snapshots: BTreeMap<Version, Option<Blob>>,
+    chunk_job_counts: BTreeMap<MemberId, usize>,
 }
 
 impl TransferSource {
-    pub fn record_operation(&mut self, record: VersionRecord, operation: Operation) {
-        self.history.push_back((record, operation));
-    }
-
     /// Ends idle pins and drops what no pin needs. The seeds of a committed rotation survive only under a pin.
-    pub fn release_expired(&mut self, context: &Context) {
+    pub fn release_expired(&mut self, context: &mut Context) {
         self.pins.retain(|learner, pin| {
             let has_caught_up = pin.snapshot.is_none() && context.ledger.is_available(*learner);
             !has_caught_up && context.now - pin.request_time < PIN_TIMEOUT
         });
-        let pinned_position = self.pins.values().map(|pin| pin.position).min();
-        let is_pinned = |record: &VersionRecord| pinned_position.is_some_and(|pinned| record.version.position > pinned);
-        self.history.retain(|(record, operation)| is_pinned(record) || get_gradient(operation).is_some());
-        while let Some((oldest, _)) = self.history.front().filter(|_| self.history.len() > 1) {
-            let limit = if is_pinned(oldest) { PINNED_HISTORY_LIMIT } else { UNPINNED_HISTORY_LIMIT };
-            let blobs = self.history.iter().filter_map(|(_, operation)| get_gradient(operation));
-            let byte_count: usize = blobs.map(|blob| blob.bytes.len()).sum();
-            if self.history.len() <= limit.operation_count && byte_count <= limit.byte_count {
-                break;
-            }
-            self.pins.retain(|_, pin| pin.position >= oldest.version.position);
-            self.history.pop_front();
+        while let Some(dropped_position) = self.store.trim_history(context, self.get_pinned_position()) {
+            self.pins.retain(|_, pin| pin.position >= dropped_position);
         }
-        self.snapshots.retain(|version, _| self.pins.values().any(|pin| pin.snapshot == Some(*version)));
+        let is_pinned = |version: &Version| self.pins.values().any(|pin| pin.snapshot == Some(*version));
+        for (_, snapshot) in self.store.snapshots.extract_if(.., |version, _| !is_pinned(version)) {
+            context.free_buffers(snapshot);
+        }
+        if let Some(pinned_position) = self.get_pinned_position() {
+            self.store.start_spooling(context, pinned_position);
+        }
     }
 
-    fn get_operations<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = (&'a VersionRecord, &'a Operation)> {
-        let unsaved = chain.iter().filter_map(|held| held.record.as_ref().zip(held.operation.as_ref()));
-        self.history.iter().map(|(record, operation)| (record, operation)).chain(unsaved)
+    fn get_pinned_position(&self) -> Option<Position> {
+        self.pins.values().map(|pin| pin.position).min()
     }
 
-    pub fn offer_successor(&mut self, context: &mut Context, chain: &Chain, recipient: MemberId, parent: Version) {
-        let successor = self.get_operations(chain).filter(|(record, _)| record.parent == Some(parent)).last();
-        let Some((record, operation)) = successor else {
+    pub fn renew_pin(&mut self, context: &Context, learner: MemberId, position: Position, is_subscription: bool) {
+        if let Some(pin) = self.pins.get_mut(&learner) {
+            (pin.position, pin.request_time) = (pin.position.max(position), context.now);
+            pin.subscription = is_subscription.then_some((context.now, PUSH_CREDIT_BYTES));
+        }
+    }
+
+    pub fn offer_successors(&mut self, context: &mut Context, chain: &Chain, recipient: MemberId, parent: Version) {
+        let find_next = |parent| self.store.find_successor(chain, parent);
+        let operations = successors(find_next(parent), |(record, _)| find_next(record.version));
+        let operations: Vec<_> = operations.take(MAX_OFFER_COUNT).map(create_offer).collect();
+        let Some(offered) = operations.last().map(|(record, _)| record.version) else {
             return context.send(recipient, Message::Transfer(TransferMessage::Unavailable { version: parent }));
         };
-        let operation = match operation.clone() {
-            Operation::Update { learning_rate_scale, gradient } => {
-                OperationOffer::Update { learning_rate_scale, chunk_digests: gradient.chunk_digests }
+        send_offer(context, recipient, offered, TransferMessage::Successors { operations, is_pushed: false });
+        // The learner may still be downloading the operations before `parent`.
+        let pin = self.pins.entry(recipient).or_insert(Pin::new(parent, context.now));
+        let position = pin.position.min(parent.position);
+        *pin = Pin { position, subscription: pin.subscription, ..Pin::new(offered, context.now) };
+    }
+
+    /// Sends new operations to subscribers. Requests alone would leave a learner a round trip behind, for ever if
+    /// steps are shorter than that.
+    pub fn push_successors(&mut self, context: &mut Context, chain: &Chain) {
+        let mut chunks = Vec::new();
+        for (learner, pin) in &mut self.pins {
+            let Some((time, credit)) = &mut pin.subscription else { continue };
+            while context.now - *time < SUBSCRIPTION_TIMEOUT
+                && context.ledger.admission.is_active(*learner)
+                && let Some((record, operation)) = self.store.find_successor(chain, pin.offered)
+                && operation.get_gradient().is_none_or(|gradient| gradient.byte_count <= *credit)
+            {
+                let operations = vec![create_offer((record, operation))];
+                pin.offered = record.version;
+                send_offer(context, *learner, pin.offered, TransferMessage::Successors { operations, is_pushed: true });
+                if let Some(blob) = operation.get_gradient() {
+                    *credit -= blob.byte_count;
+                    chunks.extend((0..blob.byte_count.div_ceil(CHUNK_SIZE)).map(|index| (*learner, blob.id, index)));
+                }
             }
-            Operation::Fold { seeds, is_frozen } => OperationOffer::Fold { seeds, is_frozen },
-        };
-        send_offer(
-            context,
-            recipient,
-            record.version,
-            TransferMessage::Successor { record: record.clone(), operation },
-        );
-        self.pins.insert(recipient, Pin { position: parent.position, snapshot: None, request_time: context.now });
+        }
+        chunks
+            .into_iter()
+            .for_each(|(learner, blob_id, index)| self.send_chunk(context, chain, learner, blob_id, index));
     }
 
     pub fn offer_snapshot(&mut self, context: &mut Context, chain: &Chain, recipient: MemberId, requested: Version) {
+        let snapshots = &mut self.store.snapshots;
         let newer_base = chain.get_base_version().filter(|base| base.position > requested.position);
-        let choice = if self.snapshots.contains_key(&requested) {
+        let choice = if snapshots.contains_key(&requested) {
             Some(requested)
-        } else if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
-            self.snapshots.keys().next_back().copied()
+        } else if snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            snapshots.keys().next_back().copied()
         } else {
             chain.find(requested).map(|held| held.version).or(newer_base.filter(|_| chain.is_anchored(context)))
         };
         let Some(version) = choice else {
             return context.send(recipient, Message::Transfer(TransferMessage::Unavailable { version: requested }));
         };
-        self.pins
-            .insert(recipient, Pin { position: version.position, snapshot: Some(version), request_time: context.now });
-        match (self.snapshots.get(&version), chain.find(version)) {
-            (Some(Some(blob)), _) => offer_blob(context, recipient, version, blob),
+        self.pins.insert(recipient, Pin { snapshot: Some(version), ..Pin::new(version, context.now) });
+        match (snapshots.get(&version), chain.find(version)) {
+            (Some(Some(blob)), _) => offer_blob(context, recipient, blob),
             (None, Some(held)) => {
-                self.snapshots.insert(version, None);
+                snapshots.insert(version, None);
                 context.submit_job(
                     JobLane::Transfer,
                     JobPriority::Deferred,
                     held.create_snapshot_job(),
                     move |result| {
-                        let blob = result.ok().map(Blob::new);
-                        JobOutput::Replica(ReplicaJobResult::Pinned(PinnedSnapshot { version, blob }))
+                        SourceJobResult::Encoded(version, result.ok().map(|bytes| Blob::new(version, bytes))).into()
                     },
                 );
             }
@@ -175,43 +163,65 @@ impl TransferSource {
         }
     }
 
-    pub fn finish_pin(&mut self, context: &mut Context, PinnedSnapshot { version, blob }: PinnedSnapshot) {
-        let Some(blob) = blob else { return drop(self.snapshots.remove(&version)) };
-        let Some(slot) = self.snapshots.get_mut(&version) else { return };
-        for (learner, _) in self.pins.iter().filter(|(_, pin)| pin.snapshot == Some(version)) {
-            offer_blob(context, *learner, version, &blob);
-        }
-        *slot = Some(blob);
-    }
-
     pub fn send_chunk(
         &mut self,
         context: &mut Context,
         chain: &Chain,
         recipient: MemberId,
-        blob_id: Digest,
+        blob_id: BlobId,
         chunk_index: usize,
     ) {
-        let gradients = self.get_operations(chain).filter_map(|(_, operation)| get_gradient(operation));
-        let blob = self.snapshots.values().flatten().chain(gradients).find(|blob| blob.id == blob_id);
-        let bytes = blob.and_then(|blob| blob.get_chunk(chunk_index)).map(|chunk| CompressedChunk::compress(&chunk));
-        if let Some(pin) = self.pins.get_mut(&recipient).filter(|_| bytes.is_some()) {
+        let create_message = move |bytes| TransferMessage::Chunk { blob_id, chunk_index, bytes };
+        let Some(blob) = self.store.find_blob(chain, blob_id).cloned() else {
+            return context.send(recipient, Message::Transfer(create_message(None)));
+        };
+        if let Some(pin) = self.pins.get_mut(&recipient) {
             pin.request_time = context.now;
         }
-        context.send(recipient, Message::Transfer(TransferMessage::Chunk { blob_id, chunk_index, bytes }));
+        let job_count = self.chunk_job_counts.entry(recipient).or_default();
+        if *job_count < MAX_CHUNK_JOB_COUNT {
+            *job_count += 1;
+            context.submit_task(JobLane::Chunk, JobPriority::Deferred, move || {
+                SourceJobResult::Chunk(recipient, create_message(blob.read_chunk(chunk_index).map(Box::new))).into()
+            });
+        }
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, result: SourceJobResult) {
+        match result {
+            SourceJobResult::Encoded(version, None) => drop(self.store.snapshots.remove(&version)),
+            SourceJobResult::Encoded(version, Some(blob)) => {
+                let Some(slot @ None) = self.store.snapshots.get_mut(&version) else {
+                    return context.free_buffers(blob);
+                };
+                for (learner, _) in self.pins.iter().filter(|(_, pin)| pin.snapshot == Some(version)) {
+                    offer_blob(context, *learner, &blob);
+                }
+                *slot = Some(blob);
+            }
+            SourceJobResult::Spooled(blob) => self.store.finish_spooling(context, blob),
+            SourceJobResult::Chunk(recipient, message) => {
+                self.chunk_job_counts.entry(recipient).and_modify(|count| *count -= 1);
+                self.chunk_job_counts.retain(|_, count| *count > 0);
+                context.send(recipient, Message::Transfer(message));
+            }
+        }
     }
 }
 
-fn get_gradient(operation: &Operation) -> Option<&Blob> {
-    match operation {
-        Operation::Update { gradient, .. } => Some(gradient),
-        Operation::Fold { .. } => None,
-    }
+fn create_offer((record, operation): (&VersionRecord, &Operation)) -> (VersionRecord, OperationOffer) {
+    let offer = match operation.clone() {
+        Operation::Update { learning_rate_scale, gradient } => {
+            OperationOffer::Update { learning_rate_scale, root: gradient.id.root, byte_count: gradient.byte_count }
+        }
+        Operation::Fold { seeds, is_frozen } => OperationOffer::Fold { seeds, is_frozen },
+    };
+    (record.clone(), offer)
 }
 
-fn offer_blob(context: &mut Context, recipient: MemberId, version: Version, blob: &Blob) {
-    let offer = TransferMessage::Snapshot { version, chunk_digests: blob.chunk_digests.clone() };
-    send_offer(context, recipient, version, offer);
+fn offer_blob(context: &mut Context, recipient: MemberId, blob: &Blob) {
+    let offer = TransferMessage::Snapshot { blob_id: blob.id, byte_count: blob.byte_count };
+    send_offer(context, recipient, blob.id.version, offer);
 }
 
 fn send_offer(context: &mut Context, recipient: MemberId, version: Version, offer: TransferMessage) {

@@ -29,12 +29,21 @@ impl Checkers {
             StorageRequest::ReplaceLog { records, .. } => records,
             StorageRequest::Delete { .. } => &[],
         };
-        let seeds = &self.exposure.recent_seeds;
-        payloads.iter().any(|bytes| seeds.iter().any(|seed| memchr::memmem::find(bytes, seed).is_some()))
+        payloads.iter().any(|bytes| self.has_recent_seed(bytes))
+    }
+
+    fn has_recent_seed(&self, bytes: &[u8]) -> bool {
+        self.exposure.recent_seeds.iter().any(|seed| memchr::memmem::find(bytes, seed).is_some())
     }
 }
 
 impl World {
+    pub(super) fn check_spooled_files(&mut self) {
+        if self.spool.take_new_files().iter().any(|bytes| self.checkers.has_recent_seed(bytes)) {
+            self.report_violation(Promise::Confinement, "a node has written a seed to its spool".to_owned());
+        }
+    }
+
     pub(crate) fn check_message(&mut self, sender: MachineIndex, recipient: MachineIndex, message: &Message) {
         let Some(sender_stage) = self.machines[sender].stage_index else { return };
         let ledger = &self.consensus.ledger;
@@ -43,7 +52,7 @@ impl World {
         let exposure = &mut self.checkers.exposure;
         let is_allowed = match message {
             Message::Step(StepMessage { body: StepBody::Contribution(_) | StepBody::Shard(_), .. })
-            | Message::Transfer(TransferMessage::Chunk { bytes: Some(_), .. } | TransferMessage::Successor { .. }) => {
+            | Message::Transfer(TransferMessage::Chunk { bytes: Some(_), .. } | TransferMessage::Successors { .. }) => {
                 let mut is_only_stage = |index| *exposure.stages.entry(index).or_insert(sender_stage) == sender_stage;
                 is_only_stage(sender) && is_only_stage(recipient) && recipient_stage == Some(sender_stage)
             }

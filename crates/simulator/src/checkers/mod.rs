@@ -61,6 +61,7 @@ impl World {
     pub(crate) fn advance_checkers(&mut self) {
         self.record_recovered_disks();
         self.check_ledger_copies();
+        self.check_spooled_files();
         self.send_random_request();
         self.check_progress();
     }

@@ -1,5 +1,6 @@
 //! Admission tests that need the ledger or whole nodes. Those that lie do so through the crate's private fields.
 
+mod catching_up;
 mod cluster;
 mod coalition;
 mod containment;

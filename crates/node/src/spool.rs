@@ -1,0 +1,64 @@
+//! The temporary files from which a node serves snapshots and updates to the learners of its stage.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use shapeshift_storage::{DirectorySpool, Spool, SpooledFile};
+
+use crate::error::NodeError;
+use crate::resources::get_available_disk_bytes;
+
+/// The snapshots and updates for learners that stay in memory.
+pub(crate) const TRANSFER_MEMORY_BYTES: usize = 64 << 20;
+
+/// Refuses a file that would take disk space which the stage's own versions need.
+pub(crate) struct LimitedSpool {
+    spool: DirectorySpool,
+    data_directory: PathBuf,
+    reserved_bytes: u64,
+    byte_limit: u64,
+}
+
+impl LimitedSpool {
+    /// `reserved_bytes` stay free, both on the disk and within `byte_limit`.
+    pub fn open(data_directory: &Path, reserved_bytes: u64, byte_limit: Option<u64>) -> Result<Self, NodeError> {
+        let path = data_directory.join("transfer");
+        let spool = DirectorySpool::open(path.clone()).map_err(NodeError::describe_io("delete", &path))?;
+        let (data_directory, byte_limit) = (data_directory.to_owned(), byte_limit.unwrap_or(u64::MAX));
+        Ok(Self { spool, data_directory, reserved_bytes, byte_limit })
+    }
+}
+
+impl Spool for LimitedSpool {
+    fn store_bytes(&self, bytes: &[u8]) -> io::Result<Box<dyn SpooledFile>> {
+        let free_bytes = get_available_disk_bytes(&self.data_directory).unwrap_or(u64::MAX);
+        let permitted_bytes = self.byte_limit.saturating_sub(self.spool.count_bytes());
+        let spare_bytes = free_bytes.min(permitted_bytes).saturating_sub(self.reserved_bytes);
+        let result = if bytes.len() as u64 <= spare_bytes {
+            self.spool.store_bytes(bytes)
+        } else {
+            Err(io::Error::other(format!("the disk and --max-disk leave {spare_bytes} spare bytes")))
+        };
+        let byte_count = bytes.len();
+        result.inspect_err(|error| tracing::warn!(%error, byte_count, "cannot store data for a joiner on disk"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stays_within_the_limit_and_deletes_its_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_spool = || LimitedSpool::open(directory.path(), 100, Some(200)).unwrap();
+        let (spool, bytes) = (open_spool(), Vec::from_iter(0..60));
+        let file = spool.store_bytes(&bytes).unwrap();
+        assert_eq!(file.read_range(10..20).unwrap(), bytes[10..20]);
+        assert!(file.read_range(50..61).is_err() && spool.store_bytes(&bytes).is_err());
+        drop(file);
+        // A killed process does not drop its files.
+        std::mem::forget(spool.store_bytes(&bytes).unwrap());
+        assert_eq!(open_spool().spool.count_bytes(), 0);
+    }
+}

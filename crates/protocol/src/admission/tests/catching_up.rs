@@ -1,0 +1,74 @@
+//! A joiner reaches a stage that moves faster than its round trip, and one that has moved far during its download.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use shapeshift_storage::DirectorySpool;
+
+use super::cluster::TestCluster;
+use super::run::create_config;
+use crate::io::{TICK_INTERVAL, TransferSpool};
+use crate::replica::TransferMessage;
+use crate::{Input, Message};
+
+type HeldMessage = (usize, usize, Message);
+
+/// Returns a training cluster, and the messages from and to later nodes that `is_held` withholds.
+fn form_cluster(is_held: fn(&Message) -> bool) -> (TestCluster, mpsc::Receiver<HeldMessage>) {
+    let mut config = create_config(2, 3);
+    (config.training.steps, config.membership.eviction_timeout) = (1_000_000, Duration::from_secs(3600));
+    config.rotation.interval = Duration::from_secs(30);
+    let (mut cluster, (held_sender, held_messages)) = (TestCluster::form(config), mpsc::channel());
+    let node_count = cluster.nodes.len();
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        let is_selected = sender.max(recipient) >= node_count && is_held(message);
+        !is_selected || held_sender.send((sender, recipient, message.clone())).is_err()
+    });
+    (cluster, held_messages)
+}
+
+#[test]
+fn catch_up_with_steps_that_are_shorter_than_a_round_trip() {
+    const ONE_WAY_TICK_COUNT: usize = 7;
+    let (mut cluster, held_messages) = form_cluster(|_| true);
+    let first_step = cluster.ledger.get_saved_step();
+    cluster.run_for(20 * ONE_WAY_TICK_COUNT as u32 * TICK_INTERVAL);
+    assert!(cluster.ledger.get_saved_step() > first_step + 10);
+    let (joiner, mut in_transit) = (cluster.invite_node(true), vec![Vec::new(); ONE_WAY_TICK_COUNT]);
+    let has_joined = (0..1200).any(|tick_index| {
+        cluster.run_for(TICK_INTERVAL);
+        let slot = &mut in_transit[tick_index % ONE_WAY_TICK_COUNT];
+        for (sender, recipient, message) in std::mem::replace(slot, held_messages.try_iter().collect()) {
+            cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[sender].identity, message });
+        }
+        cluster.is_serving(joiner)
+    });
+    assert!(has_joined, "{:?}", cluster.get_status(joiner));
+}
+
+#[test]
+fn replay_a_long_history_from_the_disks_of_the_sources() {
+    const STEP_COUNT: u64 = 1100;
+    let (mut cluster, held_messages) =
+        form_cluster(|message| matches!(message, Message::Transfer(TransferMessage::Chunk { .. })));
+    let directory = tempfile::tempdir().unwrap();
+    let spool = Arc::new(DirectorySpool::open(directory.path().join("spool")).unwrap());
+    for index in 0..cluster.nodes.len() {
+        cluster.handle_input(index, Input::Spool(TransferSpool { files: spool.clone(), memory_byte_limit: 0 }));
+    }
+    let (joiner, rotation_count) = (cluster.invite_node(true), cluster.ledger.rotation_count);
+    cluster.wait_until(|cluster| cluster.get_status(joiner).download.is_some());
+    (0..STEP_COUNT).for_each(|_| cluster.wait_for_steps(1));
+    assert!(cluster.ledger.rotation_count > rotation_count + 1);
+    assert!(directory.path().join("spool").read_dir().unwrap().count() as u64 > STEP_COUNT);
+
+    drop(held_messages);
+    cluster.interceptor = Box::new(|_, _, message| {
+        if let Message::Transfer(TransferMessage::Snapshot { blob_id, .. }) = message {
+            assert!(blob_id.version.position.step < 100, "the joiner needed another snapshot: {blob_id:?}");
+        }
+        true
+    });
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
+    cluster.wait_until(|_| spool.count_bytes() == 0);
+}
