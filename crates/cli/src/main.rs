@@ -8,7 +8,6 @@ mod commands;
 mod corpus;
 mod data_directory;
 mod founder;
-mod history;
 mod import;
 mod inference;
 mod logging;
@@ -17,10 +16,8 @@ mod progress;
 mod report;
 mod run_config;
 mod runtime;
-mod scenario;
 mod status_line;
 mod target;
-mod units;
 
 use std::process::ExitCode;
 

@@ -2,10 +2,13 @@
 
 #![allow(unsafe_code)]
 
+use std::process::Command;
 use std::time::Duration;
 
 use libmimalloc_sys::mi_option_t;
+use shapeshift_model::{Layout, ModelConfig};
 use shapeshift_node::get_peak_memory_bytes;
+use shapeshift_testbed::cluster::is_supervised_child;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -13,10 +16,43 @@ const PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 10_000;
 /// A process whose peak memory exceeds this returns freed memory at `PURGE_INTERVAL` instead.
 const MAX_RETAINING_BYTES: u64 = 1 << 30;
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+/// With more nodes a core, context switches cost more than the latency that they save.
+const MAX_PREEMPTING_NODES_PER_CORE: usize = 10;
+const MAX_SMALL_STAGE_PARAMETER_COUNT: usize = 1 << 20;
+const HUGE_PAGE_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
+
+/// Limits a small stage's process in a local cluster to the huge pages that it requests, for its tapes. Zeroing a huge
+/// page for each thread's heap costs more than it saves. mimalloc reads the variable before `main`, so the parent sets it,
+/// unless the user has.
+pub fn restrict_huge_pages(command: &mut Command, model: &ModelConfig) {
+    let has_small_stage = Layout::new(model, 0).get_value_count() <= MAX_SMALL_STAGE_PARAMETER_COUNT;
+    if has_small_stage && std::env::var_os(HUGE_PAGE_VARIABLE).is_none() {
+        command.env(HUGE_PAGE_VARIABLE, "0");
+    }
+}
+
+/// The child's half of [`restrict_huge_pages`]. mimalloc has disabled requested huge pages too, so this restores them if
+/// the kernel grants no others (journal/small-stage-passes.md). A refusal costs only speed.
+fn allow_requested_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
+        .is_ok_and(|mode| mode.contains("[madvise]"))
+    {
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
+    }
+}
+
+/// Applies a node's memory settings. Call this before any thread starts.
+pub fn configure_node_memory() {
+    retain_freed_memory();
+    if is_supervised_child() {
+        allow_requested_huge_pages();
+    }
+}
 
 /// Keeps freed memory between two steps, because a page fault on a virtual machine costs more than the work on the
-/// page. `MIMALLOC_PURGE_DELAY` takes precedence. Call this before any thread starts.
-pub fn retain_freed_memory() {
+/// page. `MIMALLOC_PURGE_DELAY` takes precedence.
+fn retain_freed_memory() {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         // SAFETY: the option exists, and no other thread reads it yet.
         unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) };
@@ -38,11 +74,13 @@ pub async fn purge_large_heap() {
 
 /// Keeps the calling thread, and the processes that it starts, from preempting others when they wake. On an
 /// oversubscribed machine each then handles more messages at once. A refusal only costs speed.
-pub fn select_batch_scheduling() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: the parameter is a valid `sched_param`, for which all zeros is the priority that `SCHED_BATCH` requires.
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+pub fn select_scheduling_policy(node_count: usize) {
+    if node_count > MAX_PREEMPTING_NODES_PER_CORE * std::thread::available_parallelism().map_or(1, usize::from) {
+        #[cfg(target_os = "linux")]
+        // SAFETY: the parameter is a valid `sched_param`, for which all zeros is the priority that `SCHED_BATCH` requires.
+        unsafe {
+            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        }
     }
 }
 

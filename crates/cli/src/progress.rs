@@ -5,8 +5,8 @@ use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
-
-use crate::report::StepRecord;
+use shapeshift_testbed::cluster::ProgressObserver;
+use shapeshift_testbed::report::StepRecord;
 
 /// The displayed throughput is the mean over this many steps.
 const THROUGHPUT_STEP_COUNT: usize = 10;
@@ -42,13 +42,15 @@ impl ProgressDisplay {
         display.bar.iter().for_each(|bar| bar.set_position(saved_step));
         display
     }
+}
 
-    pub fn set_total_steps(&mut self, total_steps: u64) {
+impl ProgressObserver for ProgressDisplay {
+    fn set_total_steps(&mut self, total_steps: u64) {
         self.total_steps = total_steps;
         self.bar.iter().for_each(|bar| bar.set_length(total_steps));
     }
 
-    pub fn show_step(&mut self, record: &StepRecord) {
+    fn show_step(&mut self, record: &StepRecord) {
         if self.recent_intervals.len() == THROUGHPUT_STEP_COUNT {
             self.recent_intervals.pop_front();
         }
@@ -69,8 +71,7 @@ impl ProgressDisplay {
         }
     }
 
-    /// Says why no step is being saved.
-    pub fn show_wait(&mut self, reason: &str) {
+    fn show_wait(&mut self, reason: &str) {
         if let Some(bar) = &self.bar {
             return bar.set_message(reason.to_owned());
         }
@@ -81,16 +82,14 @@ impl ProgressDisplay {
         }
     }
 
-    /// Prints a line above the bar.
-    pub fn show_message(&self, line: &str) {
+    fn show_message(&self, line: &str) {
         match &self.bar {
             Some(bar) => bar.suspend(|| print_line(line)),
             None => print_line(line),
         }
     }
 
-    /// Leaves the bar on the screen as it is. Later output is plain lines.
-    pub fn finish_bar(&mut self) {
+    fn finish_bar(&mut self) {
         if let Some(bar) = self.bar.take() {
             bar.abandon();
             drop(bar);

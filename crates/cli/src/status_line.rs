@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use shapeshift_node::NodeHandle;
 use shapeshift_protocol::status::{DownloadProgress, Status};
+use shapeshift_testbed::units::ByteCount;
 
 use crate::progress::{create_terminal_bar, print_line};
-use crate::units::ByteCount;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Without a terminal, a line whose numbers alone have changed is printed this rarely.
@@ -46,15 +46,9 @@ pub fn format_status_line(status: &Status) -> String {
     }
     parts.extend(status.training_loss.map(|loss| format!("loss {loss:.3}")));
     if status.wait_reasons.first().is_some_and(|reason| !status.activity.contains(reason)) {
-        parts.extend(summarize_wait_reasons(status));
+        parts.extend(status.summarize_wait_reasons());
     }
     parts.join(" | ")
-}
-
-/// Returns the first reason for waiting, and how many more there are.
-pub fn summarize_wait_reasons(status: &Status) -> Option<String> {
-    let (first, others) = status.wait_reasons.split_first()?;
-    Some(if others.is_empty() { first.clone() } else { format!("{first} (and {} more)", others.len()) })
 }
 
 fn format_download(download: &DownloadProgress) -> String {

@@ -7,10 +7,9 @@ use anyhow::{Context, bail};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{NodeDirectory, NodeStatus, StoppedNode};
 use shapeshift_protocol::status::Status;
+use shapeshift_testbed::cluster::{ClusterDirectory, rank_status};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-
-use crate::cluster::ClusterDirectory;
 
 /// How long to wait for other nodes once one has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
@@ -20,7 +19,7 @@ const CHARGE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, clap::Args)]
 pub struct TargetOptions {
     /// A node's directory, or a local cluster's.
-    #[arg(long, value_name = "DIR", default_value = crate::cluster::DEFAULT_DATA_DIRECTORY)]
+    #[arg(long, value_name = "DIR", default_value = shapeshift_testbed::cluster::DEFAULT_DATA_DIRECTORY)]
     pub data_dir: PathBuf,
 }
 
@@ -60,9 +59,8 @@ pub async fn find_running_node(directory: &Path) -> anyhow::Result<Option<PathBu
     Ok(best.map(|(directory, _)| directory))
 }
 
-/// The ledger index counts before the coordinator's role, which a deposed coordinator may still claim.
 fn rank_ledger(status: &Status) -> impl Ord + use<> {
-    (status.stage_index == Some(0), status.is_registered, status.ledger_index, status.is_coordinator)
+    rank_status(status, status.ledger_index)
 }
 
 /// Returns the stopped node in `directory` whose stored ledger is the newest.
@@ -76,12 +74,6 @@ pub fn read_newest_stopped_node(directory: &Path) -> anyhow::Result<Option<(Node
     });
     let Some(node_directory) = newest_directory else { return Ok(None) };
     Ok(StoppedNode::read(&node_directory)?.map(|node| (node_directory, node)))
-}
-
-/// Orders nodes by how well their role lets them describe the run.
-pub fn rank_role(reply: &NodeStatus) -> impl Ord + use<> {
-    let status = &reply.status;
-    (status.stage_index == Some(0), status.is_registered, status.is_coordinator)
 }
 
 /// Like [`find_running_node`], but fails if no node answers.

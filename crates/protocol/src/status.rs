@@ -88,6 +88,12 @@ pub struct MemberStatus {
 }
 
 impl Status {
+    /// Returns the first reason for waiting, and how many more there are.
+    pub fn summarize_wait_reasons(&self) -> Option<String> {
+        let (first, others) = self.wait_reasons.split_first()?;
+        Some(if others.is_empty() { first.clone() } else { format!("{first} (and {} more)", others.len()) })
+    }
+
     /// The fields that follow from the ledger alone.
     pub fn from_ledger(ledger: &Ledger) -> Self {
         let saved_step = ledger.get_saved_step();

@@ -13,13 +13,14 @@ use shapeshift_audit::{
 };
 use shapeshift_node::{Record, read_recording};
 use shapeshift_protocol::RunConfig;
+use shapeshift_testbed::cluster::{Coalition, Recording, StoppedCluster, Strategy};
+use shapeshift_testbed::history::{check_histories, read_histories};
 
 pub use self::baseline::{Baseline, obtain_model};
 pub use self::report::{AuditReport, CoalitionSize};
 use self::report::{ClusterResult, CoalitionResult, ControlResult, Extraction, StrategyResult};
-use crate::cluster::{Cluster, ClusterOptions, Coalition, Recording, StoppedCluster, Strategy};
+use crate::cluster::{ClusterOptions, open_cluster};
 use crate::corpus::CorpusOptions;
-use crate::history::{check_histories, read_histories};
 use crate::progress::print_line;
 use crate::runtime::block_on;
 
@@ -162,7 +163,7 @@ impl Audit {
         let (directory, corpus) = (self.cluster_directory.clone(), self.corpus.clone());
         let link = self.fault_interval.map(|_| EMULATED_LINK.parse()).transpose().map_err(anyhow::Error::msg)?;
         let cluster =
-            Cluster::open(&ClusterOptions::from_trained_model(directory, corpus, config, self.served.clone(), link))?;
+            open_cluster(&ClusterOptions::from_trained_model(directory, corpus, config, self.served.clone(), link))?;
         Coalition::form_cluster(cluster, self.benchmark.create_prompts()?, self.recording_byte_limit, is_control).await
     }
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use shapeshift_audit::{Alignment, CopyCost};
+use shapeshift_testbed::cluster::{Disruption, Strategy};
+use shapeshift_testbed::history::Findings;
 
 use super::Baseline;
-use crate::cluster::{Disruption, Strategy};
-use crate::history::Findings;
 
 /// The number of identities of each kind in a coalition.
 #[derive(Clone, Copy, Serialize)]

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_node::{read_json, write_json};
-
-use super::Cluster;
+use shapeshift_testbed::cluster::Cluster;
 
 /// The contents of `applied-options.json`.
 #[derive(Serialize, Deserialize)]

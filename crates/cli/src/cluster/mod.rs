@@ -1,20 +1,8 @@
-//! A cluster of node processes on one machine.
+//! Creates and reopens the local cluster that the options of `local` and `audit` describe.
 
 mod applied_options;
-mod coalition;
-mod directory;
-mod disruption;
-mod faults;
-mod node;
-mod process;
-mod save_log;
+mod host;
 mod setup;
-mod supervisor;
 
 pub use self::applied_options::AppliedOptions;
-pub use self::coalition::{Coalition, Recording, StoppedCluster, Strategy};
-pub use self::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY};
-pub use self::disruption::Disruption;
-pub use self::process::{exit_with_supervisor, is_supervised_child};
-pub use self::setup::{Cluster, ClusterOptions};
-pub use self::supervisor::Supervisor;
+pub use self::setup::{ClusterOptions, open_cluster};

@@ -1,34 +1,33 @@
 //! Creates a local cluster's run, or reopens it, with the code of `init` and `invite`.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::num::NonZeroUsize;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use rayon::prelude::*;
 use shapeshift_audit::Pipeline;
 use shapeshift_data::Dataset;
 use shapeshift_model::ModelConfig;
-use shapeshift_network::{format_emulated_address, is_emulated_address};
-use shapeshift_node::{Breakpoints, Limits, NodeSettings, Supervision, create_private_directory, write_json};
+use shapeshift_network::format_emulated_address;
+use shapeshift_node::write_json;
+use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::ledger::admission::MINIMUM_VOTER_COUNT;
-use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
+use shapeshift_testbed::cluster::{
+    Cluster, ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION, MAX_NODE_COUNT, Manifest, NodeRecord,
+    choose_loopback_address, count_nodes, has_emulated_links, list_free_ports,
+};
+use shapeshift_testbed::scenario::{Scenario, UniformLink};
 
-use super::directory::{ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION, Manifest, NodeRecord};
+use super::host::{CommandLineHost, ensure_identity};
 use crate::address::parse_listen_address;
 use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
-use crate::founder::{Founders, generate_random_bytes, read_genesis, read_key, write_key};
+use crate::founder::{Founders, read_genesis};
 use crate::import::{ImportOptions, import_model, write_stages};
 use crate::progress::print_line;
-use crate::run_config::{RunOptions, list_differences};
-use crate::scenario::{NodeProfile, Scenario, UniformLink};
+use crate::run_config::{RunOptions, list_differences, read_toml};
 
-/// Below the ephemeral range, so that no outgoing socket takes a node's port between sessions.
-const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
-const MAX_NODE_COUNT: usize = 8192;
 /// More steps than a fast machine computes within the time limit of a demonstration, which spans three rotations.
 const DEMONSTRATION_STEP_COUNT: u64 = 2000;
 
@@ -64,22 +63,6 @@ pub struct ClusterOptions {
     trained_model: Option<Box<(RunConfig, Pipeline)>>,
 }
 
-/// A locked cluster directory whose nodes are ready to start.
-pub struct Cluster {
-    pub directory: ClusterDirectory,
-    pub genesis: Genesis,
-    pub founders: Founders,
-    pub scenario: Scenario,
-    pub(super) manifest: Manifest,
-    profiles: Vec<NodeProfile>,
-    http: Option<SocketAddr>,
-    _locks: [File; 2],
-}
-
-fn count_nodes(config: &RunConfig) -> usize {
-    (0..config.model.stage_count).map(|stage_index| config.placement.get_formation_size(stage_index)).sum()
-}
-
 impl ClusterOptions {
     /// Returns the options of a cluster that only serves and rotates `stages`.
     pub fn from_trained_model(
@@ -95,7 +78,8 @@ impl ClusterOptions {
         Self { data_dir, run, corpus, import, import_options, scenario, link, seed, http, trained_model }
     }
 
-    fn is_demonstration(&self) -> bool {
+    /// Whether no option says what to train for how long.
+    pub fn is_demonstration(&self) -> bool {
         self.import.is_none()
             && self.trained_model.is_none()
             && self.run.steps.is_none()
@@ -122,129 +106,36 @@ impl ClusterOptions {
     }
 }
 
-impl Cluster {
-    /// Creates or reopens the cluster. An error in the options leaves the directory as it was.
-    pub fn open(options: &ClusterOptions) -> anyhow::Result<Self> {
-        let scenario = Scenario::load(options.scenario.as_deref(), options.link)?;
-        let directory = ClusterDirectory(std::path::absolute(&options.data_dir)?);
-        if !directory.get_manifest_path().exists() {
-            options.build_config(RunConfig::default(), &scenario)?;
-            if !directory.get_lock_path().exists() {
-                check_unused_directory(&directory.0, "a local cluster's directory")?;
-            }
+/// Creates or reopens the cluster. An error in the options leaves the directory as it was.
+pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
+    let scenario: Option<Scenario> =
+        options.scenario.as_deref().map(|path| read_toml("--scenario", path)).transpose()?;
+    let scenario = scenario.unwrap_or_default().with_link(options.link)?;
+    let directory = ClusterDirectory(std::path::absolute(&options.data_dir)?);
+    if !directory.get_manifest_path().exists() {
+        options.build_config(RunConfig::default(), &scenario)?;
+        if !directory.get_lock_path().exists() {
+            check_unused_directory(&directory.0, "a local cluster's directory")?;
         }
-        let is_new_directory = !directory.0.exists();
-        let directory_lock = lock_directory(&directory.0)?;
-        let lock_path = directory.get_lock_path();
-        let supervisor_lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
-        let supervisor_lock = supervisor_lock.with_context(|| format!("cannot lock {}", lock_path.display()))?;
-        if directory.get_manifest_path().exists() {
-            check_resumption(&directory, options, &scenario)?;
-        } else {
-            let has_state = directory.get_node_directory(0).get_state_path().exists();
-            ensure!(!has_state, "{} is missing, but the nodes hold state", directory.get_manifest_path().display());
-            create_run(&directory, options, &scenario).inspect_err(|_| {
-                let _ = remove_incomplete_run(&directory).and_then(|()| std::fs::remove_file(&lock_path));
-                let _ = is_new_directory.then(|| std::fs::remove_dir(&directory.0));
-            })?;
-        }
-        let genesis = read_genesis(&directory.get_genesis_path())?;
-        Ok(Self {
-            profiles: scenario.assign_profiles(count_nodes(&genesis.config)),
-            manifest: directory.read_manifest()?,
-            founders: Founders::open(&directory.0)?,
-            http: options.http,
-            _locks: [supervisor_lock, directory_lock],
-            directory,
-            genesis,
-            scenario,
-        })
     }
-
-    /// Returns whether neither this session's options nor those that created the run say what to train for how long.
-    pub fn is_demonstration(&self, options: &ClusterOptions) -> bool {
-        self.manifest.is_demonstration && options.is_demonstration()
+    let is_new_directory = !directory.0.exists();
+    let directory_lock = lock_directory(&directory.0)?;
+    let lock_path = directory.get_lock_path();
+    let supervisor_lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
+    let supervisor_lock = supervisor_lock.with_context(|| format!("cannot lock {}", lock_path.display()))?;
+    if directory.get_manifest_path().exists() {
+        check_resumption(&directory, options, &scenario)?;
+    } else {
+        let has_state = directory.get_node_directory(0).get_state_path().exists();
+        ensure!(!has_state, "{} is missing, but the nodes hold state", directory.get_manifest_path().display());
+        create_run(&directory, options, &scenario).inspect_err(|_| {
+            let _ = remove_incomplete_run(&directory).and_then(|()| std::fs::remove_file(&lock_path));
+            let _ = is_new_directory.then(|| std::fs::remove_dir(&directory.0));
+        })?;
     }
-
-    pub(super) fn get_profile(&self, node_index: usize) -> &NodeProfile {
-        &self.profiles[self.manifest.nodes[node_index].profile_index % self.profiles.len()]
-    }
-
-    /// Creates the identity that replaces a departed node, and returns its index.
-    pub(super) fn add_replacement(&mut self, departed_index: usize) -> anyhow::Result<usize> {
-        let departed = &mut self.manifest.nodes[departed_index];
-        let record = NodeRecord { is_vetted: true, has_departed: false, ..departed.clone() };
-        departed.has_departed = true;
-        self.add_node(record)
-    }
-
-    /// Adds `record` with a free port, and returns its index.
-    pub(super) fn add_node(&mut self, record: NodeRecord) -> anyhow::Result<usize> {
-        let last_port = self.manifest.nodes.iter().map(|node| node.port).max().unwrap_or(PORT_RANGE.start);
-        let port = list_free_ports(self.manifest.host, last_port + 1).next().context("no free UDP port")?;
-        self.manifest.nodes.push(NodeRecord { port, ..record });
-        self.directory.write_manifest(&self.manifest)?;
-        Ok(self.manifest.nodes.len() - 1)
-    }
-
-    /// Writes the key, invitation and settings of every node that has not departed. Returns all identities.
-    pub(super) fn prepare_nodes(&self) -> anyhow::Result<Vec<PublicKey>> {
-        let prepare_node = |node_index| self.prepare_node(node_index, &self.genesis.voters);
-        (0..self.manifest.nodes.len()).into_par_iter().map(prepare_node).collect()
-    }
-
-    /// Updates a node's directory for this session. A new invitation names `contacts`.
-    pub(super) fn prepare_node(&self, node_index: usize, contacts: &[Contact]) -> anyhow::Result<PublicKey> {
-        let directory = self.directory.get_node_directory(node_index);
-        let identity = ensure_key(&self.directory, node_index)?.get_public_key();
-        let is_first_voter = self.genesis.voters.iter().any(|voter| voter.public_key == identity);
-        let has_settings = directory.get_settings_path().exists();
-        let mut invitation = if has_settings { NodeSettings::read(&directory)?.invitation } else { None };
-        if is_first_voter {
-            write_json(&directory.get_genesis_path(), &self.genesis)?;
-        } else if invitation.is_none() {
-            let invitee = self.manifest.nodes[node_index].is_vetted.then_some(identity);
-            invitation = Some(self.founders.invite(&self.genesis, invitee, contacts.to_vec())?.to_string());
-        }
-        let profile = self.get_profile(node_index);
-        let faults = self.scenario.faults.iter().enumerate();
-        let filters = faults.filter_map(|(index, fault)| Some((index, fault.on.clone()?))).collect();
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let thread_count = profile.thread_count.or(NonZeroUsize::new((core_count / self.profiles.len()).max(1)));
-        let settings = NodeSettings {
-            invitation,
-            listen: Some(self.manifest.get_address(node_index)),
-            http: self.http.filter(|_| node_index == 0),
-            // Training would otherwise start on three replicas of stage 0. Later joiners fetch their own copies.
-            dataset_directory: (node_index < self.profiles.len()).then(|| self.directory.get_dataset_path()),
-            import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),
-            limits: Limits { thread_count, ..Limits::default() },
-            supervision: Some(Supervision {
-                lock_path: self.directory.get_lock_path(),
-                seed: self.manifest.seed,
-                link: profile.link.clone().or(has_emulated_links(&self.genesis).then(Default::default)),
-                compute_slowdown: profile.compute_slowdown,
-                disk_bytes_per_second: profile.disk_bytes_per_second,
-                disk_sync_latency: profile.disk_sync_latency,
-                recording_byte_limit: self.manifest.nodes[node_index].recording_byte_limit,
-                breakpoints: Breakpoints { supervisor_directory: self.directory.0.clone(), filters },
-            }),
-            ..NodeSettings::default()
-        };
-        settings.write(&directory)?;
-        Ok(identity)
-    }
-}
-
-/// Reads a node's key, after creating it if the node is new.
-fn ensure_key(directory: &ClusterDirectory, node_index: usize) -> anyhow::Result<SecretKey> {
-    let node_directory = directory.get_node_directory(node_index);
-    let path = node_directory.get_key_path();
-    if !path.exists() {
-        create_private_directory(&node_directory.0)?;
-        write_key(&path, &SecretKey::from_bytes(generate_random_bytes()?))?;
-    }
-    read_key(&path)
+    let genesis = read_genesis(&directory.get_genesis_path())?;
+    let host = Box::new(CommandLineHost { founders: Founders::open(&directory.0)? });
+    Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, options.http, host)
 }
 
 /// Deletes what an interrupted or failed creation left. No node has run in such a directory.
@@ -304,16 +195,15 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
         let address = manifest.get_address(node_index);
         let address =
             if scenario.has_emulated_links() { format_emulated_address(address) } else { address.to_string() };
-        Ok(Contact { public_key: ensure_key(directory, node_index)?.get_public_key(), addresses: vec![address] })
+        Ok(Contact {
+            public_key: ensure_identity(&directory.get_node_directory(node_index))?,
+            addresses: vec![address],
+        })
     };
     let voters = (0..MINIMUM_VOTER_COUNT).map(create_voter).collect::<anyhow::Result<_>>()?;
     let genesis = Founders::create(&directory.0)?.create_genesis(config, voters, get_digest(&dataset)?)?;
     write_json(&directory.get_genesis_path(), &genesis)?;
     directory.write_manifest(&manifest)
-}
-
-fn has_emulated_links(genesis: &Genesis) -> bool {
-    genesis.voters.iter().flat_map(|voter| &voter.addresses).any(|address| is_emulated_address(address))
 }
 
 fn get_digest(dataset: &Dataset) -> anyhow::Result<[u8; 32]> {
@@ -356,17 +246,4 @@ fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scen
         bail!("cannot resume the run in {path}, where {differences}. Use another --data-dir for a new run");
     }
     Ok(())
-}
-
-/// Returns a loopback address of its own where all of 127/8 is usable, so that concurrent clusters never compete for a
-/// port that one of them has yet to bind, and the first port to try.
-fn choose_loopback_address() -> (Ipv4Addr, u16) {
-    let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
-    let host = Ipv4Addr::new(127, second, third, fourth);
-    let host = if UdpSocket::bind((host, 0)).is_ok() { host } else { Ipv4Addr::LOCALHOST };
-    (host, rand::random_range(PORT_RANGE.start..PORT_RANGE.end - MAX_NODE_COUNT as u16))
-}
-
-fn list_free_ports(host: Ipv4Addr, first_port: u16) -> impl Iterator<Item = u16> {
-    (first_port..u16::MAX).filter(move |port| UdpSocket::bind((host, *port)).is_ok())
 }

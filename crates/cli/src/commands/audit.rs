@@ -8,16 +8,16 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use shapeshift_audit::Benchmark;
 use shapeshift_node::{create_private_directory, write_private_file};
+use shapeshift_testbed::cluster::Strategy;
+use shapeshift_testbed::units::ByteCount;
 
 use crate::audit::{Audit, AuditReport, CoalitionSize, obtain_model};
-use crate::cluster::Strategy;
 use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::progress::print_line;
 use crate::report::ReportOptions;
 use crate::run_config::RunOptions;
 use crate::runtime::raise_descriptor_limit;
-use crate::units::ByteCount;
 
 /// Shorter than a real run's, so that the strategies span many epochs. It only helps the coalition against pacing.
 const DEFAULT_ROTATION_INTERVAL: Duration = Duration::from_secs(2);

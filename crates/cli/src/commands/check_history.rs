@@ -5,8 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-
-use crate::history::{check_histories, read_histories};
+use shapeshift_testbed::history::{check_histories, read_histories};
 
 /// Further violations are only counted.
 const MAX_PRINTED_VIOLATION_COUNT: usize = 50;

@@ -11,12 +11,13 @@ use shapeshift_protocol::Ledger;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::AccountUpdate;
 use shapeshift_protocol::serving::Sampling;
+use shapeshift_testbed::cluster::{Cluster, Supervisor};
 use tokio::time::Instant;
 
 use crate::address::check_http_address;
-use crate::cluster::{AppliedOptions, Cluster, ClusterOptions, Supervisor};
+use crate::cluster::{AppliedOptions, ClusterOptions, open_cluster};
 use crate::corpus::get_validation_sequence_count;
-use crate::founder::{submit_action, wait_for_accounting};
+use crate::founder::{Founders, submit_action, wait_for_accounting};
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
@@ -50,7 +51,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     raise_descriptor_limit();
     arguments.report.check_path(Some(&std::path::absolute(&arguments.cluster.data_dir)?))?;
     arguments.cluster.http.map(check_http_address).transpose()?;
-    let cluster = Cluster::open(&arguments.cluster)?;
+    let cluster = open_cluster(&arguments.cluster)?;
     block_on(async {
         let mut signals = StopSignals::register()?;
         let mut supervisor = Supervisor::start(cluster)?;
@@ -116,7 +117,10 @@ async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> any
 }
 
 fn get_time_limit(cluster: &Cluster, arguments: &Arguments) -> Option<Duration> {
-    arguments.time_limit.or(cluster.is_demonstration(&arguments.cluster).then_some(DEMONSTRATION_TIME_LIMIT))
+    arguments
+        .time_limit
+        .or((cluster.manifest.is_demonstration && arguments.cluster.is_demonstration())
+            .then_some(DEMONSTRATION_TIME_LIMIT))
 }
 
 /// Asks another node if the selected one fails before it answers.
@@ -175,7 +179,7 @@ async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Argument
 async fn execute_action(supervisor: &mut Supervisor, action: FounderAction) -> anyhow::Result<()> {
     let cluster = &supervisor.cluster;
     let (directory, genesis, founders) =
-        (cluster.directory.0.clone(), cluster.genesis.clone(), cluster.founders.clone());
+        (cluster.directory.0.clone(), cluster.genesis.clone(), Founders::open(&cluster.directory.0)?);
     let submit = move || submit_action(&directory, (&genesis, &founders), &action, None, PROPOSAL_VALIDITY);
     supervisor.supervise_during(tokio::task::spawn_blocking(submit)).await??
 }
@@ -194,7 +198,8 @@ async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
     if ledger.metering.get_member(&key_hash).is_err() {
         let (cluster, new_key) = (&supervisor.cluster, Some(key_hash));
         let update = AccountUpdate { member: "local".into(), new_key, deposit: LOCAL_DEPOSIT, ..Default::default() };
-        let action = cluster.founders.create_account_action(&cluster.genesis, Some(&ledger), &update)?;
+        let action =
+            Founders::open(&cluster.directory.0)?.create_account_action(&cluster.genesis, Some(&ledger), &update)?;
         execute_action(supervisor, action).await?;
     }
     std::fs::rename(&pending_path, &path).with_context(|| format!("cannot write {}", path.display()))

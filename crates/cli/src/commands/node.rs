@@ -11,15 +11,15 @@ use anyhow::{Context, bail, ensure};
 use shapeshift_node::{NodeDirectory, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, Input, SecretKey};
+use shapeshift_testbed::cluster::exit_with_supervisor;
+use shapeshift_testbed::units::{BitRate, ByteCount};
 
 use crate::address::{check_http_address, parse_listen_address, parse_relay_url};
-use crate::cluster::exit_with_supervisor;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
 use crate::progress::print_line;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
 use crate::status_line::show_status_line;
-use crate::units::{BitRate, ByteCount};
 
 /// How long a graceful leave may take before the process exits anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -80,7 +80,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    crate::process_tuning::retain_freed_memory();
+    crate::process_tuning::configure_node_memory();
     raise_descriptor_limit();
     let (options, _lock) = prepare_directory(arguments)?;
     crate::logging::log_to_file(&options.directory.get_log_path())?;
@@ -191,7 +191,7 @@ async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
 async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     tokio::spawn(crate::process_tuning::purge_large_heap());
     let mut signals = StopSignals::register()?;
-    let has_status_line = !crate::cluster::is_supervised_child();
+    let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
     print_line(&format!("Identity {}", options.secret_key.get_public_key()));
     let node = StartedNode::start(options).await?;
     let handle = node.get_handle();

@@ -6,11 +6,13 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use shapeshift_model::{ReferenceTrainer, compute_mean_loss};
 use shapeshift_node::{create_private_directory, get_peak_memory_bytes, get_unix_seconds};
+use shapeshift_testbed::cluster::ProgressObserver;
+use shapeshift_testbed::report::{Report, StepRecord};
 
 use crate::corpus::{CorpusOptions, get_validation_sequence_count};
 use crate::import::{ImportOptions, import_model, read_stages};
 use crate::progress::{ProgressDisplay, print_line};
-use crate::report::{Report, ReportOptions, StepRecord};
+use crate::report::ReportOptions;
 use crate::run_config::RunOptions;
 use crate::runtime::{StopSignals, block_on};
 
@@ -35,7 +37,7 @@ pub struct Arguments {
     report: ReportOptions,
     /// Accepted so that the options of `local` can be reused; one process has no links.
     #[arg(long, value_name = "RATE,RTT")]
-    link: Option<crate::scenario::UniformLink>,
+    link: Option<shapeshift_testbed::scenario::UniformLink>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {

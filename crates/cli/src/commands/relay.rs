@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 
 use shapeshift_network::{Relay, RelayConfig};
+use shapeshift_testbed::units::BitRate;
 
 use crate::address::parse_listen_address;
 use crate::progress::print_line;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
-use crate::units::BitRate;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -199,7 +199,7 @@ mod tests {
 
     #[test]
     fn uniform_link_equals_the_network_crates_symmetric_link() {
-        let scenario = Scenario::load(None, "100mbit,80ms".parse().ok()).unwrap();
+        let scenario = Scenario::default().with_link("100mbit,80ms".parse().ok()).unwrap();
         let expected = LinkConditions::new(100_000_000, Duration::from_millis(80));
         assert_eq!(scenario.assign_profiles(1)[0].link, Some(expected));
     }

@@ -4,8 +4,6 @@ mod churn;
 mod fault;
 mod profile;
 
-use std::path::Path;
-
 use anyhow::{Context, bail, ensure};
 use serde::Deserialize;
 use shapeshift_protocol::config::RunConfig;
@@ -14,7 +12,6 @@ pub use self::churn::Churn;
 pub use self::fault::{Action, Candidate, Fault, Role, StageLimit, Target};
 use self::profile::{ComputeClass, DiskClass, LinkClass, Regions};
 pub use self::profile::{NodeProfile, UniformLink};
-use crate::run_config::read_toml;
 
 /// The contents of a scenario file. The default has even, unshaped nodes and no faults.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -44,17 +41,16 @@ fn check_fraction(name: &str, value: f64) -> anyhow::Result<()> {
 }
 
 impl Scenario {
-    /// Reads `--scenario` and applies `--link`.
-    pub fn load(path: Option<&Path>, link: Option<UniformLink>) -> anyhow::Result<Self> {
-        let mut scenario: Self = path.map_or_else(|| Ok(Self::default()), |path| read_toml("--scenario", path))?;
+    /// Applies `--link`.
+    pub fn with_link(mut self, link: Option<UniformLink>) -> anyhow::Result<Self> {
         if let Some(link) = link {
             ensure!(
-                scenario.links.is_empty() && scenario.regions == Regions::default(),
+                self.links.is_empty() && self.regions == Regions::default(),
                 "--link cannot be combined with a --scenario that has links or regions"
             );
-            (scenario.links, scenario.regions) = link.to_classes();
+            (self.links, self.regions) = link.to_classes();
         }
-        Ok(scenario)
+        Ok(self)
     }
 
     /// Applies `replicas` to a run's configuration.

@@ -9,25 +9,22 @@ use std::process::{Child, Command, Stdio};
 use anyhow::Context;
 use rustix::process::{Pid, Signal};
 
+use super::Cluster;
+
 /// Set for the children of `local`. It is absent from `nodes.json`, so a command run by hand does not see it.
 const SUPERVISOR_VARIABLE: &str = "SHAPESHIFT_SUPERVISOR_PID";
-
-/// mimalloc settings for many small nodes on one machine, where zeroing a huge page for each thread's heap costs more
-/// than it saves (`journal/node-runtime.md`). A variable that the user has set takes precedence.
-const SMALL_NODE_ENVIRONMENT: [(&str, &str); 1] = [("MIMALLOC_ALLOW_THP", "0")];
 
 /// Starts `command` with its standard error appended to `error_path`.
 ///
 /// Call this on the main thread only: Linux sends the parent-death signal when the spawning *thread* exits.
-pub fn spawn_node(command: &[String], error_path: &Path, has_small_stage: bool) -> anyhow::Result<Child> {
+pub fn spawn_node(command: &[String], error_path: &Path, cluster: &Cluster) -> anyhow::Result<Child> {
     let errors = OpenOptions::new().create(true).append(true).mode(0o600).open(error_path);
     let errors = errors.with_context(|| format!("cannot open {}", error_path.display()))?;
-    Command::new(&command[0])
+    let mut process = Command::new(&command[0]);
+    cluster.host.configure_process(&mut process, &cluster.genesis.config);
+    process
         .args(&command[1..])
         .env(SUPERVISOR_VARIABLE, std::process::id().to_string())
-        .envs(
-            SMALL_NODE_ENVIRONMENT.into_iter().filter(|(name, _)| has_small_stage && std::env::var_os(name).is_none()),
-        )
         .env_remove("SHAPESHIFT_INVITE")
         .stdin(Stdio::null())
         .stdout(Stdio::null())
@@ -45,17 +42,6 @@ pub fn send_signal(process_id: u32, signal: Signal) {
     }
 }
 
-/// `MIMALLOC_ALLOW_THP=0` disables huge pages for the whole process, although tapes are faster on them
-/// (`journal/small-stage-passes.md`). This enables them again if the kernel grants them only on request.
-#[cfg(target_os = "linux")]
-fn allow_requested_huge_pages() {
-    let mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
-    if mode.is_ok_and(|mode| mode.contains("[madvise]")) {
-        // A refusal costs only speed.
-        let _ = rustix::thread::disable_transparent_huge_pages(false);
-    }
-}
-
 /// Makes the calling node exit when the `local` process that holds the lock on `lock_path` does.
 ///
 /// A child of `local` asks the kernel for SIGKILL, which also ends a stopped process. A node that was restarted by
@@ -65,7 +51,6 @@ pub fn exit_with_supervisor(lock_path: &Path) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     if let Some(supervisor_id) = supervisor_id {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        allow_requested_huge_pages();
         anyhow::ensure!(std::os::unix::process::parent_id() == supervisor_id, "supervisor {supervisor_id} has exited");
         return Ok(());
     }

@@ -10,12 +10,11 @@ use rustix::process::Signal;
 use shapeshift_node::{NodeDirectory, Prompt, PromptRequest};
 use shapeshift_protocol::serving::Sampling;
 
+use super::Cluster;
 use super::directory::NodeRecord;
 use super::disruption::Disruption;
 use super::node::ClusterNode;
-use super::setup::Cluster;
 use super::supervisor::Supervisor;
-use crate::inference::request_answer;
 
 /// The number of groups in which a coalition joins, unless it joins at once.
 const GROUP_COUNT: usize = 6;
@@ -266,7 +265,7 @@ impl Coalition {
         handle_holder: impl Fn(&mut ClusterNode),
     ) -> anyhow::Result<()> {
         for node_index in node_indices {
-            self.supervisor.nodes[*node_index].start_process(&self.supervisor.cluster.genesis.config.model)?;
+            self.supervisor.nodes[*node_index].start_process(&self.supervisor.cluster)?;
         }
         let mut pending = BTreeSet::from_iter(node_indices);
         let is_complete = |it: &mut Self| {
@@ -310,8 +309,8 @@ impl Coalition {
         for tokens in self.prompts.iter().cloned() {
             let (prompt, sampling) = (Prompt::Tokens(tokens), Sampling { temperature: 0.0, top_p: 1.0, seed: 0 });
             let request = PromptRequest { prompt, max_token_count: 1, sampling, max_draft_tokens: Some(0) };
-            let directory = self.supervisor.cluster.directory.0.clone();
-            requests.spawn(async move { request_answer(&directory, request, |_| Ok(())).await });
+            let cluster = &self.supervisor.cluster;
+            requests.spawn(cluster.host.send_prompt(cluster.directory.0.clone(), request));
         }
         self.supervisor.supervise_during(tokio::time::timeout(PROMPT_TIMEOUT, requests.join_all())).await.map(drop)
     }

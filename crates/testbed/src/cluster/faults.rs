@@ -122,7 +122,7 @@ impl Supervisor {
             Task::Start(node_index) if self.nodes[node_index].is_leaving => {
                 self.schedule.add_task(LEAVE_POLL_INTERVAL, task);
             }
-            Task::Start(node_index) => self.nodes[node_index].start_process(&self.cluster.genesis.config.model)?,
+            Task::Start(node_index) => self.nodes[node_index].start_process(&self.cluster)?,
             Task::Resume(node_index) => self.nodes[node_index].send_signal(Signal::CONT),
             Task::Heal(node_indices) => self.set_partition(&node_indices, 0).await,
             Task::Depart(node_index) => self.remove_node(node_index, &churn),

@@ -9,7 +9,7 @@ use shapeshift_node::{NodeDirectory, read_json, write_json};
 
 /// The default of `--data-dir`.
 pub const DEFAULT_DATA_DIRECTORY: &str = "shapeshift-data";
-pub(super) const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 1;
 
 /// The paths within a cluster's directory.
 #[derive(Clone, Debug)]

@@ -11,22 +11,18 @@ use shapeshift_protocol::Status;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 
+use super::Cluster;
 use super::faults::FaultSchedule;
+use super::host::ProgressObserver;
 use super::node::{ClusterNode, Totals};
 use super::save_log::SaveLog;
-use super::setup::Cluster;
-use crate::progress::ProgressDisplay;
 use crate::report::{ClusterReport, Report};
-use crate::status_line::summarize_wait_reasons;
-use crate::target::rank_role;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The poll interval of the observed node, of a node without a status, and of stage 0 while no coordinator is known.
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Every other node is polled at most once a second, and less often so that the total stays below this rate.
 const MAX_POLLS_PER_SECOND: f64 = 50.0;
-/// With more nodes a core, context switches cost more than the latency that they save.
-const MAX_PREEMPTING_NODES_PER_CORE: usize = 10;
 /// A status of the run that is older than this gives way to any other node's.
 const STALE_STATUS_AGE: Duration = Duration::from_secs(2);
 /// `nodes.json` first appears once every stage is known, or after this time.
@@ -40,7 +36,7 @@ type PollResult = (usize, Result<NodeStatus, NodeError>);
 /// Owns the processes. Dropping it kills them, which is safe at any moment.
 pub struct Supervisor {
     pub cluster: Cluster,
-    pub display: ProgressDisplay,
+    pub display: Box<dyn ProgressObserver>,
     pub(super) nodes: Vec<ClusterNode>,
     pub(super) save_log: SaveLog,
     pub(super) schedule: FaultSchedule,
@@ -67,11 +63,11 @@ impl Supervisor {
         let mut save_log = SaveLog::open(&directory.get_save_log_path())?;
         (0..cluster.genesis.voters.len()).for_each(|index| save_log.follow_node(index, &nodes[index].directory));
         save_log.read_new_steps();
-        let (saved_step, training) = (save_log.get_saved_step(), &cluster.genesis.config.training);
+        let saved_step = save_log.get_saved_step();
         let mut ticks = tokio::time::interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut supervisor = Self {
-            display: ProgressDisplay::new(saved_step, training.steps, training.batch_tokens),
+            display: cluster.host.create_display(saved_step, &cluster.genesis.config),
             schedule: FaultSchedule::new(&cluster.scenario),
             observer: None,
             run_status: None,
@@ -91,11 +87,9 @@ impl Supervisor {
         supervisor
             .display
             .show_message(&format!("Starting {node_count} nodes for {stage_count} stages in {path}{resumption}"));
-        if node_count > MAX_PREEMPTING_NODES_PER_CORE * std::thread::available_parallelism()?.get() {
-            crate::process_tuning::select_batch_scheduling();
-        }
+        supervisor.cluster.host.configure_scheduling(node_count);
         for node_index in supervisor.list_present_nodes() {
-            supervisor.nodes[node_index].start_process(&supervisor.cluster.genesis.config.model)?;
+            supervisor.nodes[node_index].start_process(&supervisor.cluster)?;
         }
         Ok(supervisor)
     }
@@ -233,9 +227,10 @@ impl Supervisor {
     /// Takes the status of the run from the best-informed node.
     fn observe_run(&mut self, node_index: usize, reply: &NodeStatus) {
         let is_observer = match self.observer {
-            Some((index, time)) if index != node_index && time.elapsed() < STALE_STATUS_AGE => {
-                self.nodes[index].status.as_ref().is_none_or(|current| rank_role(reply) > rank_role(current))
-            }
+            Some((index, time)) if index != node_index && time.elapsed() < STALE_STATUS_AGE => self.nodes[index]
+                .status
+                .as_ref()
+                .is_none_or(|current| rank_status(&reply.status, ()) > rank_status(&current.status, ())),
             _ => true,
         };
         if !is_observer {
@@ -271,7 +266,7 @@ impl Supervisor {
             _ if present_nodes.iter().all(|index| self.nodes[*index].get_process_id().is_none()) => {
                 Some("no node is running; nodes.json listed the commands that restart them".to_owned())
             }
-            Some(status) if status.is_initialized => summarize_wait_reasons(status),
+            Some(status) if status.is_initialized => status.summarize_wait_reasons(),
             _ => {
                 let joined_count = statuses.filter(|reply| reply.status.is_registered).count();
                 Some(format!("{joined_count} of {} nodes have joined", present_nodes.len()))
@@ -342,6 +337,12 @@ impl Supervisor {
             ..Report::from_steps(&log.steps, status.saved_step, batch_tokens)
         }
     }
+}
+
+/// Orders nodes by how well they can describe the run. `recency` counts before the coordinator's role, which a deposed
+/// coordinator may still claim. It is `()` for statuses that were taken at different times.
+pub fn rank_status<R: Ord>(status: &Status, recency: R) -> impl Ord + use<R> {
+    (status.stage_index == Some(0), status.is_registered, recency, status.is_coordinator)
 }
 
 enum SupervisorEvent {

@@ -6,13 +6,11 @@ use std::process::Child;
 use std::time::Instant;
 
 use rustix::process::Signal;
-use shapeshift_model::{Layout, ModelConfig};
 use shapeshift_node::{NodeDirectory, NodeStatus};
 use shapeshift_protocol::PublicKey;
 
+use super::Cluster;
 use super::process::{send_signal, spawn_node};
-
-const MAX_SMALL_STAGE_PARAMETER_COUNT: usize = 1 << 20;
 
 /// A process that `local` started, or one that someone restarted by hand.
 enum Process {
@@ -80,10 +78,9 @@ impl ClusterNode {
     }
 
     /// Starts a process, unless one is running.
-    pub fn start_process(&mut self, model: &ModelConfig) -> anyhow::Result<()> {
+    pub fn start_process(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         if self.process.is_none() {
-            let has_small_stage = Layout::new(model, 0).get_value_count() <= MAX_SMALL_STAGE_PARAMETER_COUNT;
-            self.process = Some(Process::Child(spawn_node(&self.command, &self.get_error_path(), has_small_stage)?));
+            self.process = Some(Process::Child(spawn_node(&self.command, &self.get_error_path(), cluster)?));
         }
         Ok(())
     }
