@@ -6,8 +6,7 @@ use std::sync::Arc;
 use shapeshift_model::{ModelConfig, ModelError, Seed, StageState, StageWeights, decode_rows};
 use shapeshift_node::Record;
 use shapeshift_protocol::Message;
-use shapeshift_protocol::replica::SeedMessage;
-use shapeshift_protocol::serving::{OutputKind, ServingMessage};
+use shapeshift_protocol::message::{OutputKind, SeedMessage, ServingMessage};
 
 use crate::matrix::{Matrix, convert_to_matrix, create_stage};
 

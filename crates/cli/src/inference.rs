@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use shapeshift_node::control::ControlRequest;
 use shapeshift_node::{AnswerPart, NodeError, PromptRequest, write_private_file};
+use shapeshift_protocol::inference::Scores;
 use shapeshift_protocol::metering::KeyHash;
-use shapeshift_protocol::serving::Scores;
 
 use crate::founder::generate_random_bytes;
 use crate::target::send_request;

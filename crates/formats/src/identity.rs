@@ -1,9 +1,10 @@
 //! Ed25519 identities and domain-separated signatures over serializable values.
 
 use std::fmt;
+use std::ops::Deref;
 use std::str::FromStr;
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 /// An Ed25519 public key. It identifies a node or a founder and is also a node's network address.
@@ -12,7 +13,11 @@ pub struct PublicKey(#[serde(with = "hex_bytes")] pub [u8; 32]);
 
 /// An Ed25519 secret key. It is zeroized on drop and redacted in `Debug` output.
 #[derive(Clone)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey(Signer);
+
+/// The use of a [`SecretKey`] without access to its bytes.
+#[derive(Clone)]
+pub struct Signer(SigningKey);
 
 /// An Ed25519 signature, stored as its `R` and `s` components.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,29 +51,49 @@ impl PublicKey {
 impl SecretKey {
     /// Builds the key from its 32-byte seed.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&bytes))
+        Self(Signer(SigningKey::from_bytes(&bytes)))
     }
 
     /// Returns the key's 32-byte seed.
     pub fn to_bytes(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.0.0.to_bytes()
     }
 
     /// Returns the matching public key.
     pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        self.0.get_public_key()
     }
 
     /// Returns the X25519 secret that this key shares with `peer`, or `None` if `peer` is not a valid key.
     pub fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
         let peer = VerifyingKey::from_bytes(&peer.0).ok().filter(|peer| !peer.is_weak())?;
-        Some(peer.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+        Some(peer.to_montgomery().mul_clamped(self.0.0.to_scalar_bytes()).to_bytes())
+    }
+}
+
+impl Deref for SecretKey {
+    type Target = Signer;
+
+    fn deref(&self) -> &Signer {
+        &self.0
+    }
+}
+
+impl Signer {
+    /// Returns the matching public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
     }
 
     /// Signs `value`. A signature made in one `domain` does not verify in another.
     pub fn sign<T: Serialize + ?Sized>(&self, domain: &str, value: &T) -> Signature {
         let signature = self.0.sign(&compute_digest(domain, value));
         Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+
+    /// Returns a secret that depends only on the key, `domain` and `value`, and that does not reveal the key.
+    pub fn derive_secret<T: Serialize>(&self, domain: &str, value: &T) -> [u8; 32] {
+        compute_digest(domain, &(self.0.to_bytes(), value))
     }
 }
 

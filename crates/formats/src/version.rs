@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{PublicKey, SecretKey, Signature};
+use crate::identity::{PublicKey, Signature, Signer};
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,8 +61,8 @@ const ACKNOWLEDGEMENT_DOMAIN: &str = "shapeshift acknowledgement";
 
 impl VersionRecord {
     /// Signs for one process incarnation, so that a restart withdraws every vote that the ledger has not counted.
-    pub fn acknowledge(&self, secret_key: &SecretKey, incarnation: u64) -> Acknowledgement {
-        let signature = secret_key.sign(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation));
+    pub fn acknowledge(&self, signer: &Signer, incarnation: u64) -> Acknowledgement {
+        let signature = signer.sign(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation));
         Acknowledgement { record: self.clone(), signature }
     }
 

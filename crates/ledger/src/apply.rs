@@ -6,7 +6,7 @@ use super::{
     Command, Ledger, Member, MemberId, Plan, Refusal, Rotation, Save, SavedStage, SavedVersion, Transition,
     are_addresses_bounded,
 };
-use crate::admission::Standing;
+use crate::admission::AdmissionStatus;
 use crate::encoding::DecodeError;
 use crate::entry::extend_history;
 use crate::identity::PublicKey;
@@ -152,8 +152,8 @@ impl Ledger {
         holders: &BTreeSet<MemberId>,
         ledger_index: u64,
     ) -> Result<(), Refusal> {
-        if let Some(stranger) = replicas.iter().find(|id| self.get_member_stage(**id) != Some(stage_index)) {
-            return Err(Refusal::UnknownMember(*stranger));
+        if let Some(unknown_id) = replicas.iter().find(|id| self.get_member_stage(**id) != Some(stage_index)) {
+            return Err(Refusal::UnknownMember(*unknown_id));
         }
         self.check_replica_admission(stage_index, replicas)?;
         if position != self.get_saved_position() {
@@ -170,7 +170,7 @@ impl Ledger {
         let previous = std::mem::replace(&mut self.replicas[stage_index], replicas.clone());
         for evicted in previous.difference(replicas) {
             self.set_availability(*evicted, false);
-            self.deactivate_member(*evicted, Standing::Inactive);
+            self.deactivate_member(*evicted, AdmissionStatus::Inactive);
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MemberId, Plan};
 use crate::admission::{AdmissionCommand, AdmissionRefusal};
-use crate::identity::{SecretKey, Signature};
+use crate::identity::{Signature, Signer};
 use crate::metering::MeteringError;
 use crate::serving::LeaseCommand;
 use crate::version::{Digest, Position};
@@ -101,7 +101,7 @@ pub(crate) fn are_addresses_bounded(addresses: &[String]) -> bool {
 
 impl Registration {
     /// Signs the registration that follows the one in `ledger`. `member_id` must be a member.
-    pub fn new(ledger: &Ledger, member_id: MemberId, incarnation: u64, addresses: &[String], key: &SecretKey) -> Self {
+    pub fn new(ledger: &Ledger, member_id: MemberId, incarnation: u64, addresses: &[String], key: &Signer) -> Self {
         let registration_count = ledger.members[&member_id].registration_count + 1;
         let signature =
             key.sign(REGISTRATION_DOMAIN, &(ledger.genesis.nonce, registration_count, incarnation, addresses));

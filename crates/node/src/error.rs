@@ -47,7 +47,7 @@ pub enum NodeError {
     #[error(transparent)]
     Start(#[from] StartError),
     #[error(transparent)]
-    Serving(#[from] shapeshift_protocol::serving::ServingError),
+    Serving(#[from] shapeshift_protocol::inference::ServingError),
     #[error(transparent)]
     Data(#[from] shapeshift_data::DataError),
     #[error(transparent)]

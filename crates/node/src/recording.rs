@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use shapeshift_model::StageState;
 use shapeshift_protocol::encoding::{decode_versioned, encode_versioned};
-use shapeshift_protocol::serving::ServingMessage;
+use shapeshift_protocol::message::ServingMessage;
 use shapeshift_protocol::version::{Position, Version, VersionRecord};
 use shapeshift_protocol::{Event, Message, Output};
 

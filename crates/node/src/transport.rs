@@ -12,7 +12,8 @@ use shapeshift_protocol::encoding::DecodeError;
 use shapeshift_protocol::encoding::{TAGGED_FORMAT, append_tagged, decode_known_fields};
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::io::{self, Input, LinkState, SendCredit};
+use shapeshift_protocol::io::{Input, LinkState, SendCredit};
+use shapeshift_protocol::message;
 use shapeshift_protocol::message::Message;
 use tokio::sync::{mpsc, watch};
 
@@ -68,10 +69,10 @@ pub(crate) struct Transport {
 impl Transport {
     pub fn send_protocol_message(&self, peer: PublicKey, message: Message) {
         let priority = match message.get_priority() {
-            io::Priority::Control => Priority::Control,
-            io::Priority::Serving => Priority::Serving,
-            io::Priority::Tensor => Priority::Tensor,
-            io::Priority::Bulk => Priority::Bulk,
+            message::Priority::Control => Priority::Control,
+            message::Priority::Serving => Priority::Serving,
+            message::Priority::Tensor => Priority::Tensor,
+            message::Priority::Bulk => Priority::Bulk,
         };
         let (prefix, bytes) = encode_protocol_message(message);
         self.network.send_with_prefix(peer.0, priority, prefix, bytes);

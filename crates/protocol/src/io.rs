@@ -1,5 +1,6 @@
 //! The boundary of the state machine: what its driver feeds in and what the driver must carry out.
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,11 +17,10 @@ use crate::event::Event;
 use crate::feature::UnsupportedProtocolVersion;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey};
+use crate::inference::{ServingRequest, ServingResponse};
 use crate::ledger::Entry;
 use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
 use crate::message::Message;
-use crate::replica::ReplicaJobResult;
-use crate::serving::{BatchOutput, ServingRequest, ServingResponse};
 
 /// How often the driver feeds `Input::Tick`, unless `Node::get_max_tick_interval` allows a longer interval.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -227,15 +227,6 @@ impl ExitReason {
     }
 }
 
-/// Transport classes, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    Control,
-    Serving,
-    Tensor,
-    Bulk,
-}
-
 /// Jobs of one lane run one at a time. Lanes run in parallel, so that a long fold does not delay a forward pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobLane {
@@ -284,7 +275,8 @@ pub struct JobResult {
     pub duration: Duration,
 }
 
-pub(crate) enum JobOutput {
-    Replica(ReplicaJobResult),
-    Serving(BatchOutput),
-}
+/// A job's result, in a type of the role that submitted the job.
+pub(crate) type JobOutput = Box<dyn RoleOutput>;
+
+/// The result types that `Participant` passes to a role.
+pub(crate) trait RoleOutput: Any + Send {}

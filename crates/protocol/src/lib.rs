@@ -2,20 +2,33 @@
 //!
 //! A driver creates one [`Node`], feeds it time and [`Input`]s, and carries out its [`Output`]s. The same code runs on
 //! real sockets and disks and in the simulator. `docs/architecture.md` describes the protocol.
+//!
+//! A module imports only from earlier layers. `tests/layers.rs` checks the source against this list.
+//!
+//! 1. `blob`, `event`, `inference`: plain values
+//! 2. `message`: everything that nodes send to each other
+//! 3. `io`, `status`: the interface to the driver
+//! 4. `download`, `stored_records`: helpers of the roles
+//! 5. `context`: time, randomness, the signer, the gate and the outbox
+//! 6. `feed`, `planning`: this node's copy of the ledger, and the planner
+//! 7. `admission`, `control`, `replica`, `serving`: the roles
+//! 8. `participant`: passes the inputs of a member to its roles
+//! 9. `node`: the entry point
 
 pub mod admission;
+pub mod blob;
 mod context;
-pub mod control;
+mod control;
 pub mod download;
 pub mod event;
 pub mod feed;
+pub mod inference;
 pub mod io;
 pub mod message;
 mod node;
 mod participant;
 mod planning;
 pub mod replica;
-mod send_credit;
 pub mod serving;
 pub mod status;
 mod stored_records;

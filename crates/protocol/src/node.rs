@@ -9,7 +9,7 @@ use crate::admission::{
     Applicant, read_stored_certificate, read_stored_invitation, read_stored_pledges, store_invitation,
 };
 use crate::context::Environment;
-use crate::control::read_stored_hint;
+use crate::control::read_stored_announcement;
 use crate::encoding::DecodeError;
 use crate::feature::UnsupportedProtocolVersion;
 use crate::feed::read_endorsed_ledger;
@@ -45,7 +45,7 @@ pub enum StartError {
 
 /// Decodes the logs that the roles read later, so that an unreadable record stops the node before it writes anything.
 fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
-    read_stored_hint(contents)?;
+    read_stored_announcement(contents)?;
     read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;
@@ -105,7 +105,7 @@ impl Node {
 
     /// Replaces the credit that each peer starts with. A simulation scales it down with the model.
     pub fn set_send_window(&mut self, byte_count: NonZeroUsize) {
-        self.environment.send_windows.window_bytes = byte_count.get();
+        self.environment.outbox.set_window_bytes(byte_count.get());
     }
 
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.
@@ -127,7 +127,7 @@ impl Node {
             Input::AddressesChanged(addresses) => self.environment.addresses = addresses,
             input => self.dispatch_input(input),
         }
-        while let Some(message) = self.environment.loopback.pop_front() {
+        while let Some(message) = self.environment.outbox.poll_loopback() {
             self.dispatch_input(Input::Message { peer: self.environment.public_key, message });
         }
     }
@@ -156,7 +156,7 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.environment.outputs.pop_front()
+        self.environment.outbox.poll_output()
     }
 
     pub fn get_ledger(&self) -> Option<&Ledger> {

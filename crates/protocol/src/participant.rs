@@ -3,6 +3,7 @@
 
 mod fork;
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -11,20 +12,22 @@ use shapeshift_model::compute::StateId;
 
 use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
-use crate::admission::{AdmissionMessage, AdmissionOutcome, AdmissionRole};
+use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, ControlMessage, Coordinator, DelayMonitor, StageGroup, WitnessReport, WitnessSurvey,
-    describe_handover_wait, describe_outage,
+    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, StageGroup, WitnessSurvey, describe_handover_wait,
+    describe_outage,
 };
 use crate::event::Event;
-use crate::feed::{EndorsedLedger, Endorsement, EntryBatch, FeedMessage, LedgerFeed, Snapshot};
+use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
-use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, JobOutput, Output, StoredContents};
+use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
 use crate::ledger::{Command, DeliveredHistory, Entry, Ledger, MemberId, Registration};
-use crate::message::Message;
-use crate::replica::Replica;
+use crate::message::{
+    AdmissionMessage, ControlMessage, Endorsement, EntryBatch, FeedMessage, Message, Snapshot, WitnessReport,
+};
+use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::Serving;
 use crate::status::Status;
 use crate::version::Version;
@@ -93,12 +96,12 @@ impl Participant {
         let ledger = &endorsed.ledger;
         let member_id = ledger.find_member_id(&environment.public_key)?;
         let stage_index = ledger.members[&member_id].stage_index;
-        environment.outputs.push_back(Output::Admitted { genesis: ledger.genesis.clone(), stage_index });
+        environment.outbox.report_admission(ledger.genesis.clone(), stage_index);
         let incarnation = environment.rng.random_range(1..=u64::MAX);
         let process =
             Process { feed: LedgerFeed::new(environment, member_id, endorsed), member_id, stage_index, incarnation };
         let mut group = StageGroup::new(environment.now);
-        group.hints.load_stored_hint(&contents);
+        group.announcements.load_stored_announcement(&contents);
         let mut participant = Self {
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
@@ -170,8 +173,8 @@ impl Participant {
                 if has_contact {
                     self.contact_time = context.now;
                 }
-                self.group.hints.renew_hint(context);
-                self.group.hints.store_hint(context);
+                self.group.announcements.renew_announcement(context);
+                self.group.announcements.store_announcement(context);
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
@@ -182,9 +185,12 @@ impl Participant {
                 self.advance_control(environment);
             }
             Input::Message { peer, message } => self.handle_message(environment, peer, message),
-            Input::JobFinished(result) => match result.output {
-                JobOutput::Serving(output) => self.serving.handle_job_result(context, output),
-                JobOutput::Replica(output) => self.replica.handle_job_result(context, output, result.duration),
+            Input::JobFinished(result) => match (result.output as Box<dyn Any>).downcast::<ReplicaJobResult>() {
+                Ok(output) => self.replica.handle_job_result(context, *output, result.duration),
+                Err(output) => {
+                    let output = output.downcast().expect("every other `RoleOutput` belongs to serving");
+                    self.serving.handle_job_result(context, *output);
+                }
             },
             Input::StorageFinished { request_id, result } => {
                 self.admission.handle_storage_result(context, request_id, result.is_ok());
@@ -200,7 +206,7 @@ impl Participant {
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
             Input::Links { .. } | Input::AddressesChanged(_) => {}
         }
-        if self.replica.take_news() || !environment.proposals.is_empty() {
+        if self.replica.take_urgent_change() || !environment.proposals.is_empty() {
             self.advance_control(environment);
         }
     }
@@ -261,9 +267,10 @@ impl Participant {
             }
             ControlMessage::Report(report) if context.stage_index == 0 => {
                 let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue());
-                self.group.hints.answer_version(context, sender, report.hint_version);
-                let (ledger_index, hint_version) = (context.ledger.index, self.group.hints.get_version(context));
-                let reply = ControlMessage::ReportReply { ledger_index, hint_version, is_accepted };
+                self.group.announcements.answer_version(context, sender, report.announcement_version);
+                let (ledger_index, announcement_version) =
+                    (context.ledger.index, self.group.announcements.get_version(context));
+                let reply = ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted };
                 context.send(sender, Message::Control(reply));
                 let peer_index = report.ledger_index;
                 if let Some(coordinator) = &mut self.coordinator {
@@ -273,11 +280,13 @@ impl Participant {
                 // An index counts as witnessed only once the lead has supplied the endorsed ledger that has it.
                 self.process.feed.observe_peer_index(environment, peer, peer_index);
             }
-            ControlMessage::ReportReply { ledger_index, hint_version, is_accepted } if sender_stage == 0 => {
-                self.group.handle_report_reply(context, sender, hint_version, is_accepted);
+            ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted } if sender_stage == 0 => {
+                self.group.handle_report_reply(context, sender, announcement_version, is_accepted);
                 self.process.feed.observe_peer_index(environment, peer, ledger_index);
             }
-            ControlMessage::Hint(hint) => self.group.hints.handle_hint(context, sender, *hint),
+            ControlMessage::Announcement(announcement) => {
+                self.group.announcements.handle_announcement(context, sender, *announcement)
+            }
             ControlMessage::Proposals(commands) => {
                 if let Some(coordinator) = &mut self.coordinator {
                     let unix_time = context.environment.get_unix_time().as_secs();
@@ -303,14 +312,19 @@ impl Participant {
             FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
             FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
             FeedMessage::WitnessRequest { survey_id } => {
-                let (ledger_index, hint) = (self.get_ledger().index, self.group.hints.get_witnessed_hint());
-                let report = WitnessReport { survey_id, ledger_index, hint, is_registered: self.is_registered };
-                environment.send_to_peer(peer, Message::Feed(FeedMessage::WitnessReport(Box::new(report))));
+                let (ledger_index, announcement) =
+                    (self.get_ledger().index, self.group.announcements.get_witnessed_announcement());
+                let report = WitnessReport { survey_id, ledger_index, announcement, is_registered: self.is_registered };
+                environment.send_public_message(peer, FeedMessage::WitnessReport(Box::new(report)));
             }
             FeedMessage::WitnessReport(report) => {
                 let Some(survey) = &mut self.witness_survey else { return };
-                if let Some(hint) = report.hint {
-                    self.group.hints.handle_hint(&mut self.process.get_context(environment), sender, hint);
+                if let Some(announcement) = report.announcement {
+                    self.group.announcements.handle_announcement(
+                        &mut self.process.get_context(environment),
+                        sender,
+                        announcement,
+                    );
                 }
                 self.process.feed.observe_peer_index(environment, peer, report.ledger_index);
                 survey.record_report(sender, *report);
@@ -359,7 +373,7 @@ impl Participant {
                 let ledger = self.process.feed.get_ledger();
                 let member_id = peer.and_then(|peer| ledger.find_member_id(&peer));
                 let leader = member_id.map(|member_id| (term, member_id));
-                self.group.hints.set_consensus_leader(&self.process.get_context(environment), leader);
+                self.group.announcements.set_consensus_leader(&self.process.get_context(environment), leader);
                 self.coordinator = (member_id == Some(self.process.member_id)).then(|| {
                     environment.emit_event(Event::BecameCoordinator { term });
                     Coordinator::new(ledger, environment.now, self.last_rotation.1)
@@ -462,14 +476,14 @@ impl Participant {
     fn record_witness(&mut self, environment: &mut Environment, index: u64) {
         if self.process.stage_index == 0 && index > self.witnessed_index {
             self.witnessed_index = index;
-            environment.outputs.push_back(Output::Consensus(ConsensusRequest::SetWitnessedIndex(index)));
+            environment.outbox.request_consensus(ConsensusRequest::SetWitnessedIndex(index));
         }
     }
 
     fn advance_witness_survey(&mut self, environment: &mut Environment) {
         let context = &mut self.process.get_context(environment);
         if self.witness_survey.take_if(|survey| survey.describe_wait(context.ledger).is_none()).is_some() {
-            context.environment.outputs.push_back(Output::Consensus(ConsensusRequest::ConfirmWitnessQuorum));
+            context.environment.outbox.request_consensus(ConsensusRequest::ConfirmWitnessQuorum);
         }
         self.witness_survey.iter_mut().for_each(|survey| survey.send_requests(context));
     }
@@ -501,10 +515,10 @@ impl Participant {
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         self.group.set_own_report(context, report);
         let proposals = std::mem::take(&mut context.environment.proposals);
-        match (&mut self.coordinator, self.group.hints.get_hint()) {
+        match (&mut self.coordinator, self.group.announcements.get_announcement()) {
             (Some(coordinator), _) => coordinator.queue_commands(proposals),
-            (None, Some(hint)) if !proposals.is_empty() => {
-                context.send(hint.member_id, Message::Control(ControlMessage::Proposals(proposals)));
+            (None, Some(announcement)) if !proposals.is_empty() => {
+                context.send(announcement.member_id, Message::Control(ControlMessage::Proposals(proposals)));
             }
             (None, _) => {}
         }
@@ -516,7 +530,7 @@ impl Participant {
             let held_step = self.replica.get_held_position().map_or(0, |position| position.step);
             // Joiners that wait for the next epoch trigger a rotation, so that churn cannot outpace it.
             let has_waiting_members = self.process.feed.get_ledger().admission.get_waiting_count() > 0;
-            coordinator.advance(&mut self.process.get_context(environment), held_step, has_waiting_members);
+            coordinator.propose_next_entry(&mut self.process.get_context(environment), held_step, has_waiting_members);
         }
     }
 
@@ -527,12 +541,16 @@ impl Participant {
 
     fn exit(&mut self, environment: &mut Environment, reason: ExitReason) {
         self.has_exited = true;
-        environment.outputs.push_back(Output::Exit(reason));
+        environment.outbox.request_exit(reason);
     }
 
     pub fn get_status(&self, environment: &Environment) -> Status {
         let ledger = self.get_ledger();
-        let coordinator = self.group.hints.get_hint().and_then(|hint| ledger.members.get(&hint.member_id));
+        let coordinator = self
+            .group
+            .announcements
+            .get_announcement()
+            .and_then(|announcement| ledger.members.get(&announcement.member_id));
         let mut status = Status {
             stage_index: Some(self.process.stage_index),
             is_registered: self.is_registered,
@@ -567,8 +585,7 @@ impl Participant {
 fn announce_addresses(context: &mut Context, announced_members: &mut BTreeMap<MemberId, u64>) {
     for (member_id, member) in &context.ledger.members {
         if announced_members.insert(*member_id, member.registration_count) != Some(member.registration_count) {
-            let output = Output::SetAddresses { peer: member.public_key, addresses: member.addresses.clone() };
-            context.environment.outputs.push_back(output);
+            context.environment.outbox.set_addresses(member.public_key, member.addresses.clone());
         }
     }
 }
@@ -576,10 +593,10 @@ fn announce_addresses(context: &mut Context, announced_members: &mut BTreeMap<Me
 /// Keeps a signed registration ready for as long as the ledger lacks this process or its addresses.
 fn refresh_registration(context: &Context, registration: &mut Option<Registration>) {
     let Context { ledger, member_id, incarnation, .. } = *context;
-    let Environment { addresses, secret_key, .. } = &*context.environment;
+    let Environment { addresses, signer, .. } = &*context.environment;
     if context.is_registered() && ledger.members[&member_id].addresses == *addresses {
         *registration = None;
     } else if registration.as_ref().is_none_or(|next| !next.is_next(ledger) || next.addresses != *addresses) {
-        *registration = Some(Registration::new(ledger, member_id, incarnation, addresses, secret_key));
+        *registration = Some(Registration::new(ledger, member_id, incarnation, addresses, signer));
     }
 }

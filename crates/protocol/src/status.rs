@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::admission::ExpiryNotice;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
-use crate::serving::ServingStatus;
+use crate::ledger::serving::Validation;
+use crate::message::ExpiryNotice;
 use crate::version::Position;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -166,4 +166,21 @@ fn get_wait_reason(ledger: &Ledger, stage: &StageStatus) -> Option<String> {
         )),
         _ => None,
     }
+}
+
+/// Inference as one node sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServingStatus {
+    /// The versions that the ledger has pinned.
+    pub pinned_versions: Vec<Position>,
+    /// The most recent validation loss in the ledger.
+    pub validation: Option<Validation>,
+    /// Requests in progress at this gateway.
+    pub request_count: usize,
+    /// How often this gateway has rebuilt a sequence's caches on a new route.
+    pub failover_count: u64,
+    /// Sequences with a key-value cache on this node.
+    pub stream_count: usize,
+    /// The memory set aside for those caches.
+    pub cache_bytes: usize,
 }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use shapeshift_simulator::{Options, simulate_invalid_input, simulate_lying_member, simulate_seeds};
+use shapeshift_simulator::{Options, simulate_byzantine_member, simulate_invalid_input, simulate_seeds};
 
 #[derive(Parser)]
 struct Arguments {
@@ -17,13 +17,13 @@ struct Arguments {
     /// Adds invalid messages and stored records, and checks only that no node panics.
     #[arg(long)]
     invalid_input: bool,
-    /// Makes one member of stage 1 forge and withhold ledger entries, snapshots and hints.
+    /// Makes one member of stage 1 forge and withhold ledger entries, snapshots and announcements.
     #[arg(long, conflicts_with = "invalid_input")]
-    lying_member: bool,
+    byzantine_member: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, trace, invalid_input, lying_member } = Arguments::parse();
+    let Arguments { first_seed, seed_count, trace, invalid_input, byzantine_member } = Arguments::parse();
     let (seeds, options) = (first_seed..first_seed + seed_count, Options { planted_bug: None, trace });
     if invalid_input {
         let (message_count, failed_seeds) = simulate_invalid_input(seeds, options);
@@ -31,7 +31,7 @@ fn main() -> ExitCode {
         return ExitCode::from(u8::from(!failed_seeds.is_empty()));
     }
     let (totals, failures) =
-        if lying_member { simulate_lying_member(seeds, options) } else { simulate_seeds(seeds, options) };
+        if byzantine_member { simulate_byzantine_member(seeds, options) } else { simulate_seeds(seeds, options) };
     for (seed, violation) in &failures {
         println!("seed {seed}: {violation}");
     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::{CodecConfig, GradientCodec, StageState, decode_rows};
-use shapeshift_protocol::feed::FeedMessage;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal};
+use shapeshift_protocol::message::FeedMessage;
 use shapeshift_protocol::{Genesis, Ledger, Message, Status, read_stored_ledger};
 use shapeshift_storage::{FileSystem, MemoryFileSystem, Store, read_contents};
 

@@ -121,7 +121,7 @@ impl World {
         self.trace(index, format_args!("FAULT {fault:?}"));
         let all_machines = 0..self.machines.len();
         let stage_index = self.machines[index].stage_index;
-        let mut victims = vec![index];
+        let mut affected_machines = vec![index];
         match fault {
             Fault::Kill => self.stop_process(index, false),
             Fault::PowerLoss => self.stop_process(index, true),
@@ -129,8 +129,8 @@ impl World {
                 let is_hit = |other: &usize| {
                     matches!(fault, Fault::ClusterPowerLoss) || self.machines[*other].stage_index == stage_index
                 };
-                victims = all_machines.filter(is_hit).collect();
-                victims.iter().for_each(|victim| self.stop_process(*victim, true));
+                affected_machines = all_machines.filter(is_hit).collect();
+                affected_machines.iter().for_each(|target| self.stop_process(*target, true));
             }
             Fault::Pause => self.pause_process(index),
             Fault::Partition | Fault::BrokenLink => {
@@ -169,10 +169,10 @@ impl World {
                 self.submit_proposal(index, action);
             }
         }
-        for victim in victims {
+        for target in affected_machines {
             let max_duration_ms = if self.rng.random_bool(0.2) { 12_000 } else { 2500 };
             let duration = draw_milliseconds(&mut self.rng, 10..max_duration_ms);
-            self.schedule(duration, Timer::Repair(Repair::Machine(victim)));
+            self.schedule(duration, Timer::Repair(Repair::Machine(target)));
         }
     }
 

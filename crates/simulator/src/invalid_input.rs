@@ -11,10 +11,9 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rayon::prelude::*;
-use shapeshift_protocol::admission::AdmissionMessage;
 use shapeshift_protocol::encoding::encode_versioned;
-use shapeshift_protocol::feed::{Endorsement, FeedMessage, Snapshot};
 use shapeshift_protocol::ledger::Command;
+use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, Snapshot};
 use shapeshift_protocol::{Ledger, Message, StoredContents};
 
 use crate::machine::MachineIndex;

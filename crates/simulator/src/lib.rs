@@ -8,6 +8,7 @@
 //! minority of every stage stays dead, or several majorities do and the founders recover the run. Training and rotation
 //! must then continue.
 
+mod byzantine_member;
 mod checkers;
 mod consensus;
 mod decoders;
@@ -15,7 +16,6 @@ mod faults;
 mod faulty_device;
 mod invalid_input;
 mod lost_majorities;
-mod lying_member;
 mod machine;
 mod mutation;
 mod network;
@@ -32,10 +32,10 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
+pub use self::byzantine_member::simulate_byzantine_member;
 pub use self::checkers::{Promise, Violation};
 pub use self::decoders::{draw_mutated_sample, run_decoders};
 pub use self::invalid_input::{broadcast_message, simulate_invalid_input};
-pub use self::lying_member::simulate_lying_member;
 pub use self::planted_bug::PlantedBug;
 pub use self::samples::{GOLDEN_FILE_PATH, Sample, SampleKind, collect_samples};
 use self::world::World;

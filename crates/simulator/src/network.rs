@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use shapeshift_protocol::PublicKey;
-use shapeshift_protocol::io::{LinkState, Priority};
+use shapeshift_protocol::io::LinkState;
+use shapeshift_protocol::message::Priority;
 
 use crate::machine::MachineIndex;
 

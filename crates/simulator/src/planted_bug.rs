@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use shapeshift_protocol::Message;
+use shapeshift_protocol::inference::ServingResponse;
 use shapeshift_protocol::io::StorageRequest;
-use shapeshift_protocol::replica::{SeedMessage, StepBody, StepMessage, TensorKind};
-use shapeshift_protocol::serving::ServingResponse;
+use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TensorKind};
 
 use crate::machine::MachineIndex;
 use crate::world::World;
@@ -30,13 +30,13 @@ pub enum PlantedBug {
     TrustBareMajority,
 }
 
-pub(crate) struct Saboteur {
+pub(crate) struct BugInjector {
     bug: Option<PlantedBug>,
     /// Each sender's last activation, with its epoch and microbatch.
     activations: BTreeMap<MachineIndex, (u64, u32, Bytes)>,
 }
 
-impl Saboteur {
+impl BugInjector {
     pub fn new(bug: Option<PlantedBug>) -> Self {
         Self { bug, activations: BTreeMap::new() }
     }
@@ -66,7 +66,7 @@ impl World {
         mut message: Message,
     ) -> Option<(MachineIndex, Message)> {
         let sender_stage = self.machines[sender].stage_index;
-        match (self.saboteur.bug, &mut message) {
+        match (self.bug_injector.bug, &mut message) {
             (
                 Some(bug @ (PlantedBug::AcceptOldEpoch | PlantedBug::DuplicateMicrobatch)),
                 Message::Step(StepMessage {
@@ -75,8 +75,10 @@ impl World {
                     ..
                 }),
             ) => {
-                let previous =
-                    self.saboteur.activations.insert(sender, (tag.position.epoch, *microbatch_index, bytes.clone()));
+                let previous = self
+                    .bug_injector
+                    .activations
+                    .insert(sender, (tag.position.epoch, *microbatch_index, bytes.clone()));
                 let substitute = previous.filter(|(epoch, index, previous_bytes)| {
                     let is_match = match bug {
                         PlantedBug::AcceptOldEpoch => *epoch != tag.position.epoch,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shapeshift_protocol::Message;
 use shapeshift_protocol::compression::decompress_record;
-use shapeshift_protocol::feed::FeedMessage;
+use shapeshift_protocol::message::FeedMessage;
 
 use crate::Options;
 use crate::world::World;

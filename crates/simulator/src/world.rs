@@ -16,14 +16,14 @@ use shapeshift_protocol::io::{
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::{MemoryFileSystem, Store};
 
+use crate::byzantine_member::ByzantineMember;
 use crate::checkers::{Checkers, Promise, Violation};
 use crate::consensus::Consensus;
 use crate::faults::{Faults, Repair};
 use crate::invalid_input::InvalidInput;
-use crate::lying_member::LyingMember;
 use crate::machine::{Machine, MachineIndex, Process};
 use crate::network::{Network, QUEUE_TIMEOUT, choose_send_window};
-use crate::planted_bug::Saboteur;
+use crate::planted_bug::BugInjector;
 use crate::rollback::Rollback;
 use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
 use crate::spool::SimulatedSpool;
@@ -65,9 +65,9 @@ pub(crate) struct World {
     pub consensus: Consensus,
     pub faults: Faults,
     pub rollback: Option<Rollback>,
-    pub saboteur: Saboteur,
+    pub bug_injector: BugInjector,
     pub invalid_input: Option<InvalidInput>,
-    pub lying_member: Option<LyingMember>,
+    pub byzantine_member: Option<ByzantineMember>,
     pub checkers: Checkers,
     pub statistics: Statistics,
 }
@@ -90,11 +90,11 @@ impl World {
             consensus: Consensus::new(Ledger::new(scenario.genesis.clone())),
             faults: Faults::default(),
             rollback: None,
-            saboteur: Saboteur::new(options.planted_bug),
+            bug_injector: BugInjector::new(options.planted_bug),
             checkers: Checkers::default(),
             statistics: Statistics::default(),
             invalid_input: None,
-            lying_member: None,
+            byzantine_member: None,
             scenario,
         };
         world.trace(0, format_args!("{:?}", world.scenario.genesis.config));
@@ -285,7 +285,7 @@ impl World {
             }
             ProcessTimer::StorageFinished => {
                 let Some((request_id, request)) = process.storage_queue.pop_front() else { return };
-                let result = process.store.execute_request(&self.saboteur.alter_storage_request(request));
+                let result = process.store.execute_request(&self.bug_injector.alter_storage_request(request));
                 let result = result.map_err(|error| error.to_string());
                 if !process.storage_queue.is_empty() {
                     self.start_write(index);
@@ -372,7 +372,7 @@ impl World {
                     self.trigger_fault(index, &event);
                 }
                 Output::Serving { request_id, response } => {
-                    self.check_response(index, request_id, self.saboteur.alter_response(response));
+                    self.check_response(index, request_id, self.bug_injector.alter_response(response));
                 }
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
                 Output::Exit(reason) => {

@@ -1,6 +1,6 @@
 //! The promises hold under random faults, and each checker catches a planted bug.
 
-use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_lying_member, simulate_seed, simulate_seeds};
+use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_byzantine_member, simulate_seed, simulate_seeds};
 
 #[test]
 fn keep_every_promise_on_a_thousand_seeds() {
@@ -23,9 +23,9 @@ fn keep_every_promise_on_a_thousand_seeds() {
 }
 
 #[test]
-fn keep_every_promise_with_a_lying_member() {
-    let (totals, failures) = simulate_lying_member(0..200, Options::default());
-    assert_eq!(failures, [], "replay with the example `simulate --lying-member --trace --first-seed N`");
+fn keep_every_promise_with_a_byzantine_member() {
+    let (totals, failures) = simulate_byzantine_member(0..200, Options::default());
+    assert_eq!(failures, [], "replay with the example `simulate --byzantine-member --trace --first-seed N`");
     assert!(totals.invalid_message_count > 10_000, "too few forgeries were sent: {totals:?}");
 }
 

@@ -36,11 +36,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(writeln!(output, "{}", serde_json::to_string_pretty(&record)?)?);
     }
     writeln!(output, "{:>5}  {:64}  {:10}  {:8}  epochs", "stage", "identity", "invitation", "standing")?;
-    for Exposure { identity, stage_index, is_vetted, standing, intervals } in record {
+    for Exposure { identity, stage_index, is_vetted, status, intervals } in record {
         let invitation = if is_vetted { "vetted" } else { "open" };
-        let standing = format!("{standing:?}").to_lowercase();
+        let status = format!("{status:?}").to_lowercase();
         let epochs: Vec<_> = intervals.iter().map(format_interval).collect();
-        writeln!(output, "{stage_index:>5}  {identity}  {invitation:10}  {standing:8}  {}", epochs.join(", "))?;
+        writeln!(output, "{stage_index:>5}  {identity}  {invitation:10}  {status:8}  {}", epochs.join(", "))?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::Instant;
 
 use shapeshift_node::{Prompt, PromptRequest};
-use shapeshift_protocol::serving::Sampling;
+use shapeshift_protocol::inference::Sampling;
 
 use crate::inference::{escape_control_characters, request_answer};
 use crate::target::TargetOptions;

@@ -8,9 +8,9 @@ use anyhow::{Context, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
 use shapeshift_protocol::Ledger;
+use shapeshift_protocol::inference::Sampling;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::AccountUpdate;
-use shapeshift_protocol::serving::Sampling;
 use shapeshift_testbed::cluster::{Cluster, Supervisor};
 use tokio::time::Instant;
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use shapeshift_model::compute::Backend;
-use shapeshift_protocol::replica::{Blob, StepBody, StepMessage, TensorKind, TransferMessage};
+use shapeshift_protocol::blob::Blob;
+use shapeshift_protocol::message::{StepBody, StepMessage, TensorKind, TransferMessage};
 use shapeshift_protocol::{Event, Message, Node, PublicKey};
 
 use crate::harness::Workspace;

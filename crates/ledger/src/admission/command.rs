@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::draw::{Candidate, Contribution};
 use super::proposal::Proposal;
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
-use super::state::Standing;
+use super::state::AdmissionStatus;
 use super::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSetChange};
-use crate::identity::{PublicKey, SecretKey, Signature};
+use crate::identity::{PublicKey, Signature, Signer};
 use crate::{Command, Ledger, MemberId, Refusal};
 
 const DRAW_VOTE_DOMAIN: &str = "shapeshift draw vote v1";
@@ -78,10 +78,10 @@ impl From<AdmissionCommand> for Command {
 }
 
 impl AdmissionCommand {
-    pub fn sign_vote(ledger: &Ledger, vote: DrawVote, secret_key: &SecretKey) -> Self {
+    pub fn sign_vote(ledger: &Ledger, vote: DrawVote, signer: &Signer) -> Self {
         let round = ledger.admission.draw.round;
-        let signature = secret_key.sign(DRAW_VOTE_DOMAIN, &(ledger.admission.voter_set.run_id, round, vote));
-        Self::Vote { round, vote, voter: secret_key.get_public_key(), signature }
+        let signature = signer.sign(DRAW_VOTE_DOMAIN, &(ledger.admission.voter_set.run_id, round, vote));
+        Self::Vote { round, vote, voter: signer.get_public_key(), signature }
     }
 
     /// Whether the coordinator, whose clock shows `unix_time`, proposes this command on behalf of `proposer`.
@@ -122,7 +122,7 @@ impl Ledger {
             AdmissionCommand::SignVoterSet { voter, signature } => self.add_voter_set_signature(voter, signature)?,
             AdmissionCommand::RequestAccess(member_id) => self.enqueue_member(member_id),
             AdmissionCommand::ExpireLearner(member_id) if self.is_replica(member_id) => {}
-            AdmissionCommand::ExpireLearner(member_id) => self.deactivate_member(member_id, Standing::Inactive),
+            AdmissionCommand::ExpireLearner(member_id) => self.deactivate_member(member_id, AdmissionStatus::Inactive),
             AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index } => {
                 self.record_invalid_tensor(reporter, sender, ledger_index)
             }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::state::Standing;
+use super::state::AdmissionStatus;
 use crate::{Ledger, MemberId};
 
 /// A member is evicted once it has been reported this often.
@@ -32,7 +32,8 @@ struct Reports {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Containment {
     reports: BTreeMap<MemberId, Reports>,
-    /// Members whose word alone has evicted another. Each can do that once, which bounds what a liar achieves.
+    /// Members whose word alone has evicted another. Each can do that once, which bounds what a Byzantine member
+    /// achieves.
     sole_reporters: BTreeSet<MemberId>,
 }
 
@@ -85,7 +86,7 @@ impl Ledger {
             reports.suspended_until_epoch = saved.epoch + (SUSPENSION_EPOCHS << reports.suspension_count.min(16));
             (reports.count, reports.reporters) = Default::default();
             reports.suspension_count += 1;
-            self.deactivate_member(sender, Standing::Inactive);
+            self.deactivate_member(sender, AdmissionStatus::Inactive);
         }
         self.set_availability(sender, false);
     }

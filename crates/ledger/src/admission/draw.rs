@@ -12,7 +12,7 @@ use super::command::AdmissionRefusal;
 use super::invitation::InvitationTerms;
 use super::placement::{Eligibility, draw_stage};
 use super::signatures::get_majority_size;
-use super::state::{MemberRecord, Standing};
+use super::state::{AdmissionStatus, MemberRecord};
 use crate::Ledger;
 use crate::genesis::Contact;
 use crate::identity::{PublicKey, compute_digest};
@@ -233,7 +233,8 @@ impl Ledger {
             stage_sizes[stage_index] += 1;
             open_sizes[stage_index] += usize::from(is_restricted && !terms.is_vetted);
             let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
-            let record = MemberRecord { invitation: Some(terms), standing: Standing::Inactive, exposure: Vec::new() };
+            let record =
+                MemberRecord { invitation: Some(terms), status: AdmissionStatus::Inactive, exposure: Vec::new() };
             self.admission.records.insert(member_id, record);
             self.enqueue_member(member_id);
         }

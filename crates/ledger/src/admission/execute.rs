@@ -2,7 +2,7 @@
 
 use super::command::AdmissionRefusal;
 use super::proposal::{FounderAction, Proposal};
-use super::state::Standing;
+use super::state::AdmissionStatus;
 use crate::identity::PublicKey;
 use crate::{Ledger, Refusal};
 
@@ -69,7 +69,7 @@ impl Ledger {
     /// A removed replica stays in its replica set, unavailable, until the coordinator can evict it safely.
     fn remove_identity(&mut self, identity: PublicKey, proposal: &Proposal) -> Result<(), AdmissionRefusal> {
         let member_id = self.find_member_id(&identity).ok_or(AdmissionRefusal::UnknownIdentity(identity))?;
-        self.deactivate_member(member_id, Standing::Removed);
+        self.deactivate_member(member_id, AdmissionStatus::Removed);
         self.set_availability(member_id, false);
         self.admission.removals.insert(member_id, proposal.clone());
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::command::AdmissionRefusal;
 use super::draw::Draw;
 use super::proposal::{FounderAction, Proposal};
-use super::state::Standing;
+use super::state::AdmissionStatus;
 use super::voter_chain::{ChangeAuthority, VoterSetChange};
 use crate::identity::PublicKey;
 use crate::{Ledger, MemberId};
@@ -48,7 +48,7 @@ impl Ledger {
     /// Withdraws work and access from a replica that did not answer a recovery. It may return.
     pub fn deactivate_lost_replica(&mut self, member_id: MemberId) {
         self.set_availability(member_id, false);
-        self.deactivate_member(member_id, Standing::Inactive);
+        self.deactivate_member(member_id, AdmissionStatus::Inactive);
     }
 
     /// Turns this ledger into the first one of `generation`, in which `voters` are the replicas of stage 0.

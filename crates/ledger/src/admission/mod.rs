@@ -28,7 +28,7 @@ pub use self::invitation::{InvitationError, InvitationTerms, InvitationToken, No
 pub use self::proposal::{FounderAction, Proposal, ProposalTerms};
 pub use self::signatures::{QuorumError, SignatureSet, get_majority_size};
 pub use self::stage_sizes::describe_vacancy_wait;
-pub use self::state::{AdmissionState, Exposure, ExposureInterval, Standing};
+pub use self::state::{AdmissionState, AdmissionStatus, Exposure, ExposureInterval};
 pub use self::text::{TextError, encode_text};
 pub use self::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VerifiedVoterChain, VoterSet, VoterSetChange};
 pub use shapeshift_model::compute::ContainmentConfig;

@@ -1,6 +1,6 @@
 //! Counts each stage's vetted members, which it needs, and its open members, which are bounded.
 
-use super::state::Standing;
+use super::state::AdmissionStatus;
 use crate::{Ledger, MemberId};
 
 /// The reason why an open identity waits while the stages that it could receive have `open_limit` open members.
@@ -25,7 +25,7 @@ impl Ledger {
     }
 
     pub(super) fn is_present(&self, member_id: MemberId) -> bool {
-        matches!(self.admission.get_standing(member_id), Some(Standing::Waiting | Standing::Active))
+        matches!(self.admission.get_status(member_id), Some(AdmissionStatus::Waiting | AdmissionStatus::Active))
     }
 
     /// Counts the waiting and active vetted members. Once the run has formed, unavailable replicas do not count.

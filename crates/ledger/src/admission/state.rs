@@ -1,4 +1,4 @@
-//! The admission state inside the ledger: each member's standing, pacing and the exposure record.
+//! The admission state inside the ledger: each member's status, pacing and the exposure record.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +21,7 @@ const MAX_EXPOSURE_INTERVAL_COUNT: usize = 8;
 /// Whether a member may receive its stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum AdmissionStatus {
     /// Assigned, and queued until pacing allows its stage.
     Waiting,
     /// A learner or a replica.
@@ -46,7 +46,8 @@ pub struct ExposureInterval {
 pub struct MemberRecord {
     /// `None` for a genesis voter.
     pub invitation: Option<InvitationTerms>,
-    pub standing: Standing,
+    #[serde(rename = "standing")]
+    pub status: AdmissionStatus,
     pub exposure: Vec<ExposureInterval>,
 }
 
@@ -59,8 +60,9 @@ pub struct Exposure {
     pub stage_index: usize,
     /// Whether it is a genesis voter or has a vetted invitation.
     pub is_vetted: bool,
-    /// Its present standing.
-    pub standing: Standing,
+    /// Its present status.
+    #[serde(rename = "standing")]
+    pub status: AdmissionStatus,
     /// When it was allowed to receive the stage.
     pub intervals: Vec<ExposureInterval>,
 }
@@ -73,7 +75,7 @@ pub struct AdmissionState {
     pub candidates: Vec<Candidate>,
     pub draw: Draw,
     pub(super) containment: Containment,
-    /// The members whose standing is `Waiting`, oldest first.
+    /// The members whose status is `Waiting`, oldest first.
     pub queue: Vec<MemberId>,
     /// The stages that newcomers have received in `newcomer_epoch`.
     newcomer_stages: BTreeSet<usize>,
@@ -102,7 +104,7 @@ impl AdmissionState {
     /// The state in which the genesis voters, which take the first member IDs, are active.
     pub fn new(genesis: &Genesis) -> Self {
         let exposure = vec![ExposureInterval { first_epoch: 0, last_epoch: None }];
-        let record = MemberRecord { invitation: None, standing: Standing::Active, exposure };
+        let record = MemberRecord { invitation: None, status: AdmissionStatus::Active, exposure };
         Self {
             records: (0..).map(MemberId).zip(vec![record; genesis.voters.len()]).collect(),
             candidates: Vec::new(),
@@ -122,14 +124,14 @@ impl AdmissionState {
         }
     }
 
-    /// Returns the standing of `member_id`, or `None` if it is not a member.
-    pub fn get_standing(&self, member_id: MemberId) -> Option<Standing> {
-        self.records.get(&member_id).map(|record| record.standing)
+    /// Returns the status of `member_id`, or `None` if it is not a member.
+    pub fn get_status(&self, member_id: MemberId) -> Option<AdmissionStatus> {
+        self.records.get(&member_id).map(|record| record.status)
     }
 
     /// Whether `member_id` may receive its stage and become a replica.
     pub fn is_active(&self, member_id: MemberId) -> bool {
-        self.get_standing(member_id) == Some(Standing::Active)
+        self.get_status(member_id) == Some(AdmissionStatus::Active)
     }
 
     /// Whether `member_id` is a genesis voter or has a vetted invitation.
@@ -184,7 +186,7 @@ impl Ledger {
                 identity: member.public_key,
                 stage_index: member.stage_index,
                 is_vetted: self.admission.is_vetted(*member_id),
-                standing: record.standing,
+                status: record.status,
                 intervals: record.exposure.clone(),
             })
         };
@@ -222,17 +224,17 @@ impl Ledger {
             return;
         }
         let record = self.admission.records.get_mut(&member_id);
-        if let Some(record) = record.filter(|record| record.standing == Standing::Inactive) {
-            record.standing = Standing::Waiting;
+        if let Some(record) = record.filter(|record| record.status == AdmissionStatus::Inactive) {
+            record.status = AdmissionStatus::Waiting;
             self.admission.queue.push(member_id);
         }
     }
 
     /// Ends a member's access to its stage. A removal is final.
-    pub(crate) fn deactivate_member(&mut self, member_id: MemberId, standing: Standing) {
+    pub(crate) fn deactivate_member(&mut self, member_id: MemberId, status: AdmissionStatus) {
         let record = self.admission.records.get_mut(&member_id);
-        let Some(record) = record.filter(|record| record.standing != Standing::Removed) else { return };
-        record.standing = standing;
+        let Some(record) = record.filter(|record| record.status != AdmissionStatus::Removed) else { return };
+        record.status = status;
         if let Some(interval) = record.exposure.last_mut() {
             interval.last_epoch.get_or_insert(self.next_epoch.saturating_sub(1));
         }
@@ -273,7 +275,7 @@ impl Ledger {
 
 impl MemberRecord {
     fn activate(&mut self, epoch: u64) {
-        self.standing = Standing::Active;
+        self.status = AdmissionStatus::Active;
         match self.exposure.last_mut() {
             Some(interval) if interval.last_epoch.is_none_or(|last_epoch| last_epoch >= epoch) => {
                 interval.last_epoch = None

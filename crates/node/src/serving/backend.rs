@@ -10,8 +10,9 @@ use shapeshift_gateway::overview::Overview;
 use shapeshift_gateway::{
     Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel,
 };
+use shapeshift_protocol::inference::{self};
+use shapeshift_protocol::inference::{Payer, Sampling, ServingError, ServingRequest, ServingResponse};
 use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
-use shapeshift_protocol::serving::{self, Payer, Sampling, ServingError, ServingRequest, ServingResponse};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -94,7 +95,7 @@ impl Inference {
         replay_cache: Arc<Mutex<ReplayCache>>,
     ) -> Result<(), ServingError> {
         let idempotency = compute_idempotency(&request);
-        let mut pending = self.submit_request(ServingRequest::Generate(serving::GenerationRequest {
+        let mut pending = self.submit_request(ServingRequest::Generate(inference::GenerationRequest {
             prompt: request.prompt,
             max_token_count: request.max_token_count,
             stop_tokens: request.stop_tokens,
@@ -108,7 +109,7 @@ impl Inference {
             loop {
                 match pending.receive_response().await {
                     Ok(ServingResponse::Tokens { position, tokens: samples, .. }) => {
-                        for serving::SampledToken { token, log_probability } in samples {
+                        for inference::SampledToken { token, log_probability } in samples {
                             let (step, epoch) = (position.step, position.epoch);
                             let token = GeneratedToken { token, log_probability, step, epoch };
                             answer.push(token);

@@ -13,9 +13,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shapeshift_data::Dataset;
 use shapeshift_protocol::config::RunConfig;
+use shapeshift_protocol::inference::{
+    NgramModel, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse,
+};
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
-use shapeshift_protocol::serving::{NgramModel, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use tokio::sync::{OnceCell, RwLock, mpsc};
 
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_data::{ChatMessage, StreamDecoder};
-use shapeshift_protocol::serving::{GenerationRequest, SampledToken, Sampling, ServingRequest, ServingResponse};
+use shapeshift_protocol::inference::{GenerationRequest, SampledToken, Sampling, ServingRequest, ServingResponse};
 
 use super::{Inference, PendingRequest};
 use crate::control::{Connection, write_reply};

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 
 use super::backoff::Backoff;
-use super::message::AdmissionMessage;
 use crate::context::Environment;
 use crate::feed::EndorsedLedger;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
-use crate::io::{ExitReason, Output, StoredContents};
+use crate::io::{ExitReason, StoredContents};
 use crate::ledger::Ledger;
 use crate::ledger::admission::{InvitationError, InvitationToken, Redemption, describe_vacancy_wait};
+use crate::message::AdmissionMessage;
 use crate::migration::version1;
 use crate::status::Status;
 use crate::stored_records::RecordError;
@@ -119,7 +119,7 @@ impl Applicant {
                 AdmissionMessage::JoinRequest { redemption, addresses }
             }
         };
-        environment.send_to_peer(peer, message.into());
+        environment.send_public_message(peer, message);
     }
 
     pub fn handle_tick(&mut self, environment: &mut Environment) {
@@ -134,7 +134,8 @@ impl Applicant {
             Progress::Fetching { .. } => self.send_request(environment),
             _ => {
                 self.backoff.increase_delay();
-                // A voter that answers but cannot get the applicant into the ledger is busy, or cut off from the others.
+                // A voter that answers but cannot get the applicant into the ledger is busy, or cut off from the
+                // others.
                 let is_stuck =
                     matches!(self.progress, Progress::Queued { position: None }) && self.backoff.is_at_maximum();
                 if !self.is_request_answered || is_stuck {
@@ -151,7 +152,7 @@ impl Applicant {
 
     pub fn exit(&mut self, environment: &mut Environment, reason: ExitReason) {
         self.progress = Progress::Exited;
-        environment.outputs.push_back(Output::Exit(reason));
+        environment.outbox.request_exit(reason);
     }
 
     /// Returns the ledger once an endorsed one arrives that names this node.
@@ -222,7 +223,7 @@ impl Applicant {
         self.is_request_answered = true;
         if self.genesis.is_none() {
             // The driver checks the machine against the genesis before the invitation is spent.
-            environment.outputs.push_back(Output::GenesisReceived(genesis.clone()));
+            environment.outbox.report_genesis(genesis.clone());
             self.genesis = Some(genesis);
             self.send_request(environment);
         }
@@ -268,7 +269,7 @@ impl Applicant {
 fn announce_contacts(environment: &mut Environment, contacts: Vec<Contact>) -> Vec<PublicKey> {
     let others = contacts.into_iter().filter(|contact| contact.public_key != environment.public_key);
     let announce = |Contact { public_key: peer, addresses }| {
-        environment.outputs.push_back(Output::SetAddresses { peer, addresses });
+        environment.outbox.set_addresses(peer, addresses);
         peer
     };
     others.map(announce).collect()

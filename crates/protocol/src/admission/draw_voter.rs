@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::message::VoterMessage;
 use super::role::{RETRY_INTERVAL, send_to_voters};
 use crate::context::Context;
-use crate::identity::{PublicKey, compute_digest};
+use crate::identity::PublicKey;
 use crate::ledger::admission::{AdmissionCommand, DrawVote, compute_commitment, get_majority_size};
+use crate::message::VoterMessage;
 
 /// How long a voter waits for the others before it reports them as absent.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,7 +36,7 @@ impl DrawVoter {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn cast_due_votes(&mut self, context: &mut Context) {
         let (admission, now) = (&context.ledger.admission, context.now);
         let phase = (admission.draw.round, admission.draw.is_sealed());
         if admission.candidates.is_empty() || !context.is_registered() {
@@ -51,8 +51,10 @@ impl DrawVoter {
         }
         self.proposal_time = Some(now);
         let is_overdue = self.phase.is_some_and(|(_, start_time)| now - start_time >= ABSENCE_TIMEOUT);
-        let secret_key = context.environment.secret_key.to_bytes();
-        let secret = compute_digest("shapeshift draw secret v1", &(secret_key, admission.voter_set.run_id, phase.0));
+        let secret = context
+            .environment
+            .signer
+            .derive_secret("shapeshift draw secret v1", &(admission.voter_set.run_id, phase.0));
         if admission.draw.is_sealed() {
             self.reveal_secret(context, secret, is_overdue);
         } else {
@@ -98,6 +100,6 @@ impl DrawVoter {
 
 fn propose_vote(context: &mut Context, vote: DrawVote) {
     if context.ledger.admission.voter_set.contains(&context.environment.public_key) {
-        context.propose(AdmissionCommand::sign_vote(context.ledger, vote, &context.environment.secret_key).into());
+        context.propose(AdmissionCommand::sign_vote(context.ledger, vote, &context.environment.signer).into());
     }
 }

@@ -2,23 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-
-use super::message::AdmissionMessage;
 use crate::context::Context;
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, MemberId};
+use crate::message::{AdmissionMessage, ExpiryNotice};
 
 /// A submitter that keeps submitting gets new notices, so an older one may be from a clock that has been corrected.
 const NOTICE_LIFETIME: Duration = Duration::from_secs(5);
-
-/// The coordinator's reason for dropping a proposal.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ExpiryNotice {
-    pub proposal_id: [u8; 16],
-    /// The coordinator's clock, in seconds.
-    pub unix_time: u64,
-}
 
 /// The last notice that this node has received.
 #[derive(Default)]

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::message::AdmissionMessage;
 use crate::context::Context;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::ledger::admission::{AdmissionCommand, Candidate, InvitationError, MAX_CANDIDATE_COUNT, Redemption};
 use crate::ledger::{Ledger, MemberId};
+use crate::message::AdmissionMessage;
 
 const MAX_INTRODUCED_VOTER_COUNT: usize = 16;
 /// While a run forms, each member of a stage passes the ledger on to this many later ones.
@@ -31,7 +31,7 @@ impl Intake {
         let mut voters = context.ledger.get_voter_contacts();
         voters.truncate(MAX_INTRODUCED_VOTER_COUNT);
         let message = AdmissionMessage::Introduction { genesis: context.ledger.genesis.clone(), voters };
-        context.environment.send_to_peer(peer, message.into());
+        context.environment.send_public_message(peer, message);
     }
 
     pub fn handle_join_request(&mut self, context: &mut Context, contact: Contact, redemption: &Redemption) {
@@ -49,7 +49,7 @@ impl Intake {
             context.environment.reject_message(peer, error);
             AdmissionMessage::Refused(error)
         });
-        context.environment.send_to_peer(peer, answer.into());
+        context.environment.send_public_message(peer, answer);
     }
 
     fn admit_applicant(

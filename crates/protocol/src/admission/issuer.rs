@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use super::message::{AdmissionMessage, VoterMessage};
 use super::role::send_to_voters;
-use super::signer::{Batch, MAX_BATCH_SIZE, Signer};
+use super::signer::{Batch, BatchSigner, MAX_BATCH_SIZE};
 use crate::context::Context;
 use crate::identity::{PublicKey, Signature};
 use crate::ledger::MemberId;
 use crate::ledger::admission::{Attestation, BATCH_DOMAIN, SignatureSet, get_majority_size};
+use crate::message::{AdmissionMessage, VoterMessage};
 
 /// A voter whose ledger was behind has dropped the request, so it is repeated.
 const RESEND_INTERVAL: Duration = Duration::from_millis(400);
@@ -35,7 +35,7 @@ impl Issuer {
         self.requesters.insert(member_id);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, signer: &Signer) {
+    pub fn handle_tick(&mut self, context: &mut Context, signer: &BatchSigner) {
         let (ledger, now) = (context.ledger, context.now);
         let voter_set_index = ledger.admission.voter_set.index;
         if let Some(outdated) = self.open_batch.take_if(|open| open.batch.header.voter_set_index != voter_set_index) {

@@ -1,7 +1,7 @@
 //! Decides whose replies a pledge needs, so that the quorums of any two pledges share an honest member.
 //!
 //! A *strict quorum* of voters shares two voters with every majority. A bare majority of an odd number of voters may
-//! share only the lying one with another, so it also needs a majority of the other stages' replicas as witnesses.
+//! share only the Byzantine one with another, so it also needs a majority of the other stages' replicas as witnesses.
 //! So does a majority of a set that has recently shrunk. A majority of every stage always suffices.
 
 use std::collections::BTreeSet;
@@ -12,7 +12,7 @@ use crate::identity::PublicKey;
 use crate::ledger::admission::{Redemption, get_majority_size};
 use crate::ledger::{Ledger, MemberId};
 
-/// A lying coordinator can evict members. Quorums therefore follow a shrinking population only after this long.
+/// A Byzantine coordinator can evict members. Quorums therefore follow a shrinking population only after this long.
 const SHRINK_DELAY: Duration = Duration::from_secs(600);
 
 /// The largest recent size of a population.

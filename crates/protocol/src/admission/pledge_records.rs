@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use super::message::VoterMessage;
 use super::signer::MAX_BATCH_SIZE;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
@@ -12,6 +11,7 @@ use crate::identity::PublicKey;
 use crate::io::{StorageRequest, StoredContents};
 use crate::ledger::MemberId;
 use crate::ledger::admission::Assignment;
+use crate::message::VoterMessage;
 use crate::migration::version1;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 

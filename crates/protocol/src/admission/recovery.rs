@@ -8,11 +8,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use super::message::AdmissionMessage;
 use super::role::take_timeout;
 use crate::context::Context;
 use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::{Ledger, MemberId};
+use crate::message::AdmissionMessage;
 
 /// With answers from only a majority of some stage, the survey waits this long for the rest.
 const SURVEY_DURATION: Duration = Duration::from_secs(5);
@@ -94,7 +94,7 @@ impl Survey {
     }
 
     /// Returns the new generation's first ledger once this node's ledger is the newest that survives.
-    pub fn advance(&mut self, context: &mut Context) -> Option<Ledger> {
+    pub fn poll_recovered_ledger(&mut self, context: &mut Context) -> Option<Ledger> {
         let (ledger, now) = (context.ledger, context.now);
         self.record_index(context.member_id, ledger.index);
         let is_overdue =

@@ -1,4 +1,4 @@
-//! Admission's role in an admitted node: its own certificate and standing, and at stage 0 the voter's duties.
+//! Admission's role in an admitted node: its own certificate and status, and at stage 0 the voter's duties.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -11,21 +11,19 @@ use super::expiry::ExpiryNoticeCache;
 use super::intake::Intake;
 use super::issuer::Issuer;
 use super::ledger_requests::LedgerRequests;
-use super::message::{AdmissionMessage, VoterMessage};
 use super::pledge_records::PledgeRecords;
 use super::recovery::{SubmittedRecovery, Survey};
-use super::signer::Signer;
+use super::signer::BatchSigner;
 use crate::context::Context;
-use crate::feed::Snapshot;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::admission::{
-    AdmissionCommand, Attestation, Certificate, CertificateError, MINIMUM_VOTER_COUNT, Proposal, Redemption, Standing,
-    VOTER_SET_DOMAIN, describe_vacancy_wait,
+    AdmissionCommand, AdmissionStatus, Attestation, Certificate, CertificateError, MINIMUM_VOTER_COUNT, Proposal,
+    Redemption, VOTER_SET_DOMAIN, describe_vacancy_wait,
 };
 use crate::ledger::{Ledger, MemberId};
-use crate::message::Message;
+use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
 use crate::migration::version1;
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
@@ -41,7 +39,7 @@ const MAX_ATTESTATION_TIMEOUT: Duration = Duration::from_secs(6);
 struct Voter {
     draw: DrawVoter,
     issuer: Issuer,
-    signer: Signer,
+    signer: BatchSigner,
     /// The change of the voter set that this voter last signed, and when.
     signed_change: Option<(Vec<PublicKey>, Instant)>,
 }
@@ -61,7 +59,8 @@ pub(crate) enum AdmissionOutcome {
 pub(crate) struct AdmissionRole {
     redemption: Option<Redemption>,
     certificate: Option<Certificate>,
-    /// A stored certificate whose voter set is newer than the ledger. A power loss can cost the ledger its last entries.
+    /// A stored certificate whose voter set is newer than the ledger. A power loss can cost the ledger its last
+    /// entries.
     unverified_certificate: Option<Certificate>,
     /// Peers that asked for the certificate before this node had it.
     certificate_requesters: BTreeSet<MemberId>,
@@ -104,7 +103,7 @@ impl AdmissionRole {
         let voter = (context.stage_index == 0).then(|| Voter {
             draw: DrawVoter::default(),
             issuer: Issuer::default(),
-            signer: Signer::new(context, contents),
+            signer: BatchSigner::new(context, contents),
             signed_change: None,
         });
         let mut role = Self {
@@ -138,12 +137,12 @@ impl AdmissionRole {
         match message {
             Message::Admission(AdmissionMessage::IntroductionRequest) => Intake::send_introduction(context, peer),
             Message::Admission(AdmissionMessage::Removed(_)) => {}
-            _ => context.environment.send_to_peer(peer, AdmissionMessage::Removed(Box::new(proposal.clone())).into()),
+            _ => context.environment.send_public_message(peer, AdmissionMessage::Removed(Box::new(proposal.clone()))),
         }
         true
     }
 
-    /// Handles a message from a member or a stranger.
+    /// Handles a message from any peer, which need not be a member.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -230,7 +229,7 @@ impl AdmissionRole {
         match proposal.get_recovery_voters().and_then(<[_]>::first) {
             Some(&voter) => {
                 self.submitted_recovery = Some(SubmittedRecovery { proposal: (*proposal).clone(), time: context.now });
-                context.environment.send_to_peer(voter, AdmissionMessage::Recover(proposal).into());
+                context.environment.send_public_message(voter, AdmissionMessage::Recover(proposal));
             }
             None => {
                 let unix_time = context.environment.get_unix_time().as_secs();
@@ -300,7 +299,7 @@ impl AdmissionRole {
         {
             self.request_attestation(context);
         }
-        let is_inactive = ledger.admission.get_standing(context.member_id) == Some(Standing::Inactive)
+        let is_inactive = ledger.admission.get_status(context.member_id) == Some(AdmissionStatus::Inactive)
             && ledger.get_suspension_end(context.member_id).is_none();
         if is_inactive
             && !is_leaving
@@ -312,13 +311,13 @@ impl AdmissionRole {
         }
         if let Some(voter) = &mut self.voter {
             voter.issuer.handle_tick(context, &voter.signer);
-            voter.advance(context);
+            voter.run_voter_tasks(context);
         }
         if let Some(recipient) = self.ledger_requests.take_recipient(context) {
             return Some(AdmissionOutcome::SendSnapshot(recipient));
         }
         self.survey.take_if(|survey| survey.is_expired(now));
-        let recovered = self.survey.as_mut()?.advance(context)?;
+        let recovered = self.survey.as_mut()?.poll_recovered_ledger(context)?;
         self.survey = None;
         Some(AdmissionOutcome::InstallLedger(Box::new(recovered)))
     }
@@ -343,7 +342,7 @@ impl AdmissionRole {
 
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
         self.intake.handle_ledger_change(context);
-        self.voter.iter_mut().for_each(|voter| voter.advance(context));
+        self.voter.iter_mut().for_each(|voter| voter.run_voter_tasks(context));
     }
 
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, is_durable: bool) {
@@ -426,9 +425,9 @@ impl Voter {
         }
     }
 
-    fn advance(&mut self, context: &mut Context) {
-        self.draw.advance(context);
-        self.signer.advance(context);
+    fn run_voter_tasks(&mut self, context: &mut Context) {
+        self.draw.cast_due_votes(context);
+        self.signer.sign_pledged_batches(context);
         self.sign_voter_set(context);
     }
 
@@ -462,7 +461,7 @@ impl Voter {
             toggled.iter().filter(is_uncertified).filter_map(|key| ledger.find_member_id(key)).collect();
         // Only the founders' recovery makes a set smaller than the minimum.
         if uncertified.is_empty() && next_set.voters.len() >= voter_set.voters.len().clamp(2, MINIMUM_VOTER_COUNT) {
-            let signature = context.environment.secret_key.sign(VOTER_SET_DOMAIN, &next_set);
+            let signature = context.environment.signer.sign(VOTER_SET_DOMAIN, &next_set);
             context.propose(AdmissionCommand::SignVoterSet { voter: context.environment.public_key, signature }.into());
             self.signed_change = Some((toggled, context.now));
         }

@@ -1,13 +1,12 @@
 //! A voter's rule for signing assignments: at most one stage per identity and one identity per invitation, ever.
 //!
-//! Two majorities of an odd number of voters can overlap in a single voter. If that one is a lying coordinator, it
+//! Two majorities of an odd number of voters can overlap in a single voter. If that one is a Byzantine coordinator, it
 //! could show each half another ledger and get both halves' signatures. So a voter first pledges its assignments to
 //! the other voters directly, and signs only what none of them contradicts and a [`PledgeQuorum`] has recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::message::VoterMessage;
 use super::pledge_quorum::{PledgeQuorum, list_witnesses};
 use super::pledge_records::PledgeRecords;
 use super::role::send_to_voters;
@@ -17,6 +16,7 @@ use crate::io::StoredContents;
 use crate::ledger::admission::{Assignment, BATCH_DOMAIN, BatchHeader};
 use crate::ledger::{Ledger, MemberId};
 use crate::merkle::MerkleTree;
+use crate::message::{AdmissionMessage, VoterMessage};
 
 /// The most assignments in one batch, pledge or log record.
 pub(super) const MAX_BATCH_SIZE: usize = 2048;
@@ -57,7 +57,7 @@ struct PledgeRound {
     storage_request_id: Option<u64>,
 }
 
-pub(super) struct Signer {
+pub(super) struct BatchSigner {
     pub records: PledgeRecords,
     pub quorum: PledgeQuorum,
     /// The newest batch that each voter has asked this one to sign.
@@ -74,7 +74,7 @@ pub(super) struct Signer {
     pledge_failure: Option<(Instant, String)>,
 }
 
-impl Signer {
+impl BatchSigner {
     pub fn new(context: &Context, contents: &StoredContents) -> Self {
         Self {
             records: PledgeRecords::new(contents),
@@ -116,7 +116,7 @@ impl Signer {
             && let Some(batch) = Batch::new(context.ledger, member_ids)
         {
             self.requests.insert(sender, batch);
-            self.advance(context);
+            self.sign_pledged_batches(context);
         }
     }
 
@@ -131,15 +131,15 @@ impl Signer {
         let conflicts = conflicts.iter().take(MAX_BATCH_SIZE).filter(|conflict| pledge.assignments.contains(conflict));
         self.disputed_identities.extend(conflicts.map(|conflict| conflict.identity));
         pledge.repliers.insert(voter);
-        self.advance(context);
+        self.sign_pledged_batches(context);
     }
 
-    /// A witness's conflict only withholds its own reply, so that a lying one cannot block an admission.
+    /// A witness's conflict only withholds its own reply, so that a Byzantine one cannot block an admission.
     pub fn handle_witness_reply(&mut self, context: &mut Context, witness: PublicKey, round: u64, has_conflicts: bool) {
         let pledge = self.pledge.as_mut().filter(|pledge| pledge.round == round && !has_conflicts);
         if let Some(witnesses) = pledge.and_then(|pledge| pledge.witnesses.as_mut()) {
             witnesses.insert(witness);
-            self.advance(context);
+            self.sign_pledged_batches(context);
         }
     }
 
@@ -149,11 +149,11 @@ impl Signer {
             self.pledge.as_mut().filter(|pledge| is_durable && pledge.storage_request_id == Some(request_id))
         {
             pledge.storage_request_id = None;
-            self.advance(context);
+            self.sign_pledged_batches(context);
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn sign_pledged_batches(&mut self, context: &mut Context) {
         if !self.quorum.verify_voter_set(context) {
             return self.requests.clear();
         }
@@ -165,7 +165,7 @@ impl Signer {
                 let reason = format_args!("stage {stage_index} for identity {identity} contradicts a voter's records");
                 context.reject_message(requester, reason);
             } else if batch.assignments.iter().all(|assignment| self.is_confirmed(assignment)) {
-                let signature = context.environment.secret_key.sign(BATCH_DOMAIN, &batch.header);
+                let signature = context.environment.signer.sign(BATCH_DOMAIN, &batch.header);
                 context.send(requester, VoterMessage::BatchSignature { root: batch.header.root, signature }.into());
             } else {
                 self.requests.insert(requester, batch);
@@ -253,6 +253,9 @@ impl Signer {
 
 fn send_records(context: &mut Context, voter: PublicKey, assignments: &[Assignment]) {
     for chunk in assignments.chunks(MAX_BATCH_SIZE) {
-        context.environment.send_to_peer(voter, VoterMessage::Pledge { round: 0, assignments: chunk.to_vec() }.into());
+        context.environment.send_public_message(
+            voter,
+            AdmissionMessage::Voter(VoterMessage::Pledge { round: 0, assignments: chunk.to_vec() }),
+        );
     }
 }

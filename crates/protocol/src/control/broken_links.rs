@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
-use crate::io::Output;
 use crate::ledger::MemberId;
 
 /// Longer than it takes to notice a crash, so that a crash is not mistaken for a broken link.
@@ -35,7 +34,7 @@ impl BrokenLinks {
         if !self.start_times.is_empty() && self.probe_time.is_none_or(|time| now - time >= PROBE_INTERVAL) {
             self.probe_time = Some(now);
             let peers = self.start_times.keys().map(|(member_id, _)| ledger.members[member_id].public_key);
-            context.environment.outputs.extend(peers.map(Output::Connect));
+            context.environment.outbox.connect_peers(peers);
         }
         let broken = self.start_times.iter().filter(|(_, start_time)| now - **start_time > BROKEN_LINK_TIMEOUT);
         broken.map(|((member_id, _), _)| *member_id).take(MAX_REPORTED_LINK_COUNT).collect()

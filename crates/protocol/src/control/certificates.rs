@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Certificate;
 use crate::ledger::{Ledger, MemberId, Save, StageSave, Transition};
+use crate::message::VersionCertificate;
 use crate::version::VersionRecord;
 
 const MAX_RECORDS_PER_STAGE: usize = 64;
@@ -21,8 +21,8 @@ pub(super) struct CertificatePool {
 
 impl CertificatePool {
     /// Keeps the valid signatures of `certificate`, so that a lead cannot invent an acknowledgement.
-    pub fn add_certificate(&mut self, ledger: &Ledger, stage_index: usize, certificate: Certificate) {
-        let Certificate { record, signatures } = certificate;
+    pub fn add_certificate(&mut self, ledger: &Ledger, stage_index: usize, certificate: VersionCertificate) {
+        let VersionCertificate { record, signatures } = certificate;
         let is_pending = |record: &VersionRecord| {
             record.attempt == ledger.attempt && Some(record.version.position) > ledger.get_saved_position()
         };

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::StageReport;
 use super::certificates::CertificatePool;
 use super::membership::{Membership, ReceivedReport};
 use super::schedule::Schedule;
@@ -15,8 +14,9 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, Output};
+use crate::io::ConsensusRequest;
 use crate::ledger::{Command, Ledger, MemberId, Registration};
+use crate::message::StageReport;
 use crate::planning::Planner;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 
@@ -102,7 +102,7 @@ impl Coordinator {
     }
 
     /// Proposes the next entry. `held_step` is the newest step that this node's own replica has finished.
-    pub fn advance(&mut self, context: &mut Context, held_step: u64, is_rotation_requested: bool) {
+    pub fn propose_next_entry(&mut self, context: &mut Context, held_step: u64, is_rotation_requested: bool) {
         let (ledger, now) = (context.ledger, context.now);
         self.lead_report_times.retain(|_, time| now - *time < SUBSCRIPTION_TIMEOUT);
         if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD || self.is_commit_overdue {
@@ -160,7 +160,7 @@ impl Coordinator {
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
             let request = ConsensusRequest::Propose(ledger.encode_entry(&entry).into());
-            context.environment.outputs.push_back(Output::Consensus(request));
+            context.environment.outbox.request_consensus(request);
         }
     }
 
@@ -170,7 +170,7 @@ impl Coordinator {
         let voters: BTreeSet<_> = ledger.replicas[0].iter().map(|voter| ledger.members[voter].public_key).collect();
         if voters != self.requested_voters {
             self.requested_voters.clone_from(&voters);
-            context.environment.outputs.push_back(Output::Consensus(ConsensusRequest::SetVoters(voters)));
+            context.environment.outbox.request_consensus(ConsensusRequest::SetVoters(voters));
         }
     }
 

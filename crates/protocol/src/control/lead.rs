@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::hint::HintTracker;
-use super::{Certificate, ControlMessage, HEARTBEAT_INTERVAL, MemberReport, MemberSummary, SeedName, StageReport};
+use super::HEARTBEAT_INTERVAL;
+use super::announcement::AnnouncementTracker;
 use crate::context::Context;
 use crate::ledger::MemberId;
-use crate::message::Message;
+use crate::message::{ControlMessage, MemberReport, MemberSummary, Message, SeedName, StageReport, VersionCertificate};
 use crate::version::Version;
 
 /// A new lead first waits for a better one to show itself.
@@ -78,8 +78,11 @@ impl Lead {
         is_due
     }
 
-    pub fn advance(&mut self, context: &mut Context, view: &StageView, hints: &HintTracker) {
-        let (now, coordinator) = (context.now, hints.get_hint().map(|hint| (hint.version.term, hint.member_id)));
+    pub fn send_due_report(&mut self, context: &mut Context, view: &StageView, announcements: &AnnouncementTracker) {
+        let (now, coordinator) = (
+            context.now,
+            announcements.get_announcement().map(|announcement| (announcement.version.term, announcement.member_id)),
+        );
         if self.get_age(now) < SETTLING_TIME {
             return;
         }
@@ -89,8 +92,8 @@ impl Lead {
         }
         self.certificate_times.retain(|_, time| now - *time < CERTIFICATE_RESEND_INTERVAL);
         let mut report = summarize_stage(context, view);
-        report.hint_version = hints.get_version(context);
-        let get_key = |certificate: &Certificate| (certificate.record.attempt, certificate.record.version);
+        report.announcement_version = announcements.get_version(context);
+        let get_key = |certificate: &VersionCertificate| (certificate.record.attempt, certificate.record.version);
         report.certificates.retain(|certificate| !self.certificate_times.contains_key(&get_key(certificate)));
         let elapsed = self.report_time.map_or(Duration::MAX, |time| now - time);
         let is_due = elapsed >= HEARTBEAT_INTERVAL
@@ -156,7 +159,7 @@ fn summarize_stage(context: &mut Context, view: &StageView) -> StageReport {
     }
 
     let mut seed_counts = BTreeMap::<SeedName, usize>::new();
-    let mut certificates = Vec::<Certificate>::new();
+    let mut certificates = Vec::<VersionCertificate>::new();
     for (member_id, report) in &replica_reports {
         report.seeds.iter().for_each(|seed| *seed_counts.entry(*seed).or_default() += 1);
         let votes = report.acknowledgements.iter().filter(|vote| {
@@ -166,7 +169,9 @@ fn summarize_stage(context: &mut Context, view: &StageView) -> StageReport {
             let signature = (*member_id, vote.signature);
             match certificates.iter_mut().find(|certificate| certificate.record == vote.record) {
                 Some(certificate) => certificate.signatures.push(signature),
-                None => certificates.push(Certificate { record: vote.record.clone(), signatures: vec![signature] }),
+                None => {
+                    certificates.push(VersionCertificate { record: vote.record.clone(), signatures: vec![signature] })
+                }
             }
         }
     }

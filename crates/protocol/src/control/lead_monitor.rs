@@ -1,10 +1,11 @@
-//! Notices a lead that sends heartbeats, but withholds the coordinator's hints or the ledger entries that they name.
+//! Notices a lead that sends heartbeats, but withholds the coordinator's announcements or the ledger entries that they
+//! name.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use super::{CoordinatorHint, HintVersion};
 use crate::ledger::MemberId;
+use crate::message::{AnnouncementVersion, CoordinatorAnnouncement};
 
 /// Longer than an honest lead without a coordinator waits before it raises its demotion count.
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(12);
@@ -13,10 +14,10 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct LeadMonitor {
-    /// The followed lead, its highest demotion count, and the time by which it must deliver the next hint.
+    /// The followed lead, its highest demotion count, and the time by which it must deliver the next announcement.
     lead: Option<(MemberId, u32, Instant)>,
-    /// The last hint whose ledger index this node has reached.
-    confirmed_version: HintVersion,
+    /// The last announcement whose ledger index this node has reached.
+    confirmed_version: AnnouncementVersion,
     suspicion_deadlines: BTreeMap<MemberId, Instant>,
 }
 
@@ -26,11 +27,13 @@ impl LeadMonitor {
         &mut self,
         now: Instant,
         lead: Option<(MemberId, u32)>,
-        hint: Option<&CoordinatorHint>,
+        announcement: Option<&CoordinatorAnnouncement>,
         ledger_index: u64,
     ) {
         self.suspicion_deadlines.retain(|_, deadline| now < *deadline);
-        let version = hint.filter(|hint| hint.ledger_index <= ledger_index).map(|hint| hint.version);
+        let version = announcement
+            .filter(|announcement| announcement.ledger_index <= ledger_index)
+            .map(|announcement| announcement.version);
         let has_progress =
             version.is_some_and(|version| std::mem::replace(&mut self.confirmed_version, version) != version);
         match (self.lead, lead) {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::{MemberSummary, Performance, StageReport};
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
 use crate::ledger::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
 use crate::ledger::{Command, Ledger, MemberId};
+use crate::message::{MemberSummary, Performance, StageReport};
 
 /// A report outranks those of smaller groups in its stage for this long.
 const REPORT_PRECEDENCE: Duration = Duration::from_secs(1);

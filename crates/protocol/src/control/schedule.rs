@@ -103,8 +103,9 @@ impl Schedule {
             return (ledger.is_formed() && has_voter_chain).then(|| begin(0));
         }
         let waits_for_step = ledger.is_training() && !self.is_recovering;
-        let advance = self.step_duration.filter(|_| waits_for_step).unwrap_or_default() * 3 / 2;
-        if !is_requested && (now + advance).saturating_duration_since(self.rotation_origin) < ledger.rotation_interval {
+        let lead_time = self.step_duration.filter(|_| waits_for_step).unwrap_or_default() * 3 / 2;
+        if !is_requested && (now + lead_time).saturating_duration_since(self.rotation_origin) < ledger.rotation_interval
+        {
             return None;
         }
         if !waits_for_step {

@@ -7,26 +7,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::HEARTBEAT_INTERVAL;
+use super::announcement::AnnouncementTracker;
 use super::failure_detector::FailureDetector;
-use super::hint::HintTracker;
 use super::lead::{Lead, StageView};
 use super::lead_monitor::LeadMonitor;
-use super::{ControlMessage, HEARTBEAT_INTERVAL, Heartbeat, HintVersion, MemberReport};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ledger::MemberId;
-use crate::message::Message;
+use crate::message::{AnnouncementVersion, ControlMessage, Heartbeat, MemberReport, Message};
 
 /// A longer pause between two calls means that this process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// A new lead gives members this long to find it before it reports them as silent.
-const TAKEOVER_GRACE: Duration = Duration::from_millis(2000);
+const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_millis(2000);
 /// A member sends its heartbeat in reply to its lead's, within these bounds.
 const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPLY_INTERVAL: Duration = Duration::from_millis(280);
 const FIRST_LEAD_CANDIDATE_COUNT: usize = 3;
-/// A new lead delays its first report and broadcast by this much for each further better member that it has not heard. Otherwise
-/// every member of a stage that is still connecting would dial its whole stage and the voters.
+/// A new lead delays its first report and broadcast by this much for each further better member that it has not heard.
+/// Otherwise every member of a stage that is still connecting would dial its whole stage and the voters.
 const DELAY_PER_UNHEARD_MEMBER: Duration = Duration::from_millis(500);
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(6);
 const PEER_RETENTION: Duration = Duration::from_secs(60);
@@ -35,7 +35,7 @@ struct Peer {
     detector: FailureDetector,
     heartbeat: Heartbeat,
     arrival_time: Instant,
-    /// The peer failed while it was this node's lead, so it needs no `TAKEOVER_GRACE`.
+    /// The peer failed while it was this node's lead, so it needs no `TAKEOVER_GRACE_PERIOD`.
     has_failed_as_lead: bool,
 }
 
@@ -47,7 +47,7 @@ pub(crate) struct StageGroup {
     own_reporter: Option<Lead>,
     demotion_count: u32,
     lead_monitor: LeadMonitor,
-    pub hints: HintTracker,
+    pub announcements: AnnouncementTracker,
     own_report: MemberReport,
     heartbeat_time: Option<Instant>,
     poll_time: Instant,
@@ -63,7 +63,7 @@ impl StageGroup {
             own_reporter: None,
             demotion_count: 0,
             lead_monitor: LeadMonitor::default(),
-            hints: HintTracker::default(),
+            announcements: AnnouncementTracker::default(),
             own_report: MemberReport::default(),
             heartbeat_time: None,
             poll_time: now,
@@ -99,23 +99,24 @@ impl StageGroup {
     }
 
     pub fn handle_heartbeat(&mut self, context: &mut Context, sender: MemberId, heartbeat: Heartbeat) {
-        self.excuse_own_stall(context.now);
-        self.hints.answer_version(context, sender, heartbeat.hint_version);
+        self.extend_deadlines_after_pause(context.now);
+        self.announcements.answer_version(context, sender, heartbeat.announcement_version);
         // A fenced process must not hide the state of its successor.
         let is_recorded = context.ledger.members[&sender].incarnation == heartbeat.report.incarnation;
         if !is_recorded && heartbeat.report.registration.is_none() {
             return;
         }
         let previous = self.peers.remove(&sender);
-        let is_news = previous.as_ref().is_none_or(|peer| has_news(&peer.heartbeat.report, &heartbeat.report));
+        let is_urgent =
+            previous.as_ref().is_none_or(|peer| has_urgent_change(&peer.heartbeat.report, &heartbeat.report));
         let mut detector = previous.map_or_else(|| FailureDetector::new(context.now), |peer| peer.detector);
         detector.record_arrival(context.now);
         self.peers.insert(sender, Peer { detector, heartbeat, arrival_time: context.now, has_failed_as_lead: false });
         // An immediate reply carries the transport's acknowledgement, and the lead reads all replies in one wakeup.
         let is_reply_due = self.lead_id == Some(sender)
             && self.heartbeat_time.take_if(|time| context.now - *time >= MIN_REPLY_INTERVAL).is_some();
-        if is_news || is_reply_due {
-            self.advance(context);
+        if is_urgent || is_reply_due {
+            self.update_group(context);
         }
     }
 
@@ -123,10 +124,10 @@ impl StageGroup {
         &mut self,
         context: &mut Context,
         sender: MemberId,
-        hint_version: HintVersion,
+        announcement_version: AnnouncementVersion,
         is_accepted: bool,
     ) {
-        self.hints.answer_version(context, sender, hint_version);
+        self.announcements.answer_version(context, sender, announcement_version);
         if let Some(lead) = self.lead.as_mut().or(self.own_reporter.as_mut()).filter(|_| is_accepted) {
             lead.record_coordinator_contact(context.now);
         }
@@ -134,17 +135,18 @@ impl StageGroup {
 
     /// Replaces this node's own report, and sends it at once if a commit may be waiting for it.
     pub fn set_own_report(&mut self, context: &mut Context, report: MemberReport) {
-        if has_news(&self.own_report, &report) && !self.is_lead() {
+        if has_urgent_change(&self.own_report, &report) && !self.is_lead() {
             self.heartbeat_time = None;
         }
         if report.health.is_leaving {
             self.demotion_count = u32::MAX;
         }
         self.own_report = report;
-        self.advance(context);
+        self.update_group(context);
     }
 
-    fn excuse_own_stall(&mut self, now: Instant) {
+    /// Extends every deadline by a pause of this process, during which it could not receive heartbeats.
+    fn extend_deadlines_after_pause(&mut self, now: Instant) {
         let pause = now - std::mem::replace(&mut self.poll_time, now);
         if pause > STALL_THRESHOLD {
             self.peers.values_mut().for_each(|peer| peer.detector.extend_deadline(pause));
@@ -153,14 +155,19 @@ impl StageGroup {
         }
     }
 
-    fn advance(&mut self, context: &mut Context) {
-        self.excuse_own_stall(context.now);
+    fn update_group(&mut self, context: &mut Context) {
+        self.extend_deadlines_after_pause(context.now);
         self.peers.retain(|_, peer| context.now - peer.arrival_time < PEER_RETENTION);
         if self.lead.as_mut().is_some_and(|lead| lead.take_demotion(context.now)) {
             self.demotion_count = self.demotion_count.saturating_add(1);
         }
         let followed = self.lead_id.and_then(|id| Some((id, self.peers.get(&id)?.heartbeat.demotion_count)));
-        self.lead_monitor.observe_lead(context.now, followed, self.hints.get_hint(), context.ledger.index);
+        self.lead_monitor.observe_lead(
+            context.now,
+            followed,
+            self.announcements.get_announcement(),
+            context.ledger.index,
+        );
         self.choose_lead(context);
         let is_follower = self.lead_id.is_some() && !self.is_lead();
         let interval = if is_follower { MAX_REPLY_INTERVAL } else { HEARTBEAT_INTERVAL };
@@ -170,7 +177,7 @@ impl StageGroup {
         }
         if let Some(mut lead) = self.lead.take_if(|_| may_report) {
             let view = self.get_stage_view(context, lead.get_age(context.now));
-            lead.advance(context, &view, &self.hints);
+            lead.send_due_report(context, &view, &self.announcements);
             self.lead = Some(lead);
         }
         self.report_without_lead(context);
@@ -182,10 +189,10 @@ impl StageGroup {
             return;
         }
         let reporter = self.own_reporter.get_or_insert_with(|| Lead::new(context.now));
-        if reporter.get_age(context.now) > TAKEOVER_GRACE {
+        if reporter.get_age(context.now) > TAKEOVER_GRACE_PERIOD {
             let view =
                 StageView { reports: [(context.member_id, &self.own_report)].into(), silent_members: Vec::new() };
-            reporter.advance(context, &view, &self.hints);
+            reporter.send_due_report(context, &view, &self.announcements);
         }
     }
 
@@ -215,7 +222,7 @@ impl StageGroup {
             .map(|rank| rank.1);
         // A new learner first looks for its lead. If every joiner led, the coordinator would feed each the ledger.
         let is_searching = lead_id == Some(context.member_id)
-            && context.now - self.start_time < TAKEOVER_GRACE
+            && context.now - self.start_time < TAKEOVER_GRACE_PERIOD
             && !context.ledger.is_replica(context.member_id)
             && find_lead_candidates(context).first() != Some(&context.member_id);
         let lead_id = lead_id.filter(|_| !is_searching);
@@ -253,7 +260,7 @@ impl StageGroup {
         recipients.remove(&context.member_id);
         let heartbeat = Heartbeat {
             ledger_index: context.ledger.index,
-            hint_version: self.hints.get_version(context),
+            announcement_version: self.announcements.get_version(context),
             is_established_lead: self.is_established_lead(context.now),
             demotion_count: self.demotion_count,
             report: self.own_report.clone(),
@@ -269,7 +276,8 @@ impl StageGroup {
         reports.extend(live_ids.into_iter().map(|member_id| (member_id, &self.peers[&member_id].heartbeat.report)));
         let is_silent = |member_id: &MemberId| {
             !reports.contains_key(member_id)
-                && (lead_age > TAKEOVER_GRACE || self.peers.get(member_id).is_some_and(|peer| peer.has_failed_as_lead))
+                && (lead_age > TAKEOVER_GRACE_PERIOD
+                    || self.peers.get(member_id).is_some_and(|peer| peer.has_failed_as_lead))
         };
         let silent_members = context.ledger.replicas[context.stage_index].iter().copied().filter(is_silent).collect();
         StageView { reports, silent_members }
@@ -289,7 +297,7 @@ fn find_lead_candidates(context: &Context) -> BTreeSet<MemberId> {
 }
 
 /// Whether `current` says something that the coordinator may be waiting for.
-fn has_news(previous: &MemberReport, current: &MemberReport) -> bool {
+fn has_urgent_change(previous: &MemberReport, current: &MemberReport) -> bool {
     let get_newest_vote = |report: &MemberReport| {
         report
             .acknowledgements

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::MemberSummary;
 use crate::ledger::{Ledger, MemberId};
+use crate::message::MemberSummary;
 
 /// How long a version that enough replicas support waits for the remaining members, which its activation would stop.
 const GRACE_PERIOD: Duration = Duration::from_secs(3600);

@@ -7,28 +7,14 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
-use super::CoordinatorHint;
 use crate::context::Context;
-use crate::feed::FeedMessage;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::Message;
+use crate::message::{FeedMessage, Message, WitnessReport};
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of old disks in each stage that a survey tolerates.
 const TOLERATED_OLD_DISK_COUNT: usize = 1;
-
-/// What a member knew to be committed when it received the request of the survey `survey_id`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WitnessReport {
-    pub survey_id: u64,
-    pub ledger_index: u64,
-    /// The hint with the highest term that the member has seen.
-    pub hint: Option<CoordinatorHint>,
-    /// The member's ledger names its present process, so it is newer than anything that its disk may have lost.
-    pub is_registered: bool,
-}
 
 /// The witnesses of one stage that know of nothing beyond the voter's ledger.
 #[derive(Clone, Copy, Debug)]

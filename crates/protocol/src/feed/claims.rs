@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use super::FeedMessage;
 use crate::identity::PublicKey;
+use crate::message::FeedMessage;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -29,7 +29,8 @@ impl IndexClaims {
         self.0.retain(|_, claim| claim.index > index);
     }
 
-    /// Records that `peer` claims `peer_index`, which exceeds `own_index`. Returns the request to send it, if one is due.
+    /// Records that `peer` claims `peer_index`, which exceeds `own_index`. Returns the request to send it, if one is
+    /// due.
     pub fn record_claim(
         &mut self,
         now: Instant,

@@ -3,43 +3,15 @@
 //! It covers the hash chain of all entries and the digest of the serialized state. One signature therefore
 //! authenticates any number of entries that end at that state, and also a snapshot of it.
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-
-use crate::admission::Gate;
+use crate::context::Gate;
 use crate::encoding::DecodeError;
-use crate::identity::{PublicKey, SecretKey, Signature};
-use crate::ledger::admission::Certificate;
-use crate::ledger::{Entry, Ledger, MemberId, extend_history};
+use crate::identity::{PublicKey, Signer};
+use crate::ledger::{Ledger, MemberId, extend_history};
+use crate::message::{Endorsement, EntryBatch, Snapshot};
 use crate::migration::encode_version1_snapshot;
 use crate::version::Digest;
 
 const ENDORSEMENT_DOMAIN: &str = "shapeshift ledger endorsement v1";
-
-/// The statement of `signer` that a ledger state is committed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Endorsement {
-    pub signer: MemberId,
-    /// The digest of `Ledger::to_bytes`.
-    pub state_digest: Digest,
-    pub signature: Signature,
-    /// Present only if `signer` votes but is not in the voter chain yet, which happens while a run forms.
-    pub(crate) certificate: Option<Box<Certificate>>,
-}
-
-/// Consecutive entries, and the endorsement of the state after the last one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EntryBatch {
-    pub entries: Vec<Entry>,
-    pub endorsement: Endorsement,
-}
-
-/// The bytes of `Ledger::to_bytes`, and their endorsement.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Snapshot {
-    pub bytes: Bytes,
-    pub endorsement: Endorsement,
-}
 
 /// Why relayed entries or a relayed snapshot were not applied.
 #[derive(Debug, thiserror::Error)]
@@ -56,11 +28,16 @@ pub(crate) enum EndorsementError {
 }
 
 impl Endorsement {
-    /// Signs the present state of `ledger` as the member `signer`.
-    pub fn new(ledger: &Ledger, signer: MemberId, secret_key: &SecretKey) -> Self {
+    /// Signs the present state of `ledger` as the member `signer_id`.
+    pub fn new(ledger: &Ledger, signer_id: MemberId, signer: &Signer) -> Self {
         let state_digest = Digest::from_content(&ledger.to_bytes());
         let content = (ledger.get_run_id(), ledger.index, ledger.history_digest, state_digest);
-        Self { signer, state_digest, signature: secret_key.sign(ENDORSEMENT_DOMAIN, &content), certificate: None }
+        Self {
+            signer: signer_id,
+            state_digest,
+            signature: signer.sign(ENDORSEMENT_DOMAIN, &content),
+            certificate: None,
+        }
     }
 
     fn verify_signature(

@@ -5,12 +5,12 @@
 use serde_json::{Value, json};
 use shapeshift_storage::{FileSystem, MemoryFileSystem, read_contents};
 
-use super::{EndorsedLedger, LEDGER_LOG_NAME, Snapshot, read_endorsed_ledger};
-use crate::admission::Gate;
-use crate::control::{CoordinatorHint, HintVersion};
+use super::{EndorsedLedger, LEDGER_LOG_NAME, read_endorsed_ledger};
+use crate::context::Gate;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::ledger::admission::{FounderAction, Proposal};
 use crate::ledger::{Ledger, MemberId, Registration};
+use crate::message::{AnnouncementVersion, CoordinatorAnnouncement, Snapshot};
 use crate::metering::MeteringCommand;
 use crate::migration::insert_later_settings;
 use crate::version::{Digest, VersionRecord};
@@ -123,7 +123,14 @@ fn transient_statements_keep_their_signatures() {
     let statements = (
         record.acknowledge(&key, 3).signature,
         Registration::new(&ledger, MemberId(1), 4, &["host:1".to_owned()], &key),
-        CoordinatorHint::new(&ledger, HintVersion { term: 5, sequence: 6 }, MemberId(1), MemberId(2), &key).signature,
+        CoordinatorAnnouncement::new(
+            &ledger,
+            AnnouncementVersion { term: 5, sequence: 6 },
+            MemberId(1),
+            MemberId(2),
+            &key,
+        )
+        .signature,
     );
     assert_eq!(format!("{:?}", Digest::from_content(&postcard::to_stdvec(&statements).unwrap())), "227ce0bfc551fdf2");
 }

@@ -13,21 +13,17 @@ mod stored;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-
 use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
-pub use self::endorsement::{Endorsement, EntryBatch, Snapshot};
 use self::stored::StoredRecord;
 pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use crate::context::Environment;
-use crate::control::WitnessReport;
 use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, StorageRequest};
 use crate::ledger::{Command, Entry, Ledger, MemberId};
-use crate::message::Message;
+use crate::message::{Endorsement, EntryBatch, FeedMessage, Snapshot};
 
 const MAX_STORED_ENTRY_COUNT: usize = 256;
 /// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
@@ -37,27 +33,6 @@ const MAX_SYNC_DELAY: Duration = Duration::from_secs(1);
 const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum FeedMessage {
-    /// Asks for everything after `index`.
-    Request {
-        index: u64,
-    },
-    /// Sent by a node whose ledger is too old to name the voter that endorsed the entries.
-    SnapshotRequest,
-    Entries(Box<EntryBatch>),
-    Snapshot(Box<Snapshot>),
-    /// A restarted voter asks what the recipient knows to be committed.
-    WitnessRequest {
-        survey_id: u64,
-    },
-    WitnessReport(Box<WitnessReport>),
-    /// The sender has stopped because of a fork. It answers a `SnapshotRequest` with both ledgers.
-    ForkNotice {
-        generation_number: u64,
-    },
-}
 
 /// A ledger, with an endorsement of its present state unless that state came from consensus or from the genesis.
 pub(crate) struct EndorsedLedger {
@@ -231,7 +206,7 @@ impl LedgerFeed {
         if should_sign {
             let is_in_chain = ledger.admission.get_voters().contains(&environment.public_key);
             let certificate = environment.gate.get_own_certificate().filter(|_| !is_in_chain).cloned().map(Box::new);
-            let endorsement = Endorsement::new(ledger, self.member_id, &environment.secret_key);
+            let endorsement = Endorsement::new(ledger, self.member_id, &environment.signer);
             self.endorsement = Some(Endorsement { certificate, ..endorsement });
         }
         self.endorsement.clone()
@@ -258,7 +233,7 @@ impl LedgerFeed {
     ) {
         let indices = (self.ledger.index, peer_index);
         if let Some(request) = self.claims.record_claim(environment.now, peer, indices, requires_snapshot) {
-            environment.send_to_peer(peer, Message::Feed(request));
+            environment.send_public_message(peer, request);
         }
     }
 
@@ -274,6 +249,6 @@ impl LedgerFeed {
             }
             None => None,
         };
-        answer.into_iter().for_each(|answer| environment.send_to_peer(peer, Message::Feed(answer)));
+        answer.into_iter().for_each(|answer| environment.send_public_message(peer, answer));
     }
 }

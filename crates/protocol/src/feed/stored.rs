@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{EndorsedLedger, Endorsement};
+use super::EndorsedLedger;
 use crate::encoding::DecodeError;
 use crate::io::StoredContents;
 use crate::ledger::{Entry, Ledger};
+use crate::message::Endorsement;
 use crate::migration::{decode_stored, version1};
 
 /// The log that holds a node's copy of the ledger.

@@ -12,11 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::Participant;
 use crate::context::{Context, Environment};
 use crate::event::Event;
-use crate::feed::{FeedMessage, Snapshot};
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::Message;
+use crate::message::{FeedMessage, Message, Snapshot};
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
@@ -98,7 +97,7 @@ impl Participant {
             environment.store_record(FORK_LOG_NAME, &record);
             environment.emit_event(Event::ForkDetected { saved, other_saved });
             (self.fork, self.coordinator, self.witness_survey) = (Some(Fork::new(record)), None, None);
-            self.group.hints.set_consensus_leader(&self.process.get_context(environment), None);
+            self.group.announcements.set_consensus_leader(&self.process.get_context(environment), None);
         }
     }
 
@@ -116,7 +115,7 @@ impl Participant {
             Message::Feed(FeedMessage::SnapshotRequest) => {
                 self.process.feed.answer_request(environment, peer, None);
                 if let Some(snapshot) = fork.record.snapshot.clone() {
-                    environment.send_to_peer(peer, Message::Feed(FeedMessage::Snapshot(Box::new(snapshot))));
+                    environment.send_public_message(peer, FeedMessage::Snapshot(Box::new(snapshot)));
                 }
             }
             Message::Feed(message @ (FeedMessage::Snapshot(_) | FeedMessage::ForkNotice { .. })) => {
@@ -136,7 +135,7 @@ impl Participant {
         if generation_number < self.get_ledger().get_generation_number() {
             self.process.feed.answer_request(environment, peer, None);
         } else if self.fork.is_none() {
-            environment.send_to_peer(peer, Message::Feed(FeedMessage::SnapshotRequest));
+            environment.send_public_message(peer, FeedMessage::SnapshotRequest);
         }
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
-use crate::io::Output;
 use crate::ledger::MemberId;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,10 +59,7 @@ impl LinkSurvey {
             let sample = next_replicas.iter().cycle().skip(offset).take(MAX_PEER_COUNT.min(next_replicas.len()));
             let unknown = sample
                 .filter(|member_id| ledger.is_available(**member_id) && !self.round_trips.contains_key(member_id));
-            context
-                .environment
-                .outputs
-                .extend(unknown.map(|member_id| Output::Connect(ledger.members[member_id].public_key)));
+            context.environment.outbox.connect_peers(unknown.map(|member_id| ledger.members[member_id].public_key));
         }
     }
 }

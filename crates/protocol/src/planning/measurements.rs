@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use shapeshift_model::{GradientCodec, get_encoded_byte_count};
 
 use super::cost_model::{CostModel, ReplicaCost};
-use crate::control::Performance;
 use crate::ledger::{Ledger, MemberId};
+use crate::message::Performance;
 
 /// Assumed for a link while none has a measurement.
 const DEFAULT_ROUND_TRIP_SECONDS: f64 = 0.08;

@@ -24,8 +24,8 @@ pub(crate) use self::link_survey::LinkSurvey;
 use self::measurements::MeasurementHistory;
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use crate::config::Routing;
-use crate::control::Performance;
 use crate::ledger::{Ledger, MemberId, Plan, StagePlan};
+use crate::message::Performance;
 
 /// When many replicas return at once, the plan waits this long for the rest of them.
 const SETTLING_TIME: Duration = Duration::from_millis(500);

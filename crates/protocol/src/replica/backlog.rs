@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use shapeshift_model::Layout;
 use shapeshift_model::compute::{DeriveJob, UpdateId, UpdateInputs};
 
-use super::blob::BlobId;
 use super::chain::{Chain, Derivation};
-use super::transfer_message::{MAX_OFFER_COUNT, OperationOffer};
+use crate::blob::BlobId;
 use crate::context::Context;
 use crate::download::Downloader;
 use crate::ledger::{MemberId, Transition};
+use crate::message::{MAX_OFFER_COUNT, OperationOffer};
 use crate::version::{Version, VersionRecord};
 
 const MAX_OPERATION_COUNT: usize = 4 * MAX_OFFER_COUNT;

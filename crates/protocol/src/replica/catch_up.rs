@@ -14,16 +14,15 @@ use shapeshift_model::compute::StoredState;
 
 use super::ReplicaJobResult;
 use super::backlog::{Backlog, get_max_blob_byte_count};
-use super::blob::{BlobId, ProvenChunk, build_tree};
 use super::chain::Chain;
-use super::transfer_message::{PUSH_CREDIT_BYTES, TransferMessage};
+use crate::blob::{BlobId, ProvenChunk, build_tree};
 use crate::context::Context;
 use crate::download::CHUNK_SIZE;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
-use crate::io::{JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
 use crate::ledger::MemberId;
-use crate::message::Message;
+use crate::message::{Message, PUSH_CREDIT_BYTES, TransferMessage};
 use crate::migration::version1;
 use crate::status::DownloadProgress;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
@@ -37,7 +36,7 @@ const MAX_SOURCE_COUNT: usize = 4;
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// An available replica waits this long for the last shards of a broadcast before it fetches the update.
-const BROADCAST_GRACE: Duration = Duration::from_millis(500);
+const BROADCAST_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// A replica that has been fetching for this long gives up its share of the work.
 const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 /// A partial snapshot for which no source is found in this many rounds of requests is abandoned.
@@ -158,7 +157,12 @@ impl CatchUp {
         self.sources.clear();
     }
 
-    pub fn advance(&mut self, context: &mut Context, chain: &mut Chain, last_shard_time: Option<Instant>) {
+    pub fn fetch_missing_versions(
+        &mut self,
+        context: &mut Context,
+        chain: &mut Chain,
+        last_shard_time: Option<Instant>,
+    ) {
         self.backlog.apply_next_operation(context, chain);
         self.advance_downloads(context, chain);
         self.renew_pins(context, chain);
@@ -177,7 +181,8 @@ impl CatchUp {
         };
         let awaits_broadcast = self.fetching_since.is_none()
             && context.ledger.is_available(context.member_id)
-            && context.now - last_shard_time.map_or(behind_since, |time| time.max(behind_since)) < BROADCAST_GRACE;
+            && context.now - last_shard_time.map_or(behind_since, |time| time.max(behind_since))
+                < BROADCAST_GRACE_PERIOD;
         if is_busy || awaits_broadcast || frontier.is_some_and(|frontier| frontier.position >= saved.position) {
             return;
         }
@@ -339,7 +344,7 @@ impl CatchUp {
             Some(chunk) if downloader.receive_chunk(sender, blob_id, chunk_index, context.now) => {
                 context.submit_task(JobLane::Chunk, JobPriority::CriticalPath, move || {
                     let bytes = chunk.verify_bytes(blob_id, chunk_index);
-                    JobOutput::Replica(ReplicaJobResult::Chunk(VerifiedChunk { sender, blob_id, chunk_index, bytes }))
+                    Box::new(ReplicaJobResult::Chunk(VerifiedChunk { sender, blob_id, chunk_index, bytes }))
                 });
             }
             _ => {}

@@ -6,10 +6,10 @@ use shapeshift_model::Seed;
 use shapeshift_model::compute::{DeriveJob, DerivedState, SnapshotJob, StateId, StoredState};
 
 use super::ReplicaJobResult;
-use super::blob::Blob;
+use crate::blob::Blob;
 use crate::context::Context;
 use crate::event::Event;
-use crate::io::{JobLane, JobOutput, JobPriority};
+use crate::io::{JobLane, JobPriority};
 use crate::ledger::Transition;
 use crate::version::{Acknowledgement, Digest, Position, Version, VersionRecord};
 
@@ -209,7 +209,7 @@ impl Chain {
         context.submit_job(JobLane::State, JobPriority::CriticalPath, job, move |result| {
             let result =
                 result.map_err(|error| format!("step {step} of epoch {epoch}: {error}")).and_then(build_version);
-            JobOutput::Replica(ReplicaJobResult::Derived(Box::new(Derived { parent, result })))
+            Box::new(ReplicaJobResult::Derived(Box::new(Derived { parent, result })))
         });
     }
 

@@ -2,9 +2,9 @@
 //!
 //! The rest of the replica accepts only a `CheckedMessage`, which nothing outside this file can construct.
 
-use super::step_message::{StepBody, StepMessage, StepTag};
 use crate::context::Context;
 use crate::ledger::MemberId;
+use crate::message::{StepBody, StepMessage, StepTag};
 
 /// How far a sender's step may be beyond this node's window, since its ledger may be newer.
 const STEP_TOLERANCE: u64 = 2;

@@ -1,15 +1,13 @@
 //! One node's copy of a stage: a replicated state machine whose operations are updates and folds.
 //!
-//! The parts are level-triggered. After any change, `Replica::advance` compares what the node holds with what the
-//! ledger schedules and starts whatever is missing, so that recovery has no code path of its own.
+//! The parts are level-triggered. After any change, `Replica::reconcile_with_ledger` compares what the node holds with
+//! what the ledger schedules and starts whatever is missing, so that recovery has no code path of its own.
 
 mod accumulation;
 mod backlog;
-mod blob;
 mod catch_up;
 mod chain;
 mod checked_message;
-mod chunk_compression;
 mod corpus;
 mod disk_format;
 mod partners;
@@ -19,10 +17,8 @@ mod reduction;
 mod routes;
 mod seeds;
 mod step;
-mod step_message;
 mod trainer;
 mod transfer;
-mod transfer_message;
 mod transfer_store;
 mod turnaround;
 mod warm_up;
@@ -33,7 +29,6 @@ use std::time::{Duration, Instant};
 use shapeshift_data::Dataset;
 use shapeshift_model::compute::{JobError, StateId};
 
-pub use self::blob::{Blob, BlobId, ProvenChunk};
 pub(crate) use self::catch_up::check_download_records;
 use self::catch_up::{CatchUp, VerifiedChunk};
 use self::chain::{Chain, Derived};
@@ -42,17 +37,13 @@ pub use self::disk_format::{RestoreError, restore_stored_version};
 use self::partners::ReductionPartners;
 use self::persistence::{EncodedVersion, Persistence};
 use self::seeds::SeedExchange;
-pub use self::seeds::SeedMessage;
 use self::step::StepJobResult;
-pub use self::step_message::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
 use self::trainer::Trainer;
 use self::transfer::{SourceJobResult, TransferSource};
-pub use self::transfer_message::{OperationOffer, TransferMessage};
 use crate::context::Context;
-use crate::control::{Health, MemberReport, Performance};
-use crate::io::{InitialWeights, StoredContents, TransferSpool};
+use crate::io::{InitialWeights, RoleOutput, StoredContents, TransferSpool};
 use crate::ledger::{Ledger, MemberId};
-use crate::message::Message;
+use crate::message::{Health, MemberReport, Message, Performance, SeedMessage, StepMessage, TransferMessage};
 use crate::planning::LinkSurvey;
 use crate::status::Status;
 use crate::version::{Position, Version};
@@ -66,6 +57,8 @@ pub(crate) enum ReplicaJobResult {
     WarmedUp(Result<(), JobError>),
 }
 
+impl RoleOutput for ReplicaJobResult {}
+
 pub(crate) struct Replica {
     chain: Chain,
     persistence: Persistence,
@@ -78,7 +71,7 @@ pub(crate) struct Replica {
     is_current: bool,
     is_warmed_up: bool,
     /// The report has changed in a way that a commit may be waiting for.
-    has_news: bool,
+    has_urgent_change: bool,
 }
 
 impl Replica {
@@ -94,13 +87,13 @@ impl Replica {
             partners: ReductionPartners::default(),
             is_current: false,
             is_warmed_up: false,
-            has_news: false,
+            has_urgent_change: false,
         }
     }
 
     pub fn set_dataset(&mut self, context: &mut Context, dataset: Arc<Dataset>) {
         self.trainer.dataset = Some(dataset);
-        self.advance(context);
+        self.reconcile_with_ledger(context);
     }
 
     pub fn set_initial_weights(&mut self, weights: InitialWeights) {
@@ -119,8 +112,8 @@ impl Replica {
         self.chain.get_tip_version().map(|version| version.position)
     }
 
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+    pub fn take_urgent_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_urgent_change)
     }
 
     pub fn is_current(&self) -> bool {
@@ -129,7 +122,7 @@ impl Replica {
 
     pub fn handle_tick(&mut self, context: &mut Context, is_lead: bool) {
         self.seeds.exchange_seeds(context, is_lead);
-        self.advance(context);
+        self.reconcile_with_ledger(context);
         self.trainer.handle_tick(context);
         self.partners.handle_tick(context);
     }
@@ -138,10 +131,10 @@ impl Replica {
         let Context { ledger, stage_index, .. } = *context;
         let is_obsolete =
             |message: &Message| matches!(message, Message::Step(step) if step.is_obsolete(ledger, stage_index));
-        context.environment.send_windows.discard_waiting_messages(is_obsolete);
+        context.environment.outbox.discard_waiting_messages(is_obsolete);
         self.seeds.observe_ledger(context);
         self.seeds.exchange_seeds(context, is_lead);
-        self.advance(context);
+        self.reconcile_with_ledger(context);
         self.trainer.retry_deferred_messages(context, &mut self.chain);
     }
 
@@ -156,8 +149,8 @@ impl Replica {
     }
 
     pub fn handle_seed_message(&mut self, context: &mut Context, sender: MemberId, message: SeedMessage) {
-        self.has_news |= self.seeds.handle_message(context, sender, message);
-        self.advance(context);
+        self.has_urgent_change |= self.seeds.handle_message(context, sender, message);
+        self.reconcile_with_ledger(context);
     }
 
     pub fn handle_transfer_message(&mut self, context: &mut Context, sender: MemberId, message: TransferMessage) {
@@ -183,7 +176,7 @@ impl Replica {
             }
             answer => {
                 self.catch_up.handle_answer(context, &self.chain, sender, answer);
-                self.advance(context);
+                self.reconcile_with_ledger(context);
             }
         }
     }
@@ -208,17 +201,17 @@ impl Replica {
                 return result.unwrap_or_else(|error| context.reject_message(context.member_id, error));
             }
         }
-        self.advance(context);
+        self.reconcile_with_ledger(context);
     }
 
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, result: Result<(), String>) {
         if self.persistence.handle_storage_result(context, &mut self.chain, request_id, result) {
-            self.has_news = true;
-            self.advance(context);
+            self.has_urgent_change = true;
+            self.reconcile_with_ledger(context);
         }
     }
 
-    fn advance(&mut self, context: &mut Context) {
+    fn reconcile_with_ledger(&mut self, context: &mut Context) {
         // A restarted node trusts no version until a ledger that names this process confirms it.
         if !context.is_registered() {
             return;
@@ -236,17 +229,17 @@ impl Replica {
         self.persistence.start_restoration(context, &mut self.chain);
         if !self.persistence.is_restoring() {
             self.seeds.advance_fold(context, &mut self.chain);
-            self.trainer.advance(context, &mut self.chain);
-            self.persistence.advance(context, &mut self.chain);
+            self.trainer.update_open_steps(context, &mut self.chain);
+            self.persistence.persist_versions(context, &mut self.chain);
             for (waiter, parent) in self.trainer.take_successor_waiters() {
                 self.source.offer_successors(context, &self.chain, waiter, parent);
             }
-            self.catch_up.advance(context, &mut self.chain, self.trainer.get_last_shard_time());
+            self.catch_up.fetch_missing_versions(context, &mut self.chain, self.trainer.get_last_shard_time());
         }
         let has_data = context.stage_index > 0 || self.trainer.dataset.is_some() || !context.ledger.is_training();
         let follows_ledger =
             self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context.now));
-        self.has_news |= self.is_current != (has_data && follows_ledger);
+        self.has_urgent_change |= self.is_current != (has_data && follows_ledger);
         self.is_current = has_data && follows_ledger;
     }
 

@@ -14,7 +14,7 @@ use super::disk_format::{
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
-use crate::io::{JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
 use crate::version::Version;
 
 /// Bounds a segment's size and the replay time of a restart.
@@ -74,7 +74,7 @@ impl Persistence {
         self.failure.as_ref().map(|(_, reason)| reason.as_str())
     }
 
-    pub fn advance(&mut self, context: &mut Context, chain: &mut Chain) {
+    pub fn persist_versions(&mut self, context: &mut Context, chain: &mut Chain) {
         if matches!(self.activity, Activity::Idle) {
             self.delete_unused_segments(context, chain);
             if self.failure.as_ref().is_none_or(|(time, _)| context.now - *time >= RETRY_INTERVAL) {
@@ -120,7 +120,8 @@ impl Persistence {
         self.durable_versions.retain(|version, _| chain.find(*version).is_some() || Some(*version) == needed_parent);
         let used_segments: BTreeSet<_> = self.durable_versions.values().copied().collect();
         for (segment, _) in self.segments.extract_if(.., |segment, _| !used_segments.contains(segment)) {
-            // After a power loss, a recovery may continue from this node's ledger, which must not name a deleted version.
+            // After a power loss, a recovery may continue from this node's ledger, which must not name a deleted
+            // version.
             context.environment.sync_ledger_log();
             context.environment.store(StorageRequest::Delete { name: get_log_name(segment) });
             context.environment.store(StorageRequest::Delete { name: get_snapshot_name(segment) });
@@ -140,9 +141,8 @@ impl Persistence {
         let segment = segment.filter(|segment| self.segments[segment] < MAX_SEGMENT_UPDATE_COUNT);
         let appendable = parent.zip(segment).zip(held.operation.clone());
         self.activity = Activity::Encoding;
-        let build_output = move |segment, bytes| {
-            JobOutput::Replica(ReplicaJobResult::Encoded(EncodedVersion { version, segment, bytes }))
-        };
+        let build_output =
+            move |segment, bytes| Box::new(ReplicaJobResult::Encoded(EncodedVersion { version, segment, bytes }));
         let (lane, priority) = (JobLane::State, JobPriority::Deferred);
         if let Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) = appendable
             && let Some(bytes) = gradient.get_bytes().cloned()
@@ -203,7 +203,7 @@ impl Persistence {
 fn acknowledge_version(context: &Context, chain: &mut Chain, version: Version) {
     let is_unsaved = Some(version.position) > context.ledger.get_saved_position();
     if let Some(held) = chain.find_mut(version).filter(|held| is_unsaved && held.acknowledgement.is_none()) {
-        let secret_key = &context.environment.secret_key;
-        held.acknowledgement = held.record.as_ref().map(|record| record.acknowledge(secret_key, context.incarnation));
+        let signer = &context.environment.signer;
+        held.acknowledgement = held.record.as_ref().map(|record| record.acknowledge(signer, context.incarnation));
     }
 }

@@ -15,12 +15,12 @@ use shapeshift_model::compute::{
 use super::accumulation::{AccumulationBatch, AccumulationLimits, get_weight_tape_limit};
 use super::corpus::TrainingCorpus;
 use super::step::{StepJobOutput, StepScope};
-use super::step_message::{StepBody, TensorKind};
 use super::turnaround::{Turnaround, TurnaroundLink};
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::MemberId;
+use crate::message::{StepBody, TensorKind};
 
 /// Bounds the size of one request.
 const MAX_REQUESTED_TENSOR_COUNT: usize = 1024;

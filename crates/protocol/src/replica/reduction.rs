@@ -19,12 +19,12 @@ use shapeshift_model::compute::{
 use shapeshift_model::{GradientCodec, Layout};
 
 use super::step::{StepJobOutput, StepScope};
-use super::step_message::{GradientPart, StepBody};
 use crate::config::RunConfig;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::{MemberId, StagePlan};
+use crate::message::{GradientPart, StepBody};
 use crate::version::{Digest, Version};
 
 /// Larger shards are split, so that the two rounds overlap and no message is large.
@@ -124,7 +124,8 @@ impl Reduction {
             own_contribution: None,
             sum: None,
         });
-        // Entropy coding saves 9% at 8 bits, which is worth its CPU time only for large gradients (`journal/codecs.md`).
+        // Entropy coding saves 9% at 8 bits, which is worth its CPU time only for large gradients
+        // (`journal/codecs.md`).
         let is_compressed = stripes.len() > 1 && config.codec.reduction_bits <= 8;
         Self {
             is_compressed,

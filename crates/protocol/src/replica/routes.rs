@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::step_message::TensorKind;
 use crate::context::Context;
-use crate::io::Output;
 use crate::ledger::{MemberId, Plan};
+use crate::message::TensorKind;
 
 #[derive(Default)]
 pub(super) struct Routes {
@@ -52,7 +51,7 @@ impl Routes {
         peers.dedup();
         peers.retain(|peer| context.get_link(*peer).is_none());
         let members = peers.iter().filter_map(|peer| context.ledger.members.get(peer));
-        context.environment.outputs.extend(members.map(|member| Output::Connect(member.public_key)));
+        context.environment.outbox.connect_peers(members.map(|member| member.public_key));
     }
 
     pub fn get_owners(&self, stage_index: usize) -> &[MemberId] {

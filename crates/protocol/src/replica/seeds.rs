@@ -9,17 +9,15 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use serde::{Deserialize, Serialize};
 use shapeshift_model::Seed;
 use shapeshift_model::compute::DeriveJob;
 
 use super::chain::{Chain, Derivation};
 use crate::context::Context;
-use crate::control::SeedName;
 use crate::event::Event;
 use crate::io::InitialWeights;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::Message;
+use crate::message::{Message, SeedMessage, SeedName};
 use crate::version::{Digest, Position};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,12 +26,6 @@ const PROPOSER_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUESTED_PEER_COUNT: usize = 4;
 /// An agreed seed that no peer supplies for this long is reported as lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SeedMessage {
-    Seed { epoch: u64, boundary_index: usize, seed: Seed },
-    Request { epoch: u64, boundary_index: usize },
-}
 
 /// This stage's part of a rotation. It outlives the ledger's record of it if this replica folds late.
 struct PendingFold {

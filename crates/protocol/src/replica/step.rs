@@ -13,12 +13,11 @@ use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
 use super::reduction::{Reduction, ReductionJobOutput, VerifiedShard};
 use super::routes::Routes;
-use super::step_message::{StepBody, StepMessage, StepTag};
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
-use crate::message::Message;
+use crate::message::{Message, StepBody, StepMessage, StepTag};
 use crate::version::{Digest, Position, Version};
 
 /// After this long without progress, missing parts are requested. Requests are small, and a sender ignores those
@@ -82,7 +81,7 @@ impl StepScope {
 
 impl StepJobOutput {
     pub(super) fn address_to(self, work_id: u64) -> JobOutput {
-        JobOutput::Replica(ReplicaJobResult::Step(StepJobResult { work_id, output: self }))
+        Box::new(ReplicaJobResult::Step(StepJobResult { work_id, output: self }))
     }
 }
 
@@ -178,8 +177,8 @@ impl StepWork {
         self.pipeline.release_sum();
     }
 
-    /// Called once the chain has the step's version, from which peers can fetch the whole update. The first call returns
-    /// the step's start time.
+    /// Called once the chain has the step's version, from which peers can fetch the whole update. The first call
+    /// returns the step's start time.
     pub fn release_reduction(&mut self, context: &mut Context) -> Option<Instant> {
         self.mark_update_known();
         context.free_buffers(self.reduction.take()?);

@@ -12,9 +12,9 @@ use super::chain::Chain;
 use super::checked_message::{Verdict, check_message};
 use super::pipeline::PipelineJobOutput;
 use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
-use super::step_message::{StepMessage, StepTag};
 use crate::context::Context;
 use crate::ledger::{MemberId, Transition};
+use crate::message::{StepMessage, StepTag};
 use crate::planning::{PassKind, SpeedEstimate};
 use crate::version::{Position, Version};
 
@@ -47,7 +47,7 @@ impl Trainer {
     }
 
     /// Closes the steps that the ledger has saved or invalidated, and opens those whose weights the chain has.
-    pub fn advance(&mut self, context: &mut Context, chain: &mut Chain) {
+    pub fn update_open_steps(&mut self, context: &mut Context, chain: &mut Chain) {
         let ledger = context.ledger;
         let saved_step = ledger.get_saved_step();
         let max_step = saved_step + ledger.get_config().training.max_unsaved_steps;

@@ -5,16 +5,15 @@ use std::iter::successors;
 use std::time::{Duration, Instant};
 
 use super::ReplicaJobResult;
-use super::blob::{Blob, BlobId};
 use super::chain::{Chain, Operation};
-use super::transfer_message::{MAX_OFFER_COUNT, OperationOffer, PUSH_CREDIT_BYTES, TransferMessage};
 use super::transfer_store::TransferStore;
+use crate::blob::{Blob, BlobId};
 use crate::context::Context;
 use crate::download::{CHUNK_SIZE, MAX_REQUEST_COUNT};
 use crate::event::Event;
 use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
-use crate::message::Message;
+use crate::message::{MAX_OFFER_COUNT, Message, OperationOffer, PUSH_CREDIT_BYTES, TransferMessage};
 use crate::version::{Position, Version, VersionRecord};
 
 /// A pin ends this long after its learner's last request, which leaves the learner time to restart.
@@ -35,7 +34,7 @@ pub(crate) enum SourceJobResult {
 
 impl From<SourceJobResult> for JobOutput {
     fn from(result: SourceJobResult) -> Self {
-        Self::Replica(ReplicaJobResult::Source(Box::new(result)))
+        Box::new(ReplicaJobResult::Source(Box::new(result)))
     }
 }
 

@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use super::blob::{Blob, BlobId};
 use super::chain::{Chain, Operation};
 use super::transfer::SourceJobResult;
+use crate::blob::{Blob, BlobId};
 use crate::context::Context;
 use crate::io::{JobLane, JobPriority, TransferSpool};
 use crate::version::{Position, Version, VersionRecord};

@@ -7,7 +7,7 @@ use shapeshift_model::compute::{StateId, WarmUpJob};
 
 use super::ReplicaJobResult;
 use crate::context::Context;
-use crate::io::{JobLane, JobOutput, JobPriority};
+use crate::io::{JobLane, JobPriority};
 
 pub(super) fn submit_warm_up(context: &mut Context, state: StateId) {
     let config = context.ledger.get_config();
@@ -21,6 +21,6 @@ pub(super) fn submit_warm_up(context: &mut Context, state: StateId) {
     let tape_byte_limit = context.environment.tape_byte_limit;
     let job = WarmUpJob { state, token_count, microbatch_count, tape_byte_limit };
     context.submit_job(JobLane::Pipeline, JobPriority::Deferred, job, |result| {
-        JobOutput::Replica(ReplicaJobResult::WarmedUp(result))
+        Box::new(ReplicaJobResult::WarmedUp(result))
     });
 }

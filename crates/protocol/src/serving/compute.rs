@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use shapeshift_model::compute::{CacheId, InferenceItem, InferenceJob, InferenceOutput, StateId};
 
-use super::message::Chunk;
 use crate::context::Context;
-use crate::io::{JobLane, JobOutput, JobPriority};
+use crate::io::{JobLane, JobPriority, RoleOutput};
+use crate::message::Chunk;
 use crate::version::Position;
 
 /// An admitted chunk. `targets` is filled in when it joins a job.
@@ -41,6 +41,8 @@ pub(super) fn submit_batch(context: &mut Context, position: Position, state: Sta
     let job = InferenceJob { state, items: job_items.collect() };
     context.submit_job(JobLane::Pipeline, JobPriority::Interactive, job, move |result| {
         let outputs = result.unwrap_or_else(|_| items.iter().map(|_| InferenceOutput::MissingCache).collect());
-        JobOutput::Serving(BatchOutput { position, items: items.into_iter().zip(outputs).collect() })
+        Box::new(BatchOutput { position, items: items.into_iter().zip(outputs).collect() })
     });
 }
+
+impl RoleOutput for BatchOutput {}

@@ -3,8 +3,7 @@
 //! The drafter holds no model weights. It mixes corpus n-grams with repetitions inside the request's own tokens. Its
 //! predictions affect only speed: a draft token is accepted only if the model samples the same token.
 
-use super::ngram::{Candidates, NgramModel};
-use super::sampler::{SampledToken, Sampling};
+use crate::inference::{Candidates, NgramModel, SampledToken, Sampling};
 
 /// The longest repetition that is compared, in tokens.
 const MAX_MATCH_LENGTH: usize = 24;

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::api::{GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use super::lease::LeaseHolder;
-use super::message::{ChunkResult, Failure, ServingMessage, StreamId};
 use super::pacing::Pacing;
 use super::request::{Billing, Phase, Request};
 use super::router::Router;
@@ -13,8 +11,10 @@ use super::task::{InvalidResult, Task};
 use super::worker::Worker;
 use super::{send_message, send_response};
 use crate::context::Context;
+use crate::inference::{Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use crate::ledger::MemberId;
 use crate::ledger::serving::{Purpose, Validation, get_cache_bytes, get_row_bytes};
+use crate::message::{ChunkResult, ServingMessage, StreamId};
 use crate::metering::{MeteringError, ReservationRequest, TokenCounts};
 use crate::version::Position;
 

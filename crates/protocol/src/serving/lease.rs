@@ -8,10 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::api::{ServingError, ServingResponse};
 use super::request::{Phase, Request};
 use super::send_response;
 use crate::context::Context;
+use crate::inference::{ServingError, ServingResponse};
 use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Settlement, Validation};
 use crate::ledger::{Command, MemberId};
 

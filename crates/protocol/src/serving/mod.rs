@@ -4,13 +4,10 @@
 //! each request, and sends chunks of tokens through one replica of each stage, all of which compute with that version
 //! or refuse. The last stage returns samples or log-probabilities directly to the gateway.
 
-mod api;
 mod compute;
 mod drafter;
 mod gateway;
 mod lease;
-mod message;
-mod ngram;
 mod pacing;
 mod probe;
 mod request;
@@ -24,43 +21,20 @@ mod worker;
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::StateId;
-use shapeshift_model::sampler;
 
-pub use self::api::{GenerationRequest, Payer, Scores, ScoringRequest, ServingError, ServingRequest, ServingResponse};
-pub(crate) use self::compute::BatchOutput;
+use self::compute::BatchOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
-use self::message::StreamId;
-pub use self::message::{Failure, OutputKind, ServingMessage};
-pub use self::ngram::NgramModel;
 use self::probe::RemoteProbes;
-pub use self::sampler::{SampledToken, Sampling, compute_log_probability};
 use self::worker::Worker;
 use crate::context::Context;
-use crate::io::Output;
+use crate::inference::{ServingRequest, ServingResponse};
 use crate::ledger::MemberId;
-use crate::ledger::serving::{ServingLedger, Validation};
-use crate::message::Message;
-use crate::version::{Position, Version};
-
-/// Inference as one node sees it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ServingStatus {
-    /// The versions that the ledger has pinned.
-    pub pinned_versions: Vec<Position>,
-    /// The most recent validation loss in the ledger.
-    pub validation: Option<Validation>,
-    /// Requests in progress at this gateway.
-    pub request_count: usize,
-    /// How often this gateway has rebuilt a sequence's caches on a new route.
-    pub failover_count: u64,
-    /// Sequences with a key-value cache on this node.
-    pub stream_count: usize,
-    /// The memory set aside for those caches.
-    pub cache_bytes: usize,
-}
+use crate::ledger::serving::ServingLedger;
+use crate::message::{Message, ServingMessage, StreamId};
+use crate::status::ServingStatus;
+use crate::version::Version;
 
 /// A node's inference roles. The gateway stays idle outside stage 0.
 #[derive(Default)]
@@ -174,5 +148,5 @@ fn send_message(context: &mut Context, recipient: MemberId, message: ServingMess
 }
 
 fn send_response(context: &mut Context, request_id: u64, response: ServingResponse) {
-    context.environment.outputs.push_back(Output::Serving { request_id, response });
+    context.environment.outbox.answer_request(request_id, response);
 }

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 
-use super::api::{Scores, ServingError, ServingRequest, ServingResponse};
-use super::message::ServingMessage;
 use super::{send_message, send_response};
 use crate::context::Context;
+use crate::inference::{Scores, ServingError, ServingRequest, ServingResponse};
+use crate::message::ServingMessage;
 
 /// After this long without a result, another gateway is asked too.
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);

@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use super::message::Failure;
 use super::task::Task;
+use crate::inference::Failure;
 use crate::ledger::MemberId;
 use crate::metering::ReservationRequest;
 use crate::version::Position;

@@ -8,11 +8,11 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::message::{Batch, Chunk, Failure, ServingMessage, StreamId};
 use super::send_message;
 use crate::context::Context;
-use crate::io::Output;
+use crate::inference::Failure;
 use crate::ledger::MemberId;
+use crate::message::{Batch, Chunk, ServingMessage, StreamId};
 use crate::version::Position;
 
 /// The delay that one open stream is assumed to add to a replica.
@@ -123,7 +123,7 @@ impl Router {
         for peer in peers {
             if let (Entry::Vacant(entry), Some(member)) = (self.connect_times.entry(peer), ledger.members.get(&peer)) {
                 entry.insert(context.now);
-                context.environment.outputs.push_back(Output::Connect(member.public_key));
+                context.environment.outbox.connect_peers([member.public_key]);
                 context.request_certificate(peer);
             }
         }

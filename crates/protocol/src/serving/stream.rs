@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::drafter::DraftTree;
-use super::message::{Chunk, OutputKind, StreamId};
 use crate::context::Context;
+use crate::message::{Chunk, OutputKind, StreamId};
 
 /// The pause before the second retry of a stream. It doubles up to `MAX_BACKOFF_EXPONENT` times.
 const RETRY_BACKOFF: Duration = Duration::from_millis(200);

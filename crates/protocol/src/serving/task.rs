@@ -1,13 +1,12 @@
 //! What distinguishes scoring from generation: the streams that a request needs, and the meaning of their results.
 
-use super::api::{GenerationRequest, Scores, ScoringRequest, ServingError, ServingResponse};
 use super::drafter::{DraftLimits, DraftTree};
-use super::message::{Chunk, OutputKind, StreamId};
-use super::sampler::SampledToken;
 use super::stream::{SentChunk, Stream};
 use crate::config::RunConfig;
 use crate::context::Context;
+use crate::inference::{GenerationRequest, SampledToken, Scores, ScoringRequest, ServingError, ServingResponse};
 use crate::ledger::serving::{Purpose, get_cache_bytes, get_message_row_count};
+use crate::message::{Chunk, OutputKind, StreamId};
 use crate::version::Position;
 
 /// Bounds the memory and the duration of one scoring request.

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use shapeshift_model::compute::{CacheId, InferenceOutput, StateId};
 
 use super::compute::{BatchItem, BatchOutput, submit_batch};
-use super::message::{Batch, Chunk, ChunkResult, Failure, OutputKind, ServingMessage, StreamId};
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
 use super::suspects::MAX_SUSPECT_COUNT;
 use crate::context::Context;
+use crate::inference::Failure;
 use crate::ledger::MemberId;
 use crate::ledger::serving::{get_cache_bytes, get_message_row_count, get_row_bytes};
+use crate::message::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
 use crate::version::{Digest, Position, Version};
 
 /// The bound on activations that wait for their turn, and separately on those that wait for the ledger.

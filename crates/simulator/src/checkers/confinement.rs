@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shapeshift_protocol::Message;
 use shapeshift_protocol::io::StorageRequest;
-use shapeshift_protocol::replica::{SeedMessage, StepBody, StepMessage, TransferMessage};
+use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TransferMessage};
 
 use super::{Checkers, Promise};
 use crate::machine::MachineIndex;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::Rng;
 use shapeshift_model::compute_log_probabilities;
 use shapeshift_protocol::Input;
-use shapeshift_protocol::serving::{
+use shapeshift_protocol::inference::{
     GenerationRequest, NgramModel, Sampling, ScoringRequest, ServingRequest, ServingResponse,
 };
 use shapeshift_protocol::version::Position;

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use rand::seq::IteratorRandom;
 use rustix::process::Signal;
 use shapeshift_node::{NodeDirectory, Prompt, PromptRequest};
-use shapeshift_protocol::serving::Sampling;
+use shapeshift_protocol::inference::Sampling;
 
 use super::Cluster;
 use super::directory::NodeRecord;

@@ -8,7 +8,7 @@ use shapeshift_storage::DirectorySpool;
 use super::cluster::TestCluster;
 use super::run::create_config;
 use crate::io::{TICK_INTERVAL, TransferSpool};
-use crate::replica::TransferMessage;
+use crate::message::TransferMessage;
 use crate::{Input, Message};
 
 type HeldMessage = (usize, usize, Message);

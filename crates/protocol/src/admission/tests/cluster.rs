@@ -317,7 +317,8 @@ impl TestCluster {
         self.handle_input(index, Input::Consensus(ConsensusEvent::Restored(ledger.to_bytes().into())));
     }
 
-    /// Does what a lying coordinator can do: it replaces every node's ledger with one that no command could produce.
+    /// Does what a Byzantine coordinator can do: it replaces every node's ledger with one that no command could
+    /// produce.
     pub fn forge_ledger(&mut self, change: impl FnOnce(&mut Ledger)) {
         change(&mut self.ledger);
         self.ledger.index += 1;

@@ -9,7 +9,7 @@ use super::cluster::TestCluster;
 use super::ledger_driver::LedgerDriver;
 use super::run::create_config;
 use crate::genesis::Contact;
-use crate::ledger::admission::{AdmissionCommand, Candidate, InvitationTerms, Standing};
+use crate::ledger::admission::{AdmissionCommand, AdmissionStatus, Candidate, InvitationTerms};
 use crate::ledger::{Command, MemberId};
 use crate::{Ledger, PublicKey};
 
@@ -51,7 +51,7 @@ fn run_coalition(driver: &mut LedgerDriver, strategy: Strategy, identity_count: 
                 coalition.iter().map(|member_id| AdmissionCommand::RequestAccess(*member_id).into()).collect(),
             );
         }
-        let active = driver.filter_members(&coalition, Standing::Active);
+        let active = driver.filter_members(&coalition, AdmissionStatus::Active);
         epoch_stages.extend(driver.get_stages(active.difference(&holders).copied()));
         max_stage_count = max_stage_count.max(epoch_stages.len());
         held_stages.extend(&epoch_stages);
@@ -121,7 +121,7 @@ fn surge_of_one_hundred_is_active_after_two_rotations() {
     let mut driver = LedgerDriver::form(create_config(32, 20), 2);
     let joiners = driver.admit_identities(&[false; 100]);
     (0..2).for_each(|_| driver.commit_rotation());
-    assert_eq!(driver.filter_members(&joiners, Standing::Active).len(), 100);
+    assert_eq!(driver.filter_members(&joiners, AdmissionStatus::Active).len(), 100);
 }
 
 /// At the mission's churn, about one member leaves and one joins in each epoch of 30 s. This runs 5 times as fast.
@@ -137,7 +137,7 @@ fn churn_leaves_no_stage_depleted() {
             leavers.iter().map(|id| ledger.admission.get_invitation(*id).unwrap().is_vetted).collect();
         driver.update_replicas(&leavers.into_iter().collect());
         let joiners = driver.admit_identities(&vetted_flags);
-        assert_eq!(driver.filter_members(&joiners, Standing::Active).len(), 4);
+        assert_eq!(driver.filter_members(&joiners, AdmissionStatus::Active).len(), 4);
         driver.update_replicas(&BTreeSet::new());
         driver.commit_rotation();
         smallest_size = driver.ledger.replicas.iter().map(BTreeSet::len).fold(smallest_size, usize::min);

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use super::cluster::TestCluster;
 use super::run::create_config;
 use crate::Message;
-use crate::ledger::admission::Standing;
-use crate::replica::{StepBody, TensorKind};
+use crate::ledger::admission::AdmissionStatus;
+use crate::message::{StepBody, TensorKind};
 
 /// Selects the uncompressed values that a faulty node corrupts.
 type PayloadSelector = fn(&mut StepBody) -> Option<&mut Bytes>;
@@ -43,8 +43,8 @@ fn repeat_sender_is_suspended_and_training_is_unaffected() {
         let loss = get_loss_at_step(&mut cluster, final_step);
         assert!((loss - expected_loss).abs() < 1e-3, "loss {loss} differs from {expected_loss} with value {value}");
         assert_eq!(
-            cluster.ledger.admission.get_standing(cluster.get_member_id(faulty).unwrap()),
-            Some(Standing::Inactive)
+            cluster.ledger.admission.get_status(cluster.get_member_id(faulty).unwrap()),
+            Some(AdmissionStatus::Inactive)
         );
         assert!(cluster.get_status(faulty).activity.starts_with("suspended until epoch 16"));
         assert_eq!(cluster.ledger.replicas.iter().flatten().count(), 8);
@@ -54,15 +54,15 @@ fn repeat_sender_is_suspended_and_training_is_unaffected() {
 #[test]
 fn false_reports_by_one_member_evict_at_most_one_replica() {
     let mut cluster = TestCluster::form(create_config(3, 5));
-    let liar = cluster.get_member_id(cluster.list_replicas(2)[0]).unwrap();
+    let byzantine_member = cluster.get_member_id(cluster.list_replicas(2)[0]).unwrap();
     let mut ledger = cluster.ledger.clone();
-    for victim in ledger.replicas[1].clone() {
+    for target in ledger.replicas[1].clone() {
         for _ in 0..10 {
-            ledger.set_availability(victim, ledger.admission.is_active(victim));
+            ledger.set_availability(target, ledger.admission.is_active(target));
             ledger.index += 1;
-            ledger.record_invalid_tensor(liar, victim, ledger.index);
+            ledger.record_invalid_tensor(byzantine_member, target, ledger.index);
         }
-        ledger.set_availability(victim, ledger.admission.is_active(victim));
+        ledger.set_availability(target, ledger.admission.is_active(target));
     }
     cluster.forge_ledger(|current| *current = ledger);
     cluster.wait_for_steps(3);

@@ -10,9 +10,8 @@ use super::cluster::TestCluster;
 use super::run::create_config;
 use crate::Message;
 use crate::compression::compress_record;
-use crate::control::ControlMessage;
-use crate::feed::FeedMessage;
 use crate::ledger::Command;
+use crate::message::{ControlMessage, FeedMessage};
 
 #[test]
 fn tags_add_few_bytes_to_control_traffic() {

@@ -1,4 +1,4 @@
-//! A lying coordinator that shows each voter another ledger gets at most one stage signed for an identity.
+//! A Byzantine coordinator that shows each voter another ledger gets at most one stage signed for an identity.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -6,27 +6,26 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::cluster::TestCluster;
-use super::lying::{has_rejection, sign_by_all};
+use super::forgery::{has_rejection, sign_by_all};
 use super::run::create_config;
-use crate::admission::AdmissionMessage;
-use crate::admission::message::VoterMessage;
 use crate::ledger::MemberId;
 use crate::ledger::admission::{
     Assignment, ChangeAuthority, FounderAction, InvitationTerms, VOTER_SET_DOMAIN, VoterSetChange,
 };
+use crate::message::{AdmissionMessage, VoterMessage};
 use crate::{Ledger, Message, PublicKey};
 
 /// The coordinator, whose process is stopped so that the test can act in its name.
-const LIAR: usize = 0;
+const BYZANTINE_VOTER: usize = 0;
 
-/// A formed run in which [`LIAR`] seeks certificates for one new identity.
+/// A formed run in which [`BYZANTINE_VOTER`] seeks certificates for one new identity.
 struct Attack {
     cluster: TestCluster,
     identity: PublicKey,
     terms: InvitationTerms,
-    /// Messages between two of these groups are lost. The liar reaches everyone.
+    /// Messages between two of these groups are lost. The Byzantine member reaches everyone.
     sides: Rc<RefCell<Vec<BTreeSet<usize>>>>,
-    /// What voters have sent to the liar.
+    /// What voters have sent to the Byzantine member.
     inbox: Rc<RefCell<Vec<(usize, VoterMessage)>>>,
     signed_stages: Vec<usize>,
     forged_index: u64,
@@ -41,12 +40,12 @@ impl Attack {
         cluster.run_for(Duration::from_secs(1));
         let identity = cluster.run.create_key().get_public_key();
         let terms = cluster.run.invite_identity(identity, false).get_terms();
-        cluster.stop_node(LIAR);
+        cluster.stop_node(BYZANTINE_VOTER);
         cluster.is_consensus_stopped = true;
         let (sides, inbox) = (Rc::new(RefCell::new(Vec::<BTreeSet<usize>>::new())), Rc::new(RefCell::new(Vec::new())));
         let (shared_sides, shared_inbox) = (sides.clone(), inbox.clone());
         cluster.interceptor = Box::new(move |sender, recipient, message| {
-            if let (LIAR, Message::Admission(AdmissionMessage::Voter(message))) = (recipient, &*message) {
+            if let (BYZANTINE_VOTER, Message::Admission(AdmissionMessage::Voter(message))) = (recipient, &*message) {
                 shared_inbox.borrow_mut().push((sender, message.clone()));
             }
             let find_side = |index| shared_sides.borrow().iter().position(|side| side.contains(&index));
@@ -71,7 +70,8 @@ impl Attack {
         *self.sides.borrow_mut() = sides.map(|(voters, others)| voters.iter().chain(others).copied().collect()).into();
     }
 
-    /// Shows `voters` a ledger in which the identity has `stage_index`, asks them to sign that, and accepts their pledges.
+    /// Shows `voters` a ledger in which the identity has `stage_index`, asks them to sign that, and accepts their
+    /// pledges.
     fn request_signatures(
         &mut self,
         voters: &[usize],
@@ -90,7 +90,7 @@ impl Attack {
         for voter in voters {
             self.cluster.install_ledger(*voter, &ledger);
             let request = VoterMessage::SignatureRequest { voter_set_index, member_ids: vec![member_id] };
-            self.cluster.inject_message(LIAR, *voter, request);
+            self.cluster.inject_message(BYZANTINE_VOTER, *voter, request);
         }
         let digest = Assignment { identity: self.identity, stage_index, terms: self.terms }.get_digest();
         for _ in 0..60 {
@@ -99,7 +99,7 @@ impl Attack {
                 match message {
                     VoterMessage::Pledge { round, .. } => {
                         self.cluster.inject_message(
-                            LIAR,
+                            BYZANTINE_VOTER,
                             voter,
                             VoterMessage::PledgeReply { round, conflicts: Vec::new() },
                         );
@@ -115,9 +115,9 @@ impl Attack {
     }
 }
 
-/// Evicts every replica that is not the liar or in `side`, with valid signatures of the voters that remain.
+/// Evicts every replica that is not the Byzantine member or in `side`, with valid signatures of the voters that remain.
 fn evict_others(cluster: &TestCluster, ledger: &mut Ledger, side: &BTreeSet<usize>) {
-    let is_kept = |index: &usize| *index == LIAR || side.contains(index);
+    let is_kept = |index: &usize| *index == BYZANTINE_VOTER || side.contains(index);
     let (kept, evicted): (Vec<_>, Vec<_>) = cluster.list_replicas(0).into_iter().partition(is_kept);
     let toggled: Vec<_> = evicted.iter().map(|index| cluster.nodes[*index].identity).collect();
     let signers: Vec<_> = kept.iter().map(|index| cluster.nodes[*index].key.clone()).collect();
@@ -192,14 +192,14 @@ fn voter_signs_nothing_for_a_voter_set_that_the_chain_does_not_show() {
 fn voter_signs_no_change_that_adds_an_uncertified_voter() {
     for is_disguised in [false, true] {
         let mut cluster = TestCluster::form(create_config(3, 3));
-        let accomplice = cluster.run.create_key().get_public_key();
+        let colluder = cluster.run.create_key().get_public_key();
         cluster.forge_ledger(|ledger| {
-            let member_id = ledger.add_member(accomplice, 0, Vec::new());
+            let member_id = ledger.add_member(colluder, 0, Vec::new());
             let proposed = ledger.replicas[0].iter().copied().chain([member_id]).collect();
             ledger.admission.proposed_voters = Some((ledger.replicas[0].clone(), proposed));
             if is_disguised {
-                // The accomplice seems to vote already, and the change seems to add the certified voter 2.
-                let toggled = [accomplice, ledger.members[&MemberId(2)].public_key];
+                // The colluder seems to vote already, and the change seems to add the certified voter 2.
+                let toggled = [colluder, ledger.members[&MemberId(2)].public_key];
                 ledger.admission.voter_set.voters = ledger.admission.voter_set.derive_next(&toggled).voters;
             }
         });

@@ -6,11 +6,8 @@ use std::time::Duration;
 use super::cluster::TestCluster;
 use super::run::create_config;
 use crate::StoredContents;
-use crate::admission::AdmissionMessage;
-use crate::admission::message::VoterMessage;
-use crate::ledger::admission::{FounderAction, Standing};
-use crate::message::Message;
-use crate::replica::SeedMessage;
+use crate::ledger::admission::{AdmissionStatus, FounderAction};
+use crate::message::{AdmissionMessage, Message, SeedMessage, VoterMessage};
 
 #[test]
 fn formation_gives_each_stage_its_configured_size_without_rejections() {
@@ -62,8 +59,8 @@ fn wiped_and_evicted_nodes_return_to_their_stage() {
     [wiped, evicted, reinvited].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.wait_until(|cluster| (1..4).all(|stage_index| cluster.list_replicas(stage_index).len() == 3));
     assert_eq!(
-        cluster.ledger.admission.get_standing(cluster.get_member_id(evicted).unwrap()),
-        Some(Standing::Inactive)
+        cluster.ledger.admission.get_status(cluster.get_member_id(evicted).unwrap()),
+        Some(AdmissionStatus::Inactive)
     );
 
     cluster.nodes[wiped].disk = StoredContents::default();
@@ -82,7 +79,7 @@ fn silent_learner_loses_access_and_guarded_stage_asks_for_vetted_volunteers() {
     cluster.stop_node(learner);
     cluster.stop_node(cluster.list_replicas(3)[0]);
     let member_id = cluster.get_member_id(learner).unwrap();
-    cluster.wait_until(|cluster| cluster.ledger.admission.get_standing(member_id) == Some(Standing::Inactive));
+    cluster.wait_until(|cluster| cluster.ledger.admission.get_status(member_id) == Some(AdmissionStatus::Inactive));
     assert_eq!(cluster.get_status(0).warnings, ["guarded stage 3 needs vetted volunteers: it has 2 of 3 members"]);
 
     let volunteer = cluster.invite_node(true);

@@ -9,7 +9,7 @@ use crate::encoding::encode_versioned;
 use crate::genesis::Contact;
 use crate::identity::SecretKey;
 use crate::ledger::admission::{
-    AdmissionCommand, Candidate, DrawVote, InvitationTerms, SignatureSet, Standing, compute_commitment,
+    AdmissionCommand, AdmissionStatus, Candidate, DrawVote, InvitationTerms, SignatureSet, compute_commitment,
 };
 use crate::ledger::{Command, MemberId, Save, StageSave};
 use crate::version::{Digest, Position};
@@ -130,11 +130,11 @@ impl LedgerDriver {
         self.commit_commands(commands);
     }
 
-    pub fn filter_members(&self, members: &[MemberId], standing: Standing) -> BTreeSet<MemberId> {
+    pub fn filter_members(&self, members: &[MemberId], status: AdmissionStatus) -> BTreeSet<MemberId> {
         members
             .iter()
             .copied()
-            .filter(|member_id| self.ledger.admission.get_standing(*member_id) == Some(standing))
+            .filter(|member_id| self.ledger.admission.get_status(*member_id) == Some(status))
             .collect()
     }
 

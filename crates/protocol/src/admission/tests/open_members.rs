@@ -35,16 +35,16 @@ fn draw_bounds_open_members_and_sends_vetted_ones_to_their_stage() {
 #[test]
 fn open_reporters_cannot_evict_a_vetted_replica() {
     let mut driver = LedgerDriver::form(create_config(3, 5), 1);
-    let victim = *driver.ledger.replicas[1].first().unwrap();
+    let target = *driver.ledger.replicas[1].first().unwrap();
     let reporters = driver.admit_identities(&[false; 10]);
     driver.update_replicas(&BTreeSet::new());
     let ledger = &mut driver.ledger;
     for reporter in reporters {
-        ledger.set_availability(victim, true);
+        ledger.set_availability(target, true);
         ledger.index += 1;
-        ledger.record_invalid_tensor(reporter, victim, ledger.index);
+        ledger.record_invalid_tensor(reporter, target, ledger.index);
     }
-    assert!(ledger.admission.is_active(victim));
+    assert!(ledger.admission.is_active(target));
 }
 
 #[test]

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use super::cluster::TestCluster;
-use super::lying::has_rejection;
+use super::forgery::has_rejection;
 use super::run::create_config;
-use crate::admission::AdmissionMessage;
-use crate::control::{ControlMessage, CoordinatorHint, HintVersion, StageReport};
 use crate::encoding::encode_versioned;
-use crate::feed::{Endorsement, EntryBatch, FeedMessage, Snapshot};
 use crate::ledger::admission::{ChangeAuthority, FounderAction, VerifiedVoterChain, VoterSetChange};
 use crate::ledger::{Command, Entry, MemberId};
+use crate::message::{
+    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Endorsement, EntryBatch,
+    FeedMessage, Snapshot, StageReport,
+};
 use crate::{Ledger, Message};
 
 /// Exceeds every index and term of a test run.
@@ -30,18 +31,19 @@ fn forge_state(cluster: &TestCluster, mut ledger: Ledger, forger: usize, signer:
     (EntryBatch { entries: vec![entry], endorsement }, snapshot)
 }
 
-/// Sends every node a false continuation of its ledger, a false snapshot that continues `base`, and a false hint.
+/// Sends every node a false continuation of its ledger, a false snapshot that continues `base`, and a false
+/// announcement.
 fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forger: usize, signer: MemberId) {
     let running: Vec<_> = (0..cluster.nodes.len()).filter(|index| cluster.nodes[*index].process.is_some()).collect();
     for recipient in running.into_iter().filter(|index| *index != forger) {
         let (batch, _) = forge_state(cluster, get_node_ledger(cluster, recipient).clone(), forger, signer);
         let (_, snapshot) = forge_state(cluster, base.clone(), forger, signer);
-        let version = HintVersion { term: u64::MAX, sequence: 0 };
-        let hint = CoordinatorHint::new(base, version, signer, signer, &cluster.nodes[forger].key);
+        let version = AnnouncementVersion { term: u64::MAX, sequence: 0 };
+        let announcement = CoordinatorAnnouncement::new(base, version, signer, signer, &cluster.nodes[forger].key);
         for message in [
             Message::Feed(FeedMessage::Entries(Box::new(batch))),
             Message::Feed(FeedMessage::Snapshot(Box::new(snapshot))),
-            Message::Control(ControlMessage::Hint(Box::new(hint))),
+            Message::Control(ControlMessage::Announcement(Box::new(announcement))),
         ] {
             cluster.handle_input(recipient, crate::Input::Message { peer: cluster.nodes[forger].identity, message });
         }
@@ -78,7 +80,7 @@ fn replace_voter(cluster: &mut TestCluster, departing: usize) {
 }
 
 #[test]
-fn stage_lead_cannot_forge_an_entry_a_snapshot_or_a_hint() {
+fn stage_lead_cannot_forge_an_entry_a_snapshot_or_an_announcement() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let (lead, base) = (find_lead(&cluster, 1), cluster.ledger.clone());
     for signer in [cluster.get_member_id(lead).unwrap(), MemberId(0)] {
@@ -143,7 +145,7 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
 #[test]
 fn voter_witnesses_a_true_index_and_term_but_not_a_claim() {
     let mut cluster = TestCluster::form(create_config(3, 3));
-    let (voter, liar) = (2, cluster.list_replicas(2)[1]);
+    let (voter, byzantine_member) = (2, cluster.list_replicas(2)[1]);
     let old_disk = cluster.nodes[voter].disk.logs.clone();
     cluster.wait_for_steps(3);
     cluster.execute_action(0, FounderAction::Pause);
@@ -153,10 +155,14 @@ fn voter_witnesses_a_true_index_and_term_but_not_a_claim() {
     (0..3).for_each(|index| cluster.stop_node(index));
     cluster.nodes[voter].disk.logs = old_disk;
     cluster.restart_node(voter);
-    let hint_version = HintVersion { term: FALSE_COUNTER, sequence: 0 };
-    let report = StageReport { ledger_index: FALSE_COUNTER, hint_version, ..StageReport::default() };
+    let announcement_version = AnnouncementVersion { term: FALSE_COUNTER, sequence: 0 };
+    let report = StageReport { ledger_index: FALSE_COUNTER, announcement_version, ..StageReport::default() };
     for _ in 0..40 {
-        cluster.inject_message(liar, voter, Message::Control(ControlMessage::Report(Box::new(report.clone()))));
+        cluster.inject_message(
+            byzantine_member,
+            voter,
+            Message::Control(ControlMessage::Report(Box::new(report.clone()))),
+        );
         cluster.run_for(Duration::from_millis(100));
     }
     assert_eq!(cluster.nodes[voter].witnessed, (cluster.ledger.index, cluster.term));
@@ -234,9 +240,9 @@ fn joiner_accepts_the_endorsement_of_a_voter_that_the_chain_lacks_during_formati
 }
 
 #[test]
-fn recovery_ignores_a_lying_witness_and_ends_the_authority_of_the_lost_voters() {
+fn recovery_ignores_a_byzantine_witness_and_ends_the_authority_of_the_lost_voters() {
     let mut cluster = TestCluster::form(create_config(3, 3));
-    let (survivor, liar) = (2, cluster.list_replicas(1)[0]);
+    let (survivor, byzantine_member) = (2, cluster.list_replicas(1)[0]);
     cluster.execute_action(0, FounderAction::Pause);
     cluster.partition.insert(survivor);
     cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
@@ -247,18 +253,23 @@ fn recovery_ignores_a_lying_witness_and_ends_the_authority_of_the_lost_voters() 
     cluster.partition.clear();
     let base = cluster.ledger.clone();
     // While it is a voter, a lost node can still name a false coordinator to everyone.
-    let version = HintVersion { term: u64::MAX, sequence: 0 };
-    let hint = CoordinatorHint::new(&base, version, MemberId(1), MemberId(1), &cluster.nodes[1].key);
-    cluster.inject_message(1, liar, Message::Control(ControlMessage::Hint(Box::new(hint))));
+    let version = AnnouncementVersion { term: u64::MAX, sequence: 0 };
+    let announcement = CoordinatorAnnouncement::new(&base, version, MemberId(1), MemberId(1), &cluster.nodes[1].key);
+    cluster.inject_message(1, byzantine_member, Message::Control(ControlMessage::Announcement(Box::new(announcement))));
     cluster.run_for(Duration::from_secs(2));
     assert_eq!(cluster.get_status(survivor).coordinator, Some(cluster.nodes[1].identity));
     // The next generation's consensus member starts without a witnessed term.
     cluster.nodes[survivor].witnessed.1 = 0;
-    let (_, forgery) = forge_state(&cluster, base.clone(), liar, cluster.get_member_id(liar).unwrap());
+    let (_, forgery) =
+        forge_state(&cluster, base.clone(), byzantine_member, cluster.get_member_id(byzantine_member).unwrap());
     cluster.interceptor = Box::new(move |sender, recipient, message| {
         match message {
-            Message::Admission(AdmissionMessage::LedgerIndex(index)) if sender == liar => *index = FALSE_COUNTER,
-            Message::Admission(AdmissionMessage::Ledger(snapshot)) if sender == liar => **snapshot = forgery.clone(),
+            Message::Admission(AdmissionMessage::LedgerIndex(index)) if sender == byzantine_member => {
+                *index = FALSE_COUNTER
+            }
+            Message::Admission(AdmissionMessage::Ledger(snapshot)) if sender == byzantine_member => {
+                **snapshot = forgery.clone()
+            }
             Message::Feed(_) => return recipient != survivor,
             _ => {}
         }

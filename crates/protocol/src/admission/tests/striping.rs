@@ -8,7 +8,7 @@ use shapeshift_model::{CodecConfig, GradientCodec};
 use super::cluster::TestCluster;
 use super::run::create_config;
 use crate::Message;
-use crate::replica::{StepBody, StepMessage};
+use crate::message::{StepBody, StepMessage};
 
 const FAILURE_STEP: u64 = 6;
 const FINAL_STEP: u64 = 8;

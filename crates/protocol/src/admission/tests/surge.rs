@@ -7,13 +7,10 @@ use std::time::Duration;
 
 use super::cluster::TestCluster;
 use super::run::create_config;
-use crate::admission::AdmissionMessage;
-use crate::control::ControlMessage;
-use crate::feed::FeedMessage;
 use crate::io::TICK_INTERVAL;
 use crate::ledger::Command;
 use crate::ledger::admission::FounderAction;
-use crate::message::Message;
+use crate::message::{AdmissionMessage, ControlMessage, FeedMessage, Message};
 
 const VOTER_COUNT: usize = 3;
 

@@ -13,13 +13,14 @@ use crate::context::{Context, Environment};
 use crate::encoding::encode_versioned;
 use crate::genesis::{Contact, Genesis, GenesisContents};
 use crate::identity::SecretKey;
-use crate::io::{JobOutput, NodeOptions, Output, TICK_INTERVAL};
+use crate::inference::{SampledToken, Sampling, ServingRequest, ServingResponse};
+use crate::io::{NodeOptions, Output, TICK_INTERVAL};
 use crate::ledger::admission::AdmissionState;
 use crate::ledger::serving::ServingConfig;
 use crate::ledger::{Ledger, MemberId, SavedStage, SavedVersion};
-use crate::message::Message;
+use crate::message::{Message, ServingMessage};
 use crate::metering::{AccountUpdate, KeyHash};
-use crate::serving::{SampledToken, Sampling, Serving, ServingMessage, ServingRequest, ServingResponse};
+use crate::serving::Serving;
 use crate::version::{Digest, Position, Version};
 
 pub const STAGE_COUNT: usize = 4;
@@ -286,9 +287,12 @@ impl Cluster {
     fn execute_outputs(&mut self, node_index: usize) {
         let environment = &mut self.nodes[node_index].environment;
         let peer = environment.public_key;
-        let own_messages: Vec<_> =
-            environment.loopback.drain(..).map(|message| Output::Send { peer, message }).collect();
-        for output in std::mem::take(&mut environment.outputs).into_iter().chain(own_messages) {
+        let own_messages: Vec<_> = std::iter::from_fn(|| environment.outbox.poll_loopback())
+            .map(|message| Output::Send { peer, message })
+            .collect();
+        for output in
+            Vec::from_iter(std::iter::from_fn(|| environment.outbox.poll_output())).into_iter().chain(own_messages)
+        {
             match output {
                 Output::Send { peer, message: Message::Serving(mut message) } => {
                     if self.faulty_nodes.contains(&node_index) {
@@ -298,9 +302,7 @@ impl Cluster {
                     self.nodes[recipient.0 as usize].inbox.push_back((MemberId(node_index as u32), message));
                 }
                 Output::RunJob(job) => {
-                    let JobOutput::Serving(output) = job.run(&self.backend).output else {
-                        unreachable!("only serving submits jobs")
-                    };
+                    let output = *(job.run(&self.backend).output as Box<dyn std::any::Any>).downcast().unwrap();
                     self.call_node(node_index, |serving, context| serving.handle_job_result(context, output));
                 }
                 Output::Serving { request_id, response } => {

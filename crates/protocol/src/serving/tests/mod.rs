@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use self::cluster::{Cluster, REPLICA_COUNT, STAGE_COUNT, VOCABULARY_SIZE};
 use super::*;
+use crate::inference::*;
 use crate::ledger::serving::{ServingConfig, get_message_row_count};
 use crate::metering::{Idempotency, KeyHash, MeteringError};
+use crate::version::Position;
 
 const PROMPT: [u32; 4] = [1, 2, 3, 4];
 const SAMPLING: Sampling = Sampling { temperature: 0.7, top_p: 0.9, seed: 5 };

@@ -6,16 +6,15 @@ use std::time::Duration;
 
 use super::cluster::TestCluster;
 use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
-use crate::admission::{AdmissionMessage, Audience};
+use crate::inference::ServingRequest;
 use crate::io::{ExitReason, Input, TICK_INTERVAL};
 use crate::ledger::MemberId;
 use crate::ledger::admission::{
-    Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
-    ChangeAuthority, FounderAction, InvitationError, InvitationToken, Redemption, SignatureSet, Standing,
+    AdmissionStatus, Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError,
+    CertificateVerifier, ChangeAuthority, FounderAction, InvitationError, InvitationToken, Redemption, SignatureSet,
     VOTER_SET_DOMAIN, VoterSet, VoterSetChange,
 };
-use crate::replica::{SeedMessage, TransferMessage};
-use crate::serving::{ServingMessage, ServingRequest};
+use crate::message::{AdmissionMessage, Audience, SeedMessage, ServingMessage, TransferMessage};
 use crate::{Ledger, Message, PublicKey, SecretKey, StoredContents};
 
 pub fn sign_by_all<T: serde::Serialize>(
@@ -91,12 +90,12 @@ fn certificate_needs_a_voter_majority_an_invitation_and_vetting_for_a_guarded_st
     assert!(matches!(verify(&ledger, identity, certify(3, 0, &singly_vetted)), Err(CertificateError::Invitation(_))));
 
     // One voter writes a voter set of only itself into the ledger.
-    let liar = &run.voters[..1];
+    let byzantine_member = &run.voters[..1];
     let toggled: Vec<_> = run.voters[1..].iter().map(SecretKey::get_public_key).collect();
     let forged_set = voter_set.derive_next(&toggled);
-    let authority = ChangeAuthority::Voters(sign_by_all(&voter_set, liar, VOTER_SET_DOMAIN, &forged_set));
+    let authority = ChangeAuthority::Voters(sign_by_all(&voter_set, byzantine_member, VOTER_SET_DOMAIN, &forged_set));
     ledger.admission.voter_set_changes.push(VoterSetChange { toggled, authority });
-    let certificate = create_certificate(&forged_set, liar, identity, 4, open);
+    let certificate = create_certificate(&forged_set, byzantine_member, identity, 4, open);
     assert_eq!(verify(&ledger, identity, certificate), Err(CertificateError::UnknownVoterSet(1)));
 }
 
@@ -148,15 +147,16 @@ fn request_for_another_stage_is_refused() {
     assert_eq!(cluster.nodes[requester].restricted_counts.get(&4), None);
 }
 
-/// The liar asks every other stage for its state and for every seed, and sends it a genuine inference batch.
+/// The Byzantine member asks every other stage for its state and for every seed, and sends it a genuine inference
+/// batch.
 #[test]
 fn coordinator_gateway_and_stage_lead_receive_nothing_beyond_their_neighbors() {
     for (stage_index, rank) in [(0, 0), (0, 2), (2, 0)] {
         let mut config = create_config(7, 3);
         config.rotation.interval = Duration::from_secs(1);
         let mut cluster = TestCluster::form(config);
-        let liar = cluster.list_replicas(stage_index)[rank];
-        let status = cluster.get_status(liar);
+        let byzantine_member = cluster.list_replicas(stage_index)[rank];
+        let status = cluster.get_status(byzantine_member);
         assert_eq!((status.is_coordinator, status.is_lead), ((stage_index, rank) == (0, 0), rank == 0));
         let stages: Vec<_> = cluster.nodes.iter().map(|node| node.stage_index.unwrap()).collect();
         let (batch, ledger) = (Rc::new(RefCell::new(None)), cluster.ledger.clone());
@@ -164,11 +164,11 @@ fn coordinator_gateway_and_stage_lead_receive_nothing_beyond_their_neighbors() {
         cluster.interceptor = Box::new(move |sender, recipient, message| {
             let sender_stage = stages[sender];
             let is_permitted = match &*message {
-                Message::Serving(ServingMessage::Batch(content)) if recipient != liar => {
+                Message::Serving(ServingMessage::Batch(content)) if recipient != byzantine_member => {
                     observed_batch.borrow_mut().get_or_insert_with(|| content.clone());
                     true
                 }
-                _ if recipient != liar => true,
+                _ if recipient != byzantine_member => true,
                 Message::Seed(SeedMessage::Seed { boundary_index, .. }) => {
                     [stage_index, stage_index + 1].contains(boundary_index)
                 }
@@ -196,7 +196,7 @@ fn coordinator_gateway_and_stage_lead_receive_nothing_beyond_their_neighbors() {
                     Message::Transfer(TransferMessage::SuccessorRequest { parent: version }),
                     Message::Serving(ServingMessage::Batch(batch.borrow().clone().unwrap())),
                 ]) {
-                    cluster.inject_message(liar, source, message);
+                    cluster.inject_message(byzantine_member, source, message);
                 }
             }
             cluster.run_for(TICK_INTERVAL);
@@ -208,24 +208,26 @@ fn coordinator_gateway_and_stage_lead_receive_nothing_beyond_their_neighbors() {
 
 #[test]
 fn forged_ledger_does_not_give_a_member_or_the_coordinator_another_stage() {
-    for liar_stage in [0, 2] {
+    for byzantine_stage in [0, 2] {
         let mut cluster = TestCluster::form(create_config(7, 4));
-        let liar = *cluster.list_replicas(liar_stage).last().unwrap();
-        let member_id = cluster.get_member_id(liar).unwrap();
+        let byzantine_member = *cluster.list_replicas(byzantine_stage).last().unwrap();
+        let member_id = cluster.get_member_id(byzantine_member).unwrap();
         cluster.forge_ledger(|ledger| {
             move_member(ledger, member_id, 5);
             ledger.rotation_interval = Duration::from_secs(1);
         });
-        request_state(&mut cluster, liar, 5);
+        request_state(&mut cluster, byzantine_member, 5);
 
-        // Without its certificate the liar asks the voters to sign the forged assignment.
-        cluster.nodes[liar].disk.logs.remove("certificate.log");
-        cluster.restart_node(liar);
+        // Without its certificate the Byzantine member asks the voters to sign the forged assignment.
+        cluster.nodes[byzantine_member].disk.logs.remove("certificate.log");
+        cluster.restart_node(byzantine_member);
         cluster.run_for(Duration::from_secs(4));
-        request_state(&mut cluster, liar, 5);
-        assert!(has_rejection(&cluster, &format!("certified for stage {liar_stage}")));
-        assert!(!cluster.nodes[liar].disk.logs.contains_key("certificate.log"));
-        assert!((4..7).all(|stage_index| !cluster.nodes[liar].restricted_counts.contains_key(&stage_index)));
+        request_state(&mut cluster, byzantine_member, 5);
+        assert!(has_rejection(&cluster, &format!("certified for stage {byzantine_stage}")));
+        assert!(!cluster.nodes[byzantine_member].disk.logs.contains_key("certificate.log"));
+        assert!(
+            (4..7).all(|stage_index| !cluster.nodes[byzantine_member].restricted_counts.contains_key(&stage_index))
+        );
     }
 }
 
@@ -236,24 +238,24 @@ fn forged_certificate_is_refused_by_every_sender() {
     let identity = key.get_public_key();
     let invitation = cluster.run.invite_identity(identity, false);
     let redemption = invitation.redeem(identity).unwrap();
-    let accomplice = cluster.add_node(key, Some(invitation));
-    cluster.stop_node(accomplice);
+    let colluder = cluster.add_node(key, Some(invitation));
+    cluster.stop_node(colluder);
     cluster.forge_ledger(|ledger| {
         let member_id = ledger.add_member(identity, 2, Vec::new());
         let record = ledger.admission.records[&MemberId(0)].clone();
         ledger.admission.records.insert(member_id, record);
     });
-    request_state(&mut cluster, accomplice, 2);
+    request_state(&mut cluster, colluder, 2);
     let certificate =
         create_certificate(&cluster.ledger.admission.voter_set, &cluster.run.voters[..1], identity, 2, redemption);
     for source in cluster.list_replicas(2) {
-        cluster.inject_message(accomplice, source, AdmissionMessage::Certificate(Box::new(certificate.clone())));
+        cluster.inject_message(colluder, source, AdmissionMessage::Certificate(Box::new(certificate.clone())));
     }
     cluster.run_for(Duration::from_secs(1));
     for source in cluster.list_replicas(2) {
         assert!(cluster.nodes[source].rejections.iter().any(|reason| reason.contains("lacks a majority of voters")));
     }
-    assert!(cluster.nodes[accomplice].restricted_counts.is_empty());
+    assert!(cluster.nodes[colluder].restricted_counts.is_empty());
 }
 
 #[test]
@@ -281,7 +283,7 @@ fn removed_identity_receives_nothing_further() {
         .into_iter()
         .find(|row| row.identity == cluster.nodes[removed].identity)
         .unwrap();
-    assert_eq!((exposure.standing, exposure.intervals[0].last_epoch), (Standing::Removed, Some(0)));
+    assert_eq!((exposure.status, exposure.intervals[0].last_epoch), (AdmissionStatus::Removed, Some(0)));
 }
 
 #[test]

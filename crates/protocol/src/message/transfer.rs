@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 use shapeshift_model::Seed;
 
-use super::blob::{BlobId, ProvenChunk};
+use crate::blob::{BlobId, ProvenChunk};
 use crate::version::{Digest, Position, Version, VersionRecord};
 
 /// The most operations in one message.
-pub(super) const MAX_OFFER_COUNT: usize = 64;
+pub(crate) const MAX_OFFER_COUNT: usize = 64;
 /// The bytes of updates that a source may push after each `RenewPin` that subscribes.
-pub(super) const PUSH_CREDIT_BYTES: usize = 8 << 20;
+pub(crate) const PUSH_CREDIT_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TransferMessage {

@@ -1,13 +1,17 @@
-//! Requests to a node of stage 0 and its responses.
+//! Inference requests to a node of stage 0 and its responses.
+
+mod ngram;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_model::ModelConfig;
+pub use shapeshift_model::sampler::{SampledToken, Sampling, compute_log_probability};
 
-use super::message::Failure;
-use super::{NgramModel, SampledToken, Sampling};
+pub(crate) use self::ngram::Candidates;
+pub use self::ngram::NgramModel;
+use crate::ledger::MemberId;
 use crate::metering::{Idempotency, KeyHash, MeteringError};
 use crate::version::Position;
 
@@ -57,7 +61,7 @@ pub struct ScoringRequest {
 
 impl ScoringRequest {
     /// Returns the fixed inputs of `shapeshift probe`.
-    pub(super) fn create_probe(model: &ModelConfig) -> Self {
+    pub(crate) fn create_probe(model: &ModelConfig) -> Self {
         const TEXT: &[u8] =
             b"A pipeline divides a model into stages, and each stage passes its activations to the next. ";
         const SEQUENCE_COUNT: usize = 2;
@@ -129,4 +133,24 @@ pub enum ServingError {
     ProgressTimeout { timeout: Duration, cause: Failure },
     #[error("the ledger released the request's version and reservation because the gateway was unresponsive")]
     LeaseExpired,
+}
+
+/// Why a stream broke.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Failure {
+    #[error("no replica of stage {stage_index} answered")]
+    Unreachable { stage_index: usize },
+    #[error("a replica of stage {stage_index} does not hold step {} of epoch {}", position.step, position.epoch)]
+    MissingVersion { stage_index: usize, position: Position },
+    #[error("a replica of stage {stage_index} no longer has the key-value cache")]
+    MissingCache { stage_index: usize },
+    #[error("a replica of stage {stage_index} has no room in its queue or its cache memory")]
+    Overloaded { stage_index: usize },
+    #[error("stage {stage_index} received a malformed chunk")]
+    InvalidData { stage_index: usize },
+    #[error("the pipeline returned no result")]
+    Timeout,
+    /// `suspects` are the member that computed the result and the one that sent its input, the likely cause first.
+    #[error("a replica of stage {stage_index} computed malformed or non-finite values")]
+    InvalidResult { stage_index: usize, suspects: [MemberId; 2] },
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use shapeshift_model::compute::OutputKind;
 
-use super::{SampledToken, Scores, ServingError};
+use crate::inference::{Failure, SampledToken, Scores, ServingError};
 use crate::ledger::MemberId;
 use crate::version::Position;
 
@@ -97,15 +97,15 @@ pub struct Chunk {
 
 impl Chunk {
     /// Whether `payload`, which must hold activations, is finite.
-    pub(super) fn has_finite_activations(&self) -> bool {
+    pub(crate) fn has_finite_activations(&self) -> bool {
         self.payload.as_chunks().0.iter().all(|bytes| f32::from_le_bytes(*bytes).is_finite())
     }
 
-    pub(super) fn get_penalty(&self, member_id: MemberId) -> u32 {
+    pub(crate) fn get_penalty(&self, member_id: MemberId) -> u32 {
         self.suspects.iter().find(|(suspect, _)| *suspect == member_id).map_or(0, |(_, penalty)| *penalty)
     }
 
-    pub(super) fn get_row_count(&self) -> usize {
+    pub(crate) fn get_row_count(&self) -> usize {
         self.token_count as usize + self.draft_parents.len()
     }
 }
@@ -116,24 +116,4 @@ pub struct ChunkResult {
     pub index: u32,
     pub route: Vec<MemberId>,
     pub tokens: Vec<SampledToken>,
-}
-
-/// Why a stream broke.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum Failure {
-    #[error("no replica of stage {stage_index} answered")]
-    Unreachable { stage_index: usize },
-    #[error("a replica of stage {stage_index} does not hold step {} of epoch {}", position.step, position.epoch)]
-    MissingVersion { stage_index: usize, position: Position },
-    #[error("a replica of stage {stage_index} no longer has the key-value cache")]
-    MissingCache { stage_index: usize },
-    #[error("a replica of stage {stage_index} has no room in its queue or its cache memory")]
-    Overloaded { stage_index: usize },
-    #[error("stage {stage_index} received a malformed chunk")]
-    InvalidData { stage_index: usize },
-    #[error("the pipeline returned no result")]
-    Timeout,
-    /// `suspects` are the member that computed the result and the one that sent its input, the likely cause first.
-    #[error("a replica of stage {stage_index} computed malformed or non-finite values")]
-    InvalidResult { stage_index: usize, suspects: [MemberId; 2] },
 }

@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::expiry::ExpiryNotice;
-use crate::feed::Snapshot;
+use super::{Priority, Snapshot};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
-use crate::io::Priority;
 use crate::ledger::MemberId;
 use crate::ledger::admission::{Assignment, Attestation, Certificate, InvitationError, Proposal, Redemption};
 use crate::message::Message;
@@ -116,4 +114,12 @@ impl From<VoterMessage> for Message {
     fn from(message: VoterMessage) -> Self {
         Self::Admission(AdmissionMessage::Voter(message))
     }
+}
+
+/// The coordinator's reason for dropping a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExpiryNotice {
+    pub proposal_id: [u8; 16],
+    /// The coordinator's clock, in seconds.
+    pub unix_time: u64,
 }

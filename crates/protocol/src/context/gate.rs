@@ -1,40 +1,22 @@
 //! The check in every node's send path: state, tensors and seeds go only to a peer whose certificate names a stage
 //! that may have them.
 //!
-//! The ledger is not enough for this, because a lying coordinator writes the ledger. It can only withhold: a peer
+//! The ledger is not enough for this, because a Byzantine coordinator writes the ledger. It can only withhold: a peer
 //! must also be active there. A certificate is fetched and verified once per peer; until then messages are held.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use super::message::AdmissionMessage;
 use crate::context::Context;
 use crate::identity::PublicKey;
 use crate::ledger::admission::{Certificate, CertificateError, CertificateVerifier};
 use crate::ledger::{Ledger, MemberId};
-use crate::message::Message;
+use crate::message::{AdmissionMessage, Audience, Message};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Held messages are dropped after this long, like any that the network loses.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HELD_BYTES: usize = 64 << 20;
-
-/// The stages that may receive a message, relative to the sender's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Audience {
-    /// Weights, optimizer state, weight gradients and initial seeds.
-    OwnStage,
-    /// Activations.
-    NextStage,
-    /// Activation gradients.
-    PreviousStage,
-    /// Targets, which only stage 0 has.
-    LastStage,
-    /// Outputs of the last stage.
-    FirstStage,
-    /// The seed of the boundary that is the input of the stage with this index.
-    Boundary(usize),
-}
 
 impl Audience {
     fn includes(self, own_stage: usize, peer_stage: usize, stage_count: usize) -> bool {
@@ -89,7 +71,7 @@ impl Gate {
         self.own_certificate.as_ref()
     }
 
-    pub(super) fn get_verifier(&mut self, ledger: &Ledger) -> &mut CertificateVerifier {
+    pub fn get_verifier(&mut self, ledger: &Ledger) -> &mut CertificateVerifier {
         self.verifier.get_or_insert_with(|| CertificateVerifier::new(&ledger.genesis))
     }
 
@@ -128,16 +110,16 @@ impl Gate {
 
 impl Context<'_> {
     /// Sends `message` if `recipient` is certified for `audience`, or holds it until that is known.
-    pub(crate) fn send_restricted(&mut self, recipient: MemberId, audience: Audience, message: Message) {
+    pub(super) fn send_restricted(&mut self, recipient: MemberId, audience: Audience, message: Message) {
         let ledger = self.ledger;
         let Some(member) = ledger.members.get(&recipient).filter(|_| ledger.admission.is_active(recipient)) else {
             return;
         };
         let gate = &mut self.environment.gate;
-        let own_stage = gate.get_certified_stage(ledger, &self.environment.public_key);
+        let own_stage = gate.get_certified_stage(ledger, &self.environment.outbox.public_key);
         match own_stage.zip(gate.get_certified_stage(ledger, &member.public_key)) {
             Some((own_stage, peer_stage)) if audience.includes(own_stage, peer_stage, ledger.get_stage_count()) => {
-                self.environment.send_to_peer(member.public_key, message);
+                self.environment.outbox.enqueue_message(member.public_key, message);
             }
             Some((own_stage, peer_stage)) => self.reject_message(
                 recipient,
@@ -174,7 +156,7 @@ impl Context<'_> {
     }
 
     /// Verifies the certificate of a peer or of this node, and sends the messages that waited for it.
-    pub(super) fn accept_certificate(
+    pub fn accept_certificate(
         &mut self,
         member_id: MemberId,
         certificate: &Certificate,
@@ -191,7 +173,7 @@ impl Context<'_> {
         }
         gate.stages.entry(identity).or_insert(certificate.stage_index);
         gate.requests.remove(&member_id);
-        if gate.get_certified_stage(ledger, &self.environment.public_key).is_none() {
+        if gate.get_certified_stage(ledger, &self.environment.outbox.public_key).is_none() {
             return Ok(());
         }
         let held_messages = std::mem::take(&mut gate.held_messages);
@@ -207,7 +189,7 @@ impl Context<'_> {
     }
 
     /// Repeats unanswered certificate requests and drops what has waited too long.
-    pub(super) fn advance_gate(&mut self) {
+    pub fn advance_gate(&mut self) {
         let (gate, now) = (&mut self.environment.gate, self.now);
         while let Some(expired) = gate.held_messages.pop_front_if(|held| now - held.hold_time >= HOLD_TIMEOUT) {
             gate.held_byte_count -= expired.byte_count;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::sampler::mix_bits;
+use shapeshift_model::sampler::mix_bits;
 
 /// The longest context in tokens.
 const MAX_CONTEXT_LENGTH: usize = 6;
@@ -50,7 +50,7 @@ impl NgramModel {
     }
 
     /// Adds `weight` times the probability of each likely successor of `context` to `candidates`.
-    pub(super) fn add_predictions(&self, context: &[u32], mut weight: f32, candidates: &mut Candidates) {
+    pub(crate) fn add_predictions(&self, context: &[u32], mut weight: f32, candidates: &mut Candidates) {
         let mut hashes = vec![0];
         for (index, &token) in context.iter().rev().take(MAX_CONTEXT_LENGTH).enumerate() {
             hashes.push(extend_hash(hashes[index], token));
@@ -84,7 +84,7 @@ impl NgramModel {
 
 /// A sparse probability distribution over next tokens.
 #[derive(Debug, Default)]
-pub(super) struct Candidates(pub Vec<(u32, f32)>);
+pub(crate) struct Candidates(pub Vec<(u32, f32)>);
 
 impl Candidates {
     /// Adds `probability` to that of `token`.

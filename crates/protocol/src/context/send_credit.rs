@@ -96,7 +96,7 @@ impl SendWindows {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::feed::FeedMessage;
+    use crate::message::FeedMessage;
 
     const PEERS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use rand::Rng;
 use shapeshift_protocol::Message;
-use shapeshift_protocol::admission::AdmissionMessage;
-use shapeshift_protocol::control::{ControlMessage, CoordinatorHint, HintVersion};
 use shapeshift_protocol::encoding::encode_versioned;
-use shapeshift_protocol::feed::{Endorsement, EntryBatch, FeedMessage, Snapshot};
 use shapeshift_protocol::ledger::{Command, Entry};
+use shapeshift_protocol::message::{
+    AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Endorsement, EntryBatch,
+    FeedMessage, Snapshot,
+};
 
 use crate::machine::MachineIndex;
 use crate::world::World;
@@ -19,30 +20,30 @@ const FALSE_COUNTER: u64 = 1 << 30;
 
 /// The first member of stage 1. It has the lowest rank, so it usually leads.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct LyingMember {
-    /// Whether it also withholds the genuine entries, snapshots and hints from its stage.
+pub(crate) struct ByzantineMember {
+    /// Whether it also withholds the genuine entries, snapshots and announcements from its stage.
     is_withholding: bool,
 }
 
-/// Like [`simulate_seeds`](crate::simulate_seeds), with a lying member in each run.
-pub fn simulate_lying_member(seeds: Range<u64>, options: Options) -> (Statistics, Vec<(u64, Violation)>) {
+/// Like [`simulate_seeds`](crate::simulate_seeds), with a Byzantine member in each run.
+pub fn simulate_byzantine_member(seeds: Range<u64>, options: Options) -> (Statistics, Vec<(u64, Violation)>) {
     simulate_each_seed(seeds, |seed| {
         let mut world = World::new(seed, options);
-        world.lying_member = Some(LyingMember { is_withholding: seed % 2 == 0 });
+        world.byzantine_member = Some(ByzantineMember { is_withholding: seed % 2 == 0 });
         world.run()
     })
 }
 
 impl World {
-    /// If `sender` is the lying member, this falsifies its claims in `message` and sometimes sends a forgery. Returns
-    /// `None` if the message is withheld.
+    /// If `sender` is the Byzantine member, this falsifies its claims in `message` and sometimes sends a forgery.
+    /// Returns `None` if the message is withheld.
     pub(crate) fn falsify_message(
         &mut self,
         sender: MachineIndex,
         recipient: MachineIndex,
         mut message: Message,
     ) -> Option<Message> {
-        let Some(LyingMember { is_withholding }) = self.lying_member else { return Some(message) };
+        let Some(ByzantineMember { is_withholding }) = self.byzantine_member else { return Some(message) };
         let first_member = self.consensus.ledger.members.values().find(|member| member.stage_index == 1);
         if first_member.is_none_or(|member| member.public_key != self.machines[sender].public_key) {
             return Some(message);
@@ -55,7 +56,7 @@ impl World {
         let is_own_stage = self.machines[recipient].stage_index != Some(0);
         match &mut message {
             Message::Feed(FeedMessage::Entries(_) | FeedMessage::Snapshot(_))
-            | Message::Control(ControlMessage::Hint(_))
+            | Message::Control(ControlMessage::Announcement(_))
             | Message::Admission(AdmissionMessage::Ledger(_))
                 if is_withholding && is_own_stage =>
             {
@@ -63,14 +64,14 @@ impl World {
             }
             Message::Control(ControlMessage::Heartbeat(heartbeat)) => heartbeat.ledger_index = FALSE_COUNTER,
             Message::Control(ControlMessage::Report(report)) if self.rng.random_bool(0.1) => {
-                (report.ledger_index, report.hint_version.term) = (FALSE_COUNTER, FALSE_COUNTER);
+                (report.ledger_index, report.announcement_version.term) = (FALSE_COUNTER, FALSE_COUNTER);
             }
             _ => {}
         }
         Some(message)
     }
 
-    /// Returns an entry, a snapshot or a hint that `sender` has signed in its own name or in a voter's.
+    /// Returns an entry, a snapshot or an announcement that `sender` has signed in its own name or in a voter's.
     fn forge_message(&mut self, sender: MachineIndex, recipient: MachineIndex) -> Option<Message> {
         let get_ledger = |index: MachineIndex| self.machines[index].process.as_ref()?.node.get_ledger();
         let mut ledger = get_ledger(recipient).unwrap_or(&self.consensus.ledger).clone();
@@ -87,9 +88,9 @@ impl World {
             1 => Message::Feed(FeedMessage::Snapshot(snapshot)),
             2 => AdmissionMessage::Ledger(snapshot).into(),
             _ => {
-                let version = HintVersion { term: FALSE_COUNTER, sequence: 0 };
-                let hint = CoordinatorHint::new(&ledger, version, own_id, signer, &machine.secret_key);
-                Message::Control(ControlMessage::Hint(Box::new(hint)))
+                let version = AnnouncementVersion { term: FALSE_COUNTER, sequence: 0 };
+                let announcement = CoordinatorAnnouncement::new(&ledger, version, own_id, signer, &machine.secret_key);
+                Message::Control(ControlMessage::Announcement(Box::new(announcement)))
             }
         })
     }

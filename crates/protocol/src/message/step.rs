@@ -63,7 +63,7 @@ pub enum StepBody {
 
 impl StepMessage {
     /// Whether no recipient can use this message from `stage_index` once it has `ledger`.
-    pub(super) fn is_obsolete(&self, ledger: &Ledger, stage_index: usize) -> bool {
+    pub(crate) fn is_obsolete(&self, ledger: &Ledger, stage_index: usize) -> bool {
         let (step, saved_step) = (self.tag.position.step, ledger.get_saved_step());
         match &self.body {
             // A replica that is just behind still completes a saved step from the broadcast.

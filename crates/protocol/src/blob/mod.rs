@@ -1,12 +1,14 @@
 //! Large byte strings that are fetched in chunks, each of which proves that it belongs to the blob.
 
+mod compression;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shapeshift_storage::{Spool, SpooledFile};
 
-use super::chunk_compression::CompressedChunk;
+use self::compression::CompressedChunk;
 use crate::download::CHUNK_SIZE;
 use crate::identity::compute_digest;
 use crate::merkle::{MerkleTree, compute_root};
@@ -46,7 +48,7 @@ fn compute_leaf(chunk_index: usize, chunk_digest: Digest) -> [u8; 32] {
     compute_digest("shapeshift blob chunk v1", &(chunk_index, chunk_digest.0))
 }
 
-pub(super) fn build_tree(chunk_digests: impl Iterator<Item = Digest>) -> MerkleTree {
+pub(crate) fn build_tree(chunk_digests: impl Iterator<Item = Digest>) -> MerkleTree {
     MerkleTree::new(chunk_digests.enumerate().map(|(index, digest)| compute_leaf(index, digest)).collect())
 }
 
@@ -59,19 +61,19 @@ impl Blob {
     }
 
     /// Returns the content, unless it is on disk.
-    pub(super) fn get_bytes(&self) -> Option<&Bytes> {
+    pub(crate) fn get_bytes(&self) -> Option<&Bytes> {
         match &self.content {
             Content::Memory(bytes) => Some(bytes),
             Content::Disk(_) => None,
         }
     }
 
-    pub(super) fn count_memory_bytes(&self) -> usize {
+    pub(crate) fn count_memory_bytes(&self) -> usize {
         self.get_bytes().map_or(0, Bytes::len)
     }
 
     /// Returns the same blob with its content in `spool`. It blocks.
-    pub(super) fn move_to_disk(self, spool: &dyn Spool) -> Option<Self> {
+    pub(crate) fn move_to_disk(self, spool: &dyn Spool) -> Option<Self> {
         Some(Self { content: Content::Disk(spool.store_bytes(self.get_bytes()?).ok()?.into()), ..self })
     }
 
@@ -90,7 +92,7 @@ impl Blob {
 
 impl ProvenChunk {
     /// Returns the bytes if they are chunk `chunk_index` of the blob.
-    pub(super) fn verify_bytes(&self, blob_id: BlobId, chunk_index: usize) -> Option<Bytes> {
+    pub(crate) fn verify_bytes(&self, blob_id: BlobId, chunk_index: usize) -> Option<Bytes> {
         let (bytes, proof) = (self.planes.decompress()?, Vec::from_iter(self.proof.iter().map(|digest| digest.0)));
         let root = compute_root(compute_leaf(chunk_index, Digest::from_content(&bytes)), &proof);
         (root == blob_id.root.0).then_some(bytes)

@@ -1,6 +1,16 @@
 //! What every part of a node shares while it handles one input: time, randomness, the ledger and the outputs.
+//!
+//! There are two ways to send. [`Context::send`] passes every message with an audience through the gate, and
+//! [`Environment::send_public_message`] accepts only a [`PublicMessage`]. The queue behind both is private to this
+//! module.
 
-use std::collections::{BTreeMap, VecDeque};
+mod gate;
+mod outbox;
+mod send_credit;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -8,18 +18,18 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use shapeshift_model::compute::{Job, JobError};
 
-use crate::admission::Gate;
+pub(crate) use self::gate::Gate;
+use self::outbox::Outbox;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::feature::{UnsupportedProtocolVersion, check_protocol_version};
-use crate::identity::{PublicKey, SecretKey};
+use crate::identity::{PublicKey, Signer};
 use crate::io::{
     JobLane, JobOutput, JobPriority, LinkState, NodeOptions, Output, ScheduledJob, SendCredit, StorageRequest, Task,
 };
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, Ledger, MemberId};
-use crate::message::Message;
-use crate::send_credit::SendWindows;
+use crate::message::{Message, PublicMessage};
 
 /// Assumed for a peer whose round trip is not measured yet.
 const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
@@ -28,7 +38,7 @@ const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 pub(crate) struct Environment {
     pub now: Instant,
     start: (Instant, Duration),
-    pub secret_key: SecretKey,
+    pub signer: Signer,
     pub public_key: PublicKey,
     pub addresses: Vec<String>,
     pub rng: ChaCha20Rng,
@@ -36,13 +46,10 @@ pub(crate) struct Environment {
     /// When tensors were last seen queued for each peer that is in `links`.
     last_busy_times: BTreeMap<PublicKey, Instant>,
     pub uplink_bytes_per_second: Option<u64>,
-    pub send_windows: SendWindows,
     pub tape_byte_limit: usize,
     pub max_protocol_version: u32,
     pub rejected_message_count: u64,
-    pub outputs: VecDeque<Output>,
-    /// Messages that this node has sent to itself.
-    pub loopback: VecDeque<Message>,
+    pub outbox: Outbox,
     /// Commands on their way to the coordinator.
     pub proposals: Vec<Command>,
     pub gate: Gate,
@@ -57,19 +64,17 @@ impl Environment {
         Self {
             now,
             start: (now, options.unix_time),
-            secret_key: options.secret_key.clone(),
+            signer: Signer::clone(&options.secret_key),
             public_key: options.secret_key.get_public_key(),
             addresses: options.addresses.clone(),
             rng: ChaCha20Rng::from_seed(options.entropy),
             links: BTreeMap::new(),
             last_busy_times: BTreeMap::new(),
             uplink_bytes_per_second: None,
-            send_windows: SendWindows::default(),
             tape_byte_limit: options.tape_byte_limit,
             max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,
-            outputs: VecDeque::new(),
-            loopback: VecDeque::new(),
+            outbox: Outbox::new(options.secret_key.get_public_key()),
             proposals: Vec::new(),
             gate: Gate::default(),
             job_submission_times: BTreeMap::new(),
@@ -83,7 +88,7 @@ impl Environment {
         check_protocol_version(ledger.get_protocol_version(), self.max_protocol_version)
     }
 
-    /// Checks that no trusted peer has refused this node as too old. Any other peer could stop nodes by lying.
+    /// Checks that no trusted peer has refused this node as too old. Any other peer could stop nodes by Byzantine.
     pub fn check_peer_versions(
         &self,
         is_trusted: impl Fn(&PublicKey) -> bool,
@@ -99,7 +104,7 @@ impl Environment {
 
     pub fn return_credit(&mut self, credit: SendCredit) {
         self.last_busy_times.insert(credit.peer, self.now);
-        self.send_windows.return_credit(credit, &mut self.outputs);
+        self.outbox.return_credit(credit);
     }
 
     pub fn set_links(&mut self, links: BTreeMap<PublicKey, LinkState>) {
@@ -109,21 +114,15 @@ impl Environment {
         self.links = links;
     }
 
-    /// Bypasses the admission gate, so it is only for messages without an audience. Otherwise use `Context::send`.
-    pub fn send_to_peer(&mut self, peer: PublicKey, message: Message) {
-        if peer == self.public_key {
-            self.loopback.push_back(message);
-        } else if let Some(byte_count) = message.get_tensor_byte_count() {
-            self.send_windows.send_message(peer, byte_count, message, &mut self.outputs);
-        } else {
-            self.outputs.push_back(Output::Send { peer, message });
-        }
+    /// Sends to any peer, which need not be a member.
+    pub fn send_public_message(&mut self, peer: PublicKey, message: impl Into<PublicMessage>) {
+        self.outbox.enqueue_message(peer, Message::from(message.into()));
     }
 
     /// Returns the `request_id` with which the driver reports the result.
     pub fn store(&mut self, request: StorageRequest) -> u64 {
         self.next_request_id += 1;
-        self.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
+        self.outbox.outputs.push_back(Output::Store { request_id: self.next_request_id, request });
         self.next_request_id
     }
 
@@ -138,7 +137,7 @@ impl Environment {
     }
 
     pub fn emit_event(&mut self, event: Event) {
-        self.outputs.push_back(Output::Event(event));
+        self.outbox.outputs.push_back(Output::Event(event));
     }
 
     /// Counts a message that was refused.
@@ -172,7 +171,7 @@ impl Context<'_> {
             (Some(_), Some(audience)) if recipient != self.member_id => {
                 self.send_restricted(recipient, audience, message)
             }
-            (Some(member), _) => self.environment.send_to_peer(member.public_key, message),
+            (Some(member), _) => self.environment.outbox.enqueue_message(member.public_key, message),
             (None, _) => {}
         }
     }
@@ -208,7 +207,7 @@ impl Context<'_> {
 
     /// Drops `buffers` outside the event loop.
     pub fn free_buffers(&mut self, buffers: impl Send + 'static) {
-        self.environment.outputs.push_back(Output::Free(Box::new(buffers)));
+        self.environment.outbox.outputs.push_back(Output::Free(Box::new(buffers)));
     }
 
     fn schedule_task(&mut self, lane: JobLane, priority: JobPriority, task: Task) {
@@ -216,7 +215,7 @@ impl Context<'_> {
         let id = environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1);
         let id = matches!(lane, JobLane::Pipeline | JobLane::State).then_some(id);
         environment.job_submission_times.extend(id.map(|id| (id, self.now)));
-        environment.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, id, task }));
+        environment.outbox.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, id, task }));
     }
 
     pub fn emit_event(&mut self, event: Event) {
@@ -248,7 +247,7 @@ impl Context<'_> {
     /// One activation may exceed the credit, so that computation overlaps the transfer of even the largest.
     pub fn has_activation_credit(&self, recipient: MemberId, pending_count: usize) -> bool {
         let byte_count = self.ledger.get_config().get_activation_bytes();
-        let (windows, member) = (&self.environment.send_windows, self.ledger.members.get(&recipient));
+        let (windows, member) = (&self.environment.outbox.send_windows, self.ledger.members.get(&recipient));
         let backlog_bytes = member.map_or(0, |member| windows.get_backlog_bytes(&member.public_key));
         backlog_bytes + pending_count * byte_count < windows.window_bytes + byte_count
     }
@@ -256,7 +255,7 @@ impl Context<'_> {
     /// Whether a tensor that was sent at `send_time` can no longer be in transit, so that a retry is no duplicate.
     pub fn is_delivery_overdue(&self, recipient: MemberId, send_time: Instant) -> bool {
         let member = self.ledger.members.get(&recipient);
-        if member.is_some_and(|member| self.environment.send_windows.has_waiting_messages(&member.public_key)) {
+        if member.is_some_and(|member| self.environment.outbox.send_windows.has_waiting_messages(&member.public_key)) {
             return false;
         }
         let busy_time = member.and_then(|member| self.environment.last_busy_times.get(&member.public_key));

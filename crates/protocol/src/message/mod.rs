@@ -1,20 +1,33 @@
 //! Messages between nodes. The transport authenticates the sender and binds each connection to one run and
 //! a range of protocol versions.
 
+mod admission;
+mod control;
+mod feed;
+mod seed;
+mod serving;
+mod step;
+mod transfer;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::{AdmissionMessage, Audience};
+pub use self::admission::{AdmissionMessage, ExpiryNotice, VoterMessage};
+pub use self::control::{
+    AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport, MemberSummary,
+    Performance, SeedName, StageReport, VersionCertificate,
+};
+pub use self::feed::{Endorsement, EntryBatch, FeedMessage, Snapshot, WitnessReport};
+pub use self::seed::SeedMessage;
+pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
+pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
+pub(crate) use self::transfer::{MAX_OFFER_COUNT, PUSH_CREDIT_BYTES};
+pub use self::transfer::{OperationOffer, TransferMessage};
 use crate::compression::{compress_record, decompress_record};
-use crate::control::ControlMessage;
 use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, decode_known_fields, encode_versioned, split_header};
 pub use crate::feature::PROTOCOL_VERSION;
-use crate::feed::FeedMessage;
-use crate::io::Priority;
 use crate::ledger::Ledger;
-use crate::replica::{SeedMessage, StepBody, StepMessage, TensorKind, TransferMessage};
-use crate::serving::ServingMessage;
 use crate::size_limits::{MAX_CONTROL_MESSAGE_BYTES, MAX_TRANSFER_MESSAGE_BYTES};
 
 /// The transport's limit, which also applies after decompression.
@@ -33,6 +46,53 @@ pub enum Message {
     Serving(ServingMessage),
 }
 
+/// A message that cannot contain weights, tensors or seeds. Only these may go to a peer that is not a certified member.
+pub(crate) struct PublicMessage(Message);
+
+impl From<FeedMessage> for PublicMessage {
+    fn from(message: FeedMessage) -> Self {
+        Self(Message::Feed(message))
+    }
+}
+
+impl From<AdmissionMessage> for PublicMessage {
+    fn from(message: AdmissionMessage) -> Self {
+        Self(Message::Admission(message))
+    }
+}
+
+impl From<PublicMessage> for Message {
+    fn from(message: PublicMessage) -> Self {
+        message.0
+    }
+}
+
+/// The stages that may receive a message, relative to the sender's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Audience {
+    /// Weights, optimizer state, weight gradients and initial seeds.
+    OwnStage,
+    /// Activations.
+    NextStage,
+    /// Activation gradients.
+    PreviousStage,
+    /// Targets, which only stage 0 has.
+    LastStage,
+    /// Outputs of the last stage.
+    FirstStage,
+    /// The seed of the boundary that is the input of the stage with this index.
+    Boundary(usize),
+}
+
+/// Transport classes, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Control,
+    Serving,
+    Tensor,
+    Bulk,
+}
+
 impl Message {
     /// Returns the variant's index, followed by its content as a record. Tensors and seeds are never compressed.
     pub fn encode(&self) -> Bytes {
@@ -48,7 +108,8 @@ impl Message {
         }
     }
 
-    /// Ignores unknown fields, which a newer sender may add without a [`crate::Feature`] if they are only advisory.
+    /// Ignores unknown fields, which a newer sender may add without a [`crate::feature::Feature`] if they are only
+    /// advisory.
     ///
     /// Refuses an oversized message before it allocates. Decoded lists can be far larger than their encoding, so the
     /// variants that carry no tensor or ledger have a lower limit than the transport's.
@@ -134,7 +195,7 @@ fn decode_variant<T: DeserializeOwned>(content: &[u8], max_byte_count: usize) ->
 mod tests {
     use super::*;
     use crate::ledger::Command;
-    use crate::replica::OperationOffer;
+    use crate::message::OperationOffer;
     use crate::version::{Digest, Position, Version, VersionRecord};
 
     #[test]

@@ -1,0 +1,143 @@
+//! Signed statements that name the coordinator.
+//!
+//! Heartbeats and reports carry only the version of the sender's announcement, and a peer with a newer announcement
+//! answers with it. The coordinator renews its announcement periodically, which shows a member that its lead really
+//! reaches the coordinator.
+
+use std::cmp::Ordering;
+use std::time::{Duration, Instant};
+
+use crate::context::Context;
+use crate::identity::Signer;
+use crate::io::{ConsensusRequest, StoredContents};
+use crate::ledger::{Ledger, MemberId};
+use crate::message::{AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Message};
+use crate::stored_records::{CHECKED_AT_START, RecordError};
+
+const ANNOUNCEMENT_DOMAIN: &str = "shapeshift coordinator hint v1";
+/// Holds an announcement of the highest term, so that a node stays a witness of that term across a restart.
+const ANNOUNCEMENT_LOG_NAME: &str = "hint.log";
+/// Every node verifies one signature per interval.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+
+impl CoordinatorAnnouncement {
+    /// Signs as the member `signer_id` of the run of `ledger`.
+    pub fn new(
+        ledger: &Ledger,
+        version: AnnouncementVersion,
+        member_id: MemberId,
+        signer_id: MemberId,
+        signer: &Signer,
+    ) -> Self {
+        let signature = signer.sign(ANNOUNCEMENT_DOMAIN, &(ledger.get_run_id(), version, member_id, ledger.index));
+        Self { version, member_id, ledger_index: ledger.index, signer: signer_id, signature }
+    }
+}
+
+pub(crate) fn read_stored_announcement(
+    contents: &StoredContents,
+) -> Result<Option<CoordinatorAnnouncement>, RecordError> {
+    Ok(contents.read_records::<CoordinatorAnnouncement, _>(ANNOUNCEMENT_LOG_NAME)?.pop())
+}
+
+/// The newest announcement that this node has verified or signed.
+#[derive(Default)]
+pub(crate) struct AnnouncementTracker {
+    announcement: Option<CoordinatorAnnouncement>,
+    /// The term and the leader that consensus has named to this node.
+    consensus_leader: Option<(u64, MemberId)>,
+    renewal_time: Option<Instant>,
+    stored_announcement: Option<CoordinatorAnnouncement>,
+}
+
+impl AnnouncementTracker {
+    pub fn load_stored_announcement(&mut self, contents: &StoredContents) {
+        self.stored_announcement = read_stored_announcement(contents).expect(CHECKED_AT_START);
+    }
+
+    /// Writes the announcement to disk once per term.
+    pub fn store_announcement(&mut self, context: &mut Context) {
+        let get_term = |announcement: Option<CoordinatorAnnouncement>| {
+            announcement
+                .filter(|announcement| context.ledger.is_voter(announcement.signer))
+                .map(|announcement| announcement.version.term)
+        };
+        if let Some(announcement) =
+            self.announcement.filter(|_| get_term(self.announcement) > get_term(self.stored_announcement))
+        {
+            context.environment.store_record(ANNOUNCEMENT_LOG_NAME, &announcement);
+            self.stored_announcement = Some(announcement);
+        }
+    }
+
+    /// Returns the announcement with the highest term that this node has seen, before or since its restart.
+    pub fn get_witnessed_announcement(&self) -> Option<CoordinatorAnnouncement> {
+        self.announcement.into_iter().chain(self.stored_announcement).max_by_key(|announcement| announcement.version)
+    }
+
+    pub fn get_announcement(&self) -> Option<&CoordinatorAnnouncement> {
+        self.announcement.as_ref()
+    }
+
+    /// The announcement of a former voter has the lowest version, so that a false term does not outlast its signer.
+    pub fn get_version(&self, context: &Context) -> AnnouncementVersion {
+        let announcement = self.announcement.filter(|announcement| {
+            announcement.signer == context.member_id || context.ledger.is_voter(announcement.signer)
+        });
+        announcement.map(|announcement| announcement.version).unwrap_or_default()
+    }
+
+    pub fn set_consensus_leader(&mut self, context: &Context, leader: Option<(u64, MemberId)>) {
+        (self.consensus_leader, self.renewal_time) = (leader, None);
+        self.renew_announcement(context);
+    }
+
+    /// Signs an announcement if consensus has named a newer leader, or if this node leads and its announcement is due
+    /// for renewal.
+    pub fn renew_announcement(&mut self, context: &Context) {
+        let Some((term, member_id)) = self.consensus_leader else { return };
+        let (current, is_leader) = (self.get_version(context), member_id == context.member_id);
+        let is_due = is_leader && self.renewal_time.is_none_or(|time| context.now - time >= RENEWAL_INTERVAL);
+        let sequence = match term.cmp(&current.term) {
+            Ordering::Greater => u64::from(is_leader),
+            Ordering::Equal if is_due => current.sequence.saturating_add(1),
+            _ => return,
+        };
+        let (version, signer) = (AnnouncementVersion { term, sequence }, &context.environment.signer);
+        self.announcement =
+            Some(CoordinatorAnnouncement::new(context.ledger, version, member_id, context.member_id, signer));
+        self.renewal_time = Some(context.now);
+    }
+
+    /// Sends this node's announcement to `peer` if it is newer than `peer_version`.
+    pub fn answer_version(&self, context: &mut Context, peer: MemberId, peer_version: AnnouncementVersion) {
+        if let Some(announcement) = self.announcement.filter(|_| self.get_version(context) > peer_version) {
+            context.send(peer, Message::Control(ControlMessage::Announcement(Box::new(announcement))));
+        }
+    }
+
+    /// Adopts `announcement` if it is newer and a voter has signed it. At stage 0 its term then becomes witnessed.
+    pub fn handle_announcement(
+        &mut self,
+        context: &mut Context,
+        sender: MemberId,
+        announcement: CoordinatorAnnouncement,
+    ) {
+        let (ledger, current) = (context.ledger, self.get_version(context));
+        let CoordinatorAnnouncement { version, member_id, ledger_index, signer, signature } = announcement;
+        // The signer may be a voter in a newer ledger. The sender repeats the announcement.
+        if version <= current || !ledger.is_voter(signer) {
+            return;
+        }
+        let content = (ledger.get_run_id(), version, member_id, ledger_index);
+        if !ledger.members[&signer].public_key.verify(ANNOUNCEMENT_DOMAIN, &content, &signature) {
+            let term = version.term;
+            return context
+                .reject_message(sender, format_args!("the announcement for term {term} has an invalid signature"));
+        }
+        self.announcement = Some(announcement);
+        if context.stage_index == 0 && version.term > current.term {
+            context.environment.outbox.request_consensus(ConsensusRequest::SetWitnessedTerm(version.term));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The messages of the control plane: heartbeats, stage reports and the name of the coordinator.
+
+use serde::{Deserialize, Serialize};
+
+use crate::identity::Signature;
+use crate::ledger::{Command, MemberId, Registration};
+use crate::version::{Acknowledgement, Digest, Position, Version, VersionRecord};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlMessage {
+    /// From a member to its lead, and from a lead to its stage.
+    Heartbeat(Box<Heartbeat>),
+    /// From a lead to a member of stage 0.
+    Report(Box<StageReport>),
+    /// The answer to a report.
+    ReportReply {
+        ledger_index: u64,
+        #[serde(rename = "hint_version")]
+        announcement_version: AnnouncementVersion,
+        is_accepted: bool,
+    },
+    /// The answer to a heartbeat, a report or a reply with an older `announcement_version`.
+    #[serde(rename = "Hint")]
+    Announcement(Box<CoordinatorAnnouncement>),
+    /// Commands for the coordinator to propose.
+    Proposals(Vec<Command>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub ledger_index: u64,
+    #[serde(rename = "hint_version")]
+    pub announcement_version: AnnouncementVersion,
+    /// The sender leads and reaches the coordinator.
+    pub is_established_lead: bool,
+    /// How often the sender has given up the lead. The live replica with the lowest count, then ID, leads.
+    pub demotion_count: u32,
+    pub report: MemberReport,
+}
+
+/// A member's whole state as far as the control plane needs it, so that a new lead rebuilds everything from it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberReport {
+    pub incarnation: u64,
+    /// Present until the ledger has recorded the process and its addresses.
+    pub registration: Option<Registration>,
+    /// The oldest held version, if it is on disk.
+    pub durable_version: Option<Version>,
+    /// Votes for the unsaved versions on disk.
+    pub acknowledgements: Vec<Acknowledgement>,
+    pub seeds: Vec<SeedName>,
+    /// The epoch of a rotation whose agreed seed no peer has supplied.
+    pub missing_seed_epoch: Option<u64>,
+    pub health: Health,
+    /// Available members to which messages are undeliverable.
+    pub unreachable_members: Vec<MemberId>,
+    /// The newest protocol version that the member supports, if that is above the run's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newer_protocol_version: Option<u32>,
+    pub performance: Performance,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// The member follows the saved version and can take work.
+    pub is_current: bool,
+    pub has_storage_failed: bool,
+    pub is_leaving: bool,
+}
+
+/// Measurements for the planner.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Performance {
+    /// Compute time of one microbatch's forward and backward pass.
+    pub microbatch_seconds: Option<f32>,
+    pub uplink_bytes_per_second: Option<f32>,
+    /// Milliseconds to some replicas of the next stage.
+    pub round_trips: Vec<(MemberId, u16)>,
+    /// For how long the oldest unfinished job has been waiting or running.
+    pub job_delay_milliseconds: u32,
+}
+
+/// Names a seed without revealing it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SeedName {
+    pub epoch: u64,
+    pub boundary_index: usize,
+    pub commitment: Digest,
+}
+
+/// A lead's summary of its stage, relative to its ledger at `ledger_index`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StageReport {
+    pub ledger_index: u64,
+    #[serde(rename = "hint_version")]
+    pub announcement_version: AnnouncementVersion,
+    pub saved_position: Option<Position>,
+    /// The registered members that the lead hears.
+    pub members: Vec<MemberSummary>,
+    /// Replicas whose heartbeats have timed out.
+    pub silent_members: Vec<MemberId>,
+    pub registrations: Vec<Registration>,
+    pub certificates: Vec<VersionCertificate>,
+    /// Seeds that a quorum of the stage holds.
+    pub seeds: Vec<SeedName>,
+    /// An attempt in which the stage cannot reach a quorum, because its votes are split or a seed is lost.
+    pub stalled_attempt: Option<u64>,
+    /// Pairs of a member of this stage and a member that it cannot reach.
+    pub broken_links: Vec<(MemberId, MemberId)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberSummary {
+    pub member_id: MemberId,
+    pub health: Health,
+    /// The version at `StageReport::saved_position` is on the member's disk.
+    pub holds_saved_version: bool,
+    /// The newest protocol version that the member supports, if that is above the run's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newer_protocol_version: Option<u32>,
+    pub performance: Performance,
+}
+
+/// A quorum of acknowledgements of one version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionCertificate {
+    pub record: VersionRecord,
+    pub signatures: Vec<(MemberId, Signature)>,
+}
+
+/// Orders announcements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AnnouncementVersion {
+    /// The coordinator's consensus term. An entry of this term is committed.
+    pub term: u64,
+    /// The number of renewals within the term.
+    pub sequence: u64,
+}
+
+/// A voter's statement that `member_id` is the coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorAnnouncement {
+    pub version: AnnouncementVersion,
+    pub member_id: MemberId,
+    /// The index of the signer's ledger.
+    pub ledger_index: u64,
+    pub signer: MemberId,
+    pub signature: Signature,
+}

@@ -1,0 +1,68 @@
+//! The messages that carry the ledger outside consensus.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::CoordinatorAnnouncement;
+use crate::identity::Signature;
+use crate::ledger::admission::Certificate;
+use crate::ledger::{Entry, MemberId};
+use crate::version::Digest;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedMessage {
+    /// Asks for everything after `index`.
+    Request {
+        index: u64,
+    },
+    /// Sent by a node whose ledger is too old to name the voter that endorsed the entries.
+    SnapshotRequest,
+    Entries(Box<EntryBatch>),
+    Snapshot(Box<Snapshot>),
+    /// A restarted voter asks what the recipient knows to be committed.
+    WitnessRequest {
+        survey_id: u64,
+    },
+    WitnessReport(Box<WitnessReport>),
+    /// The sender has stopped because of a fork. It answers a `SnapshotRequest` with both ledgers.
+    ForkNotice {
+        generation_number: u64,
+    },
+}
+
+/// The statement of `signer` that a ledger state is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub signer: MemberId,
+    /// The digest of `Ledger::to_bytes`.
+    pub state_digest: Digest,
+    pub signature: Signature,
+    /// Present only if `signer` votes but is not in the voter chain yet, which happens while a run forms.
+    pub(crate) certificate: Option<Box<Certificate>>,
+}
+
+/// Consecutive entries, and the endorsement of the state after the last one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntryBatch {
+    pub entries: Vec<Entry>,
+    pub endorsement: Endorsement,
+}
+
+/// The bytes of `Ledger::to_bytes`, and their endorsement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub bytes: Bytes,
+    pub endorsement: Endorsement,
+}
+
+/// What a member knew to be committed when it received the request of the survey `survey_id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessReport {
+    pub survey_id: u64,
+    pub ledger_index: u64,
+    /// The announcement with the highest term that the member has seen.
+    #[serde(rename = "hint")]
+    pub announcement: Option<CoordinatorAnnouncement>,
+    /// The member's ledger names its present process, so it is newer than anything that its disk may have lost.
+    pub is_registered: bool,
+}
