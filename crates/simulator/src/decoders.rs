@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::{CodecConfig, GradientCodec, StageState, decode_rows};
+use shapeshift_protocol::compression::decompress_record;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal};
 use shapeshift_protocol::message::FeedMessage;
 use shapeshift_protocol::{Genesis, Ledger, Message, Status, read_stored_ledger};
@@ -35,6 +36,11 @@ static FIXTURE: LazyLock<(Ledger, Vec<Vec<u8>>)> = LazyLock::new(|| {
     let contents = read_contents(&machine.disk).expect("the disk works");
     samples.extend(contents.logs.values().flatten().map(|record| record.to_vec()));
     samples.extend(world.list_messages_in_transit().map(|bytes| bytes.to_vec()));
+    // Most changes to a compressed message end in zstd, so its uncompressed form is a sample too.
+    for bytes in world.list_messages_in_transit() {
+        let record = decompress_record(&bytes[1..], usize::MAX).expect("a node encoded the message");
+        samples.extend((*record != bytes[1..]).then(|| [&bytes[..1], &record].concat()));
+    }
     (ledger, samples)
 });
 
