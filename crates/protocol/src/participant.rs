@@ -564,6 +564,13 @@ impl Participant {
             status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
             describe_outage(&mut status, environment.now - self.contact_time);
         }
+        let (run_version, max_version) = (ledger.get_protocol_version(), environment.max_protocol_version);
+        if run_version < max_version {
+            status.warnings.push(format!(
+                "the run stays at protocol version {run_version} until enough available replicas of every stage \
+                 support version {max_version}"
+            ));
+        }
         let rotation_age = environment.now - self.last_rotation.1;
         if ledger.saved.is_some() && rotation_age > ledger.rotation_interval.saturating_add(ROTATION_TOLERANCE) {
             let (epoch, seconds) = (status.epoch, rotation_age.as_secs());

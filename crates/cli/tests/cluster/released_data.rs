@@ -12,10 +12,13 @@ use crate::harness::{Workspace, send_signal, wait_for};
 
 /// Also returns a lock for the voters' ports, which the fixture's genesis fixes.
 pub fn extract_fixture(name: &str) -> (File, Workspace) {
-    let lock = File::create(std::env::temp_dir().join(format!("shapeshift-fixture-{name}.lock"))).unwrap();
+    let lock = File::create(
+        std::env::temp_dir().join(format!("shapeshift-fixture-{}.lock", name.rsplit('/').next().unwrap())),
+    )
+    .unwrap();
     lock.lock().unwrap();
     let workspace = Workspace::new();
-    let archive_path = format!("{}/../../tests/fixtures/v1/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive_path = format!("{}/../../tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let exit_status = Command::new("tar").args(["xzpf", &archive_path]).current_dir(workspace.get_path(".")).status();
     assert!(exit_status.unwrap().success());
     std::fs::remove_file(workspace.get_path("cluster/nodes.json")).unwrap();
@@ -102,17 +105,22 @@ fn open_fixture(name: &str, continuation: &str) {
 
 #[test]
 fn finished_cluster_of_version_1_opens_whole() {
-    open_fixture("finished", "extend --steps 40");
+    open_fixture("v1/finished", "extend --steps 40");
 }
 
 #[test]
 fn crashed_cluster_of_version_1_opens_whole() {
-    open_fixture("crashed", "resume");
+    open_fixture("v1/crashed", "resume");
+}
+
+#[test]
+fn finished_cluster_of_version_2_opens_whole() {
+    open_fixture("v2/finished", "extend --steps 40");
 }
 
 #[test]
 fn file_of_an_unknown_version_is_refused_and_kept() {
-    let (_lock, workspace) = extract_fixture("finished");
+    let (_lock, workspace) = extract_fixture("v1/finished");
     let (node, local) = ("node --data-dir cluster/node-000", "local --data-dir cluster");
     let json_version = [r#""format_version": 1"#, r#""format_version": 99"#];
     for (name, [marker, newer_marker], command, expected_text) in [

@@ -112,6 +112,23 @@ fn proposal_keeps_its_text_and_every_kind_of_quota_change() {
     }
 }
 
+#[test]
+fn founder_actions_keep_their_signed_bytes() {
+    let key = crate::PublicKey([9; 32]);
+    for (action, expected_bytes) in [
+        (FounderAction::Pause, vec![0]),
+        (FounderAction::Resume, vec![1]),
+        (FounderAction::Extend { total_steps: 7 }, vec![2, 7]),
+        (FounderAction::EndTraining, vec![3]),
+        (FounderAction::SetRotationInterval(std::time::Duration::new(7, 1)), vec![4, 7, 1]),
+        (FounderAction::RevokeInvitation(key), [&[5], &key.0[..]].concat()),
+        (FounderAction::RemoveIdentity(key), [&[6], &key.0[..]].concat()),
+        (FounderAction::Recover { generation: 7, voters: vec![key] }, [&[8, 7, 1], &key.0[..]].concat()),
+    ] {
+        assert_eq!(postcard::to_stdvec(&action).unwrap(), expected_bytes, "{action}");
+    }
+}
+
 /// The statements that no fixture stores.
 #[test]
 fn transient_statements_keep_their_signatures() {

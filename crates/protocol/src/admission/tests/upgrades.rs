@@ -40,6 +40,7 @@ fn version_activates_as_soon_as_the_last_member_supports_it() {
     upgrade_nodes(&mut cluster, &[&first, &second[1..]].concat());
     cluster.wait_for_steps(3);
     assert_eq!(cluster.ledger.get_protocol_version(), BASE_PROTOCOL_VERSION);
+    assert!(cluster.get_status(0).warnings.concat().contains("the run stays at protocol version 2"));
     upgrade_nodes(&mut cluster, &second[..1]);
     cluster.wait_for_steps(3);
     assert_eq!(cluster.ledger.get_protocol_version(), PROTOCOL_VERSION);
