@@ -1,6 +1,8 @@
 //! Tensors and backlogs beyond the transport's fixed limits, and the limits that remain.
 
-use crate::harness::Workspace;
+use rustix::process::Signal;
+
+use crate::harness::{Workspace, send_signal};
 
 /// Trains one step of two stages with f32 activations, and returns the bytes sent per byte of activations.
 fn train_one_step(workspace: &Workspace, width: usize, settings: &str, options: &str) -> f64 {
@@ -8,6 +10,9 @@ fn train_one_step(workspace: &Workspace, width: usize, settings: &str, options: 
     let codec = "activation_bits = 32\ngradient_bits = 32";
     workspace.write_file("config.toml", &format!("[codec]\n{codec}\n[model]\n{model}\n{settings}"));
     let mut local = workspace.spawn_local(&format!("--replicas 2 --steps 1 --seed 1 --rotation-interval 1h {options}"));
+    // The signal skips the final validation, which would take longer than the step.
+    local.wait_for_step(1);
+    send_signal(local.get_id(), Signal::TERM);
     local.wait_for_success();
     let report = workspace.read_json("report.json");
     assert_eq!((&report["saved_step"], &report["rejected_message_count"]), (&1.into(), &0.into()));

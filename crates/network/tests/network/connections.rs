@@ -127,6 +127,27 @@ async fn paused_peer_loses_no_messages() {
 }
 
 #[tokio::test]
+async fn brief_pause_expires_nothing_of_a_backlog_that_is_older_than_the_queue_timeout() {
+    let (sender, mut receiver) = Node::start_pair(build_config(1), build_config(2)).await;
+    // The receiver takes nothing yet, so its channel and the stream's window fill, and the rest stays queued.
+    let build_message = |index: u32| index.to_le_bytes().repeat(4096);
+    (0..3000).for_each(|index| sender.network.send(receiver.id, Priority::Tensor, build_message(index).into()));
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    let pause = receiver.pause().await;
+    sender.send_text(receiver.id, "unanswered");
+    sender.wait_until_unreachable(receiver.id).await;
+    drop(pause);
+    let mut next_index = 0;
+    while next_index < 3000 {
+        let message = receiver.receive_message().await;
+        if message.priority == Priority::Tensor {
+            assert!(message.bytes == build_message(next_index), "message {next_index} differs");
+            next_index += 1;
+        }
+    }
+}
+
+#[tokio::test]
 async fn partition_blocks_messages_until_it_heals() {
     let (sender, mut receiver) = Node::start_pair(CONFIG_BUILDERS[1](1), CONFIG_BUILDERS[1](2)).await;
     sender.deliver_text(&mut receiver, "before").await;
