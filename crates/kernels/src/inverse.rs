@@ -15,6 +15,11 @@ const MAX_BLOCK_SIZE: usize = 128;
 /// The rows of a block that are eliminated from each other without a product.
 const GROUP_SIZE: usize = 8;
 
+/// Returns the number of rows that [`invert_shifted`] eliminates with one product.
+pub fn get_elimination_block_size(size: usize) -> usize {
+    (size / BLOCK_COUNT).next_multiple_of(MIN_BLOCK_SIZE).clamp(MIN_BLOCK_SIZE, MAX_BLOCK_SIZE)
+}
+
 /// Returns the inverse of `matrix + shift * I`, where the symmetric `size x size` `matrix` has no negative eigenvalue.
 /// Returns `None` if a pivot is below `shift / 2`, which means that `matrix` has one or that rounding errors dominate.
 pub fn invert_shifted(matrix: &[f32], size: usize, shift: f32) -> Option<Buffer> {
@@ -29,7 +34,7 @@ pub fn invert_shifted(matrix: &[f32], size: usize, shift: f32) -> Option<Buffer>
         },
     );
     values.iter_mut().step_by(size + 1).for_each(|diagonal| *diagonal -= shift);
-    let block_size = (size / BLOCK_COUNT).next_multiple_of(MIN_BLOCK_SIZE).clamp(MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
+    let block_size = get_elimination_block_size(size);
     // An odd number of cache lines keeps the panel's rows in different cache sets.
     let stride = ((size + block_size).div_ceil(16) | 1) * 16;
     let mut panel = Buffer::allocate_zeroed(block_size * stride);

@@ -27,7 +27,7 @@ pub use gemm::{
     PackedMatrix, Precision, Scalar, WriteMode, multiply_add_matrices, multiply_by_transpose, multiply_matrices,
     multiply_packed, multiply_symmetric, multiply_with_precision,
 };
-pub use inverse::invert_shifted;
+pub use inverse::{get_elimination_block_size, invert_shifted};
 pub use matrix::{MatrixView, MatrixViewMut};
 pub use rope::RopeTable;
 pub use rows::{

@@ -34,8 +34,7 @@ impl RopeTable {
     }
 
     /// Returns the cosines and sines of `position_count` positions, from index `first_position` on.
-    #[cfg(target_arch = "x86_64")]
-    pub(crate) fn get_entries(&self, first_position: usize, position_count: usize) -> &[f32] {
+    pub fn get_entries(&self, first_position: usize, position_count: usize) -> &[f32] {
         &self.values[first_position * self.head_width..][..position_count * self.head_width]
     }
 

@@ -12,6 +12,7 @@ mod numeric;
 mod optimizer;
 mod passes;
 mod reference;
+mod reference_device;
 pub mod sampler;
 mod seed;
 mod snapshot;
@@ -26,9 +27,13 @@ pub use error::ModelError;
 pub use evaluation::{compute_log_probabilities, compute_mean_loss};
 pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use numeric::compute_squared_norm;
-pub use optimizer::OptimizerConfig;
-pub use passes::{GradientAccumulator, InferenceRequest, KeyValueCache, StageInput, Tape, WeightTape};
+pub use optimizer::{MatrixRegion, MatrixUpdate, MuonKernels, OptimizerConfig};
+pub use passes::{
+    BlockCache, BlockIndices, BlockKernels, BlockTape, GradientAccumulator, InferenceRequest, KeyValueCache,
+    NormalizedRows, ProductRecord, StageInput, Tape, WeightTape,
+};
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_stages_repeatedly};
+pub use reference_device::ReferenceDevice;
 pub use seed::Seed;
 pub use shapeshift_kernels::Buffer;
 pub use state::StageState;

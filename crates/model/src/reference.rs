@@ -6,9 +6,10 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use serde::Deserialize;
 
+use crate::reference_device::HostDevice;
 use crate::{
-    CodecConfig, GradientCodec, GradientSum, ModelConfig, ModelError, OptimizerConfig, Seed, StageInput, StageState,
-    StageWeights, WeightTape, decode_rows, encode_rows,
+    CodecConfig, GradientCodec, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, ReferenceDevice, Seed,
+    StageInput, StageState, StageWeights, decode_rows, encode_rows,
 };
 
 /// The approximate number of tokens in a microbatch.
@@ -98,9 +99,19 @@ impl ReferenceTrainer {
 
     /// Runs the next step on a batch of whole sequences, and returns its mean loss in nats per token.
     pub fn train_step(&mut self, inputs: &[u32], targets: &[u32]) -> Result<f64, ModelError> {
+        self.train_step_on(&HostDevice, inputs, targets)
+    }
+
+    /// Like [`Self::train_step`], on `device`. After an error the trainer is unchanged.
+    pub fn train_step_on<D: ReferenceDevice>(
+        &mut self,
+        device: &D,
+        inputs: &[u32],
+        targets: &[u32],
+    ) -> Result<f64, D::Error> {
         ModelError::check_config(!inputs.is_empty(), "batch_tokens", 0, "must be positive")?;
         ModelError::check_length("targets", targets.len(), inputs.len())?;
-        let (loss, contributions) = self.compute_contributions(inputs, targets)?;
+        let (loss, contributions) = self.compute_contributions(device, inputs, targets)?;
         let learning_rate_scale = self.optimizer.get_learning_rate_scale(self.step + 1, self.total_steps);
         let stages = self.get_stages().par_iter().zip(contributions).map(|(stage, mut contributions)| {
             let gradient = if contributions.len() == 1 {
@@ -109,7 +120,8 @@ impl ReferenceTrainer {
                 let codec = self.create_codec(stage.get_weights());
                 codec.reduce(&Vec::from_iter(contributions.iter().map(Vec::as_slice)), 0..codec.get_block_count())?
             };
-            stage.apply_update(&self.optimizer, &self.emulation.codec, learning_rate_scale, &gradient).map(Arc::new)
+            let update = PartialUpdate::new(stage, &self.optimizer, &self.emulation.codec, learning_rate_scale)?;
+            device.finish_update(update, &gradient).map(Arc::new)
         });
         let stages = stages.collect::<Result<_, _>>()?;
         self.versions.push_front(stages);
@@ -127,19 +139,24 @@ impl ReferenceTrainer {
     }
 
     /// Returns the weights with which each stage computes this step's gradient.
-    fn select_weights(&self) -> Vec<&StageWeights> {
+    fn select_weights(&self) -> Vec<&Arc<StageState>> {
         let last_index = self.get_stages().len() - 1;
         let select_stage = |index: usize| {
             let lag = self.emulation.max_staleness.saturating_mul(last_index - index).div_ceil(last_index.max(1));
-            self.versions[lag.min(self.versions.len() - 1)][index].get_weights()
+            &self.versions[lag.min(self.versions.len() - 1)][index]
         };
         (0..=last_index).map(select_stage).collect()
     }
 
     /// Returns the summed loss and the contributions of each stage.
-    fn compute_contributions(&self, inputs: &[u32], targets: &[u32]) -> Result<(f64, Vec<Contributions>), ModelError> {
+    fn compute_contributions<D: ReferenceDevice>(
+        &self,
+        device: &D,
+        inputs: &[u32],
+        targets: &[u32],
+    ) -> Result<(f64, Vec<Contributions>), D::Error> {
         let stages = self.select_weights();
-        let config = stages[0].get_config();
+        let config = stages[0].get_weights().get_config();
         let replica_count = self.emulation.replica_count;
         let microbatch_length =
             MICROBATCH_TOKEN_COUNT.min(inputs.len().div_ceil(replica_count)).next_multiple_of(config.sequence_length);
@@ -149,57 +166,61 @@ impl ReferenceTrainer {
         let wave_length = (MAX_TAPE_BYTE_COUNT / tape_byte_count).clamp(1, rayon::current_num_threads());
 
         let mut loss = 0.0;
-        let mut sums = Vec::from_iter(stages.iter().map(|weights| vec![GradientSum::new(weights); replica_count]));
+        let create_sums = |state| Vec::from_iter((0..replica_count).map(|_| device.create_sum(state)));
+        let mut sums = Vec::from_iter(stages.iter().copied().map(create_sums));
         for (wave_index, wave) in microbatches.chunks(wave_length).enumerate() {
             let token_weight = 1.0 / inputs.len() as f32;
-            let results = wave
-                .par_iter()
-                .map(|(inputs, targets)| run_microbatch(&stages, &self.emulation.codec, inputs, targets, token_weight));
-            let mut stage_tapes: Vec<Vec<WeightTape>> = stages.iter().map(|_| Vec::new()).collect();
+            let results = wave.par_iter().map(|(inputs, targets)| {
+                run_microbatch(device, &stages, &self.emulation.codec, inputs, targets, token_weight)
+            });
+            let mut stage_tapes: Vec<Vec<_>> = stages.iter().map(|_| Vec::new()).collect();
             for (microbatch_loss, tapes) in results.collect::<Result<Vec<_>, _>>()? {
                 loss += microbatch_loss;
                 stage_tapes.iter_mut().rev().zip(tapes).for_each(|(stage_tapes, tape)| stage_tapes.push(tape));
             }
             // Accumulating in microbatch order makes the sums independent of `wave_length`.
-            (&stages, stage_tapes, &mut sums).into_par_iter().for_each(|(weights, tapes, sums)| {
+            (&stages, stage_tapes, &mut sums).into_par_iter().try_for_each(|(state, tapes, sums)| {
                 for (microbatch_index, tape) in (wave_index * wave_length..).zip(tapes) {
-                    weights.accumulate_gradient(tape, &mut sums[microbatch_index % replica_count]);
+                    device.accumulate_gradient(state, tape, &mut sums[microbatch_index % replica_count])?;
                 }
-            });
+                Ok::<_, D::Error>(())
+            })?;
         }
-        let contributions = stages.par_iter().zip(sums).map(|(weights, sums)| {
-            let codec = self.create_codec(weights);
-            sums.into_iter().map(|sum| codec.encode(&sum, 0..codec.get_block_count())).collect()
+        let contributions = stages.par_iter().zip(sums).map(|(state, sums)| {
+            let codec = self.create_codec(state.get_weights());
+            sums.into_iter().map(|sum| Ok(codec.encode(&device.read_sum(sum)?, 0..codec.get_block_count()))).collect()
         });
-        Ok((loss, contributions.collect()))
+        Ok((loss, contributions.collect::<Result<_, D::Error>>()?))
     }
 }
 
 /// Runs the forward and backward passes. Returns the summed loss and the tapes from the last stage to the first.
-fn run_microbatch(
-    stages: &[&StageWeights],
+fn run_microbatch<D: ReferenceDevice>(
+    device: &D,
+    stages: &[&Arc<StageState>],
     codec: &CodecConfig,
     inputs: &[u32],
     targets: &[u32],
     token_weight: f32,
-) -> Result<(f64, Vec<WeightTape>), ModelError> {
+) -> Result<(f64, Vec<D::WeightTape>), D::Error> {
     let (last_stage, earlier_stages) = stages.split_last().expect("a trainer has at least one stage");
-    let width = last_stage.get_config().get_boundary_width();
+    let width = last_stage.get_weights().get_config().get_boundary_width();
     let transmit_rows =
         |values: &[f32], bits| decode_rows(&encode_rows(values, width, bits), inputs.len(), width, bits);
     let (mut activations, mut input) = (Vec::new(), StageInput::Tokens(inputs));
     let mut tapes = Vec::new();
     for stage in earlier_stages {
-        let (output, tape) = stage.forward(input)?;
+        let (output, tape) = device.forward(stage, input)?;
         tapes.push(tape);
         activations = transmit_rows(&output, codec.activation_bits)?;
         input = StageInput::Activations(&activations);
     }
-    let (loss, mut gradient, last_tape) = last_stage.compute_loss(input, targets, token_weight)?;
+    let (loss, mut gradient, last_tape) = device.compute_loss(last_stage, input, targets, token_weight)?;
     drop(activations);
     let mut weight_tapes = vec![last_tape];
     for (stage, tape) in earlier_stages.iter().zip(tapes).rev() {
-        let (input_gradient, weight_tape) = stage.backward(tape, &transmit_rows(&gradient, codec.gradient_bits)?)?;
+        let (input_gradient, weight_tape) =
+            device.backward(stage, tape, &transmit_rows(&gradient, codec.gradient_bits)?)?;
         gradient = input_gradient;
         weight_tapes.push(weight_tape);
     }

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use crate::digest::{MatrixDigest, compute_matrix_digest};
 use crate::numeric::{get_min_task_length, split_buffer};
-use crate::optimizer::{OptimizerState, Step, get_second_moment_count};
+use crate::optimizer::{MatrixUpdate, OptimizerState, Step, get_second_moment_count};
 use crate::{CodecConfig, GradientCodec, MatrixLayout, ModelError, OptimizerConfig, StageState, StageWeights};
 
 /// A copy of a state in which the leading matrices are updated. The result does not depend on how the gradient was
@@ -47,6 +47,18 @@ impl PartialUpdate {
     /// Updates the matrices that lie within `encoded_prefix`, the first blocks of the gradient. Each call's
     /// `encoded_prefix` must extend that of the previous one.
     pub fn apply_prefix(&mut self, encoded_prefix: &[u8]) -> Result<(), ModelError> {
+        self.apply_prefix_with(encoded_prefix, |update| {
+            update.apply_on_host();
+            Ok(())
+        })
+    }
+
+    /// Like [`Self::apply_prefix`], where `apply_update` has the effect of [`MatrixUpdate::apply_on_host`].
+    pub fn apply_prefix_with<E: From<ModelError> + Send>(
+        &mut self,
+        encoded_prefix: &[u8],
+        apply_update: impl Fn(MatrixUpdate) -> Result<(), E> + Sync,
+    ) -> Result<(), E> {
         let Self { config, codec, learning_rate_scale, weights, optimizer, matrix_digests, .. } = self;
         let (layout, values) = weights.split_mut();
         let get_blocks = |matrix: &MatrixLayout| codec.get_covering_blocks(matrix.get_range());
@@ -68,8 +80,8 @@ impl PartialUpdate {
                 let mut gradient = codec.decode_blocks(encoded_prefix, get_blocks(matrix))?;
                 let offset = matrix.offset - codec.get_value_indices(get_blocks(matrix)).start;
                 let gradient = &mut gradient[offset..][..weights.len()];
-                step.apply_gradient(matrix, weights, gradient, momentum, second_moments);
-                Ok::<_, ModelError>(())
+                let momentum = bytemuck::cast_slice_mut(momentum);
+                apply_update(MatrixUpdate { step: &step, matrix, weights, gradient, momentum, second_moments })
             })?;
         let updated_matrices = matrices.iter().skip(finished_count);
         matrix_digests.extend(updated_matrices.map(|matrix| compute_matrix_digest(matrix, values, optimizer)));

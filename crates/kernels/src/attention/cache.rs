@@ -36,7 +36,7 @@ impl TreeMask {
     }
 
     /// Replaces `path` with the rows from the root to `row`.
-    pub(super) fn collect_path(&self, row: usize, path: &mut Vec<usize>) {
+    pub fn collect_path(&self, row: usize, path: &mut Vec<usize>) {
         path.clear();
         path.extend(std::iter::successors(Some(row), |&child| self.get_parent(child)));
         path.reverse();

@@ -37,7 +37,7 @@ impl AttentionShape {
     }
 
     /// Returns the number of query heads for each key and value head.
-    pub(crate) fn get_group_size(&self) -> usize {
+    pub fn get_group_size(&self) -> usize {
         self.head_count / self.key_value_head_count
     }
 
@@ -45,7 +45,8 @@ impl AttentionShape {
         head * self.head_width..(head + 1) * self.head_width
     }
 
-    pub(crate) fn get_score_scale(&self) -> f32 {
+    /// Returns the factor on the products of queries and keys.
+    pub fn get_score_scale(&self) -> f32 {
         1.0 / (self.head_width as f32).sqrt()
     }
 }

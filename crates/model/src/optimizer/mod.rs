@@ -1,14 +1,17 @@
 //! Muon and row-wise Adam. Both commute with orthogonal changes of basis, so their state can be folded.
 
 mod config;
+mod kernels;
 mod newton_schulz;
 mod orthogonalization;
 
-use shapeshift_kernels::{MatrixView, MatrixViewMut, run_vectorized};
+use shapeshift_kernels::run_vectorized;
 
-use crate::numeric::{Bf16, compute_squared_norm, scale_values};
+use crate::numeric::{Bf16, compute_squared_norm};
 use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
+use kernels::HostKernels;
+pub use kernels::{MatrixRegion, MuonKernels};
 use orthogonalization::add_orthogonalized;
 
 const ADAM_EPSILON: f32 = 1e-10;
@@ -47,53 +50,81 @@ pub(crate) struct Step<'a> {
     pub(crate) update_count: u64,
 }
 
-impl Step<'_> {
-    /// Updates one matrix and its moments, using its finite `gradient` as scratch space. No other matrix affects it.
-    pub(crate) fn apply_gradient(
-        &self,
-        matrix: &MatrixLayout,
-        weights: &mut [f32],
-        gradient: &mut [f32],
-        momentum: &mut [Bf16],
-        second_moments: &mut [f32],
-    ) {
-        let (norm, max_norm) = (compute_squared_norm(gradient).sqrt(), f64::from(self.config.max_gradient_norm));
-        if norm > max_norm {
-            scale_values(gradient, (max_norm / norm) as f32);
-        }
-        if second_moments.is_empty() {
-            self.apply_muon(matrix, weights, gradient, momentum);
+/// One matrix's part of an update. No other matrix affects it.
+pub struct MatrixUpdate<'a> {
+    pub(crate) step: &'a Step<'a>,
+    pub matrix: &'a MatrixLayout,
+    pub weights: &'a mut [f32],
+    /// Finite. The update uses it as scratch space.
+    pub gradient: &'a mut [f32],
+    /// In bf16.
+    pub momentum: &'a mut [u16],
+    pub(crate) second_moments: &'a mut [f32],
+}
+
+impl MatrixUpdate<'_> {
+    pub fn is_muon(&self) -> bool {
+        self.second_moments.is_empty()
+    }
+
+    /// Updates the weights and moments in place.
+    pub fn apply_on_host(self) {
+        let is_muon = self.is_muon();
+        let Self { step, matrix, weights, gradient, momentum, second_moments } = self;
+        let momentum = bytemuck::cast_slice_mut(momentum);
+        if is_muon {
+            step.apply_muon(&HostKernels, matrix, weights, gradient, momentum);
         } else {
-            self.apply_adam(matrix, weights, gradient, momentum, second_moments);
+            step.clip_gradient(&HostKernels, gradient);
+            step.apply_adam(matrix, weights, gradient, momentum, second_moments);
         }
     }
 
-    fn apply_muon(&self, matrix: &MatrixLayout, weights: &mut [f32], gradient: &mut [f32], momentum: &mut [Bf16]) {
-        let decay_rate = self.config.muon_momentum;
-        run_vectorized(
-            #[inline(always)]
-            || {
-                for (value, stored) in gradient.iter_mut().zip(momentum) {
-                    let updated = decay_rate * stored.to_f32() + *value;
-                    *stored = Bf16::from_f32(updated);
-                    *value += decay_rate * updated;
-                }
-            },
-        );
+    /// Updates a device's copies of the fields with the same names.
+    pub fn apply_muon<K: MuonKernels>(
+        &self,
+        kernels: &K,
+        weights: &mut K::Values,
+        gradient: &mut K::Values,
+        momentum: &mut K::Momentum,
+    ) {
+        self.step.apply_muon(kernels, self.matrix, weights, gradient, momentum);
+    }
+}
+
+impl Step<'_> {
+    fn clip_gradient<K: MuonKernels>(&self, kernels: &K, gradient: &mut K::Values) {
+        let (norm, max_norm) =
+            (kernels.compute_squared_norm(gradient).sqrt(), f64::from(self.config.max_gradient_norm));
+        if norm > max_norm {
+            kernels.scale_values(gradient, (max_norm / norm) as f32);
+        }
+    }
+
+    fn apply_muon<K: MuonKernels>(
+        &self,
+        kernels: &K,
+        matrix: &MatrixLayout,
+        weights: &mut K::Values,
+        gradient: &mut K::Values,
+        momentum: &mut K::Momentum,
+    ) {
+        self.clip_gradient(kernels, gradient);
+        kernels.advance_momentum(gradient, momentum, self.config.muon_momentum);
         let (row_count, column_count) = (matrix.row_count, matrix.column_count);
         // The root mean square of the update's entries.
         let entry_step_size = if matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {
             self.config.boundary_learning_rate * self.learning_rate_scale / (row_count.max(column_count) as f32).sqrt()
         } else {
             let learning_rate = self.config.muon_learning_rate * self.learning_rate_scale;
-            scale_values(weights, 1.0 - learning_rate * self.config.weight_decay);
+            kernels.scale_values(weights, 1.0 - learning_rate * self.config.weight_decay);
             learning_rate / (row_count as f32).sqrt()
         };
-        let norm = compute_squared_norm(gradient).sqrt();
+        let norm = kernels.compute_squared_norm(gradient).sqrt();
         if norm < MIN_DIRECTION_NORM {
             return;
         }
-        scale_values(gradient, (1.0 / norm) as f32);
+        kernels.scale_values(gradient, (1.0 / norm) as f32);
         // Only a dimension that is never transformed can be divided without breaking the commutation with folds.
         let split_dimension = |size: usize, basis| {
             let group_size = self.config.muon_group_size.filter(|_| basis == Basis::Fixed).unwrap_or(size);
@@ -102,13 +133,10 @@ impl Step<'_> {
         };
         for rows in split_dimension(row_count, matrix.row_basis) {
             for columns in split_dimension(column_count, matrix.column_basis) {
-                let offset = rows.start * column_count + columns.start;
-                add_orthogonalized(
-                    MatrixViewMut::with_stride(&mut weights[offset..], rows.len(), columns.len(), column_count),
-                    MatrixView::with_stride(&gradient[offset..], rows.len(), columns.len(), column_count),
-                    -entry_step_size * (rows.len().max(columns.len()) as f32).sqrt(),
-                    self.config.newton_schulz_iteration_count,
-                );
+                let scale = -entry_step_size * (rows.len().max(columns.len()) as f32).sqrt();
+                let region = MatrixRegion { rows: rows.clone(), columns, stride: column_count };
+                let iteration_count = self.config.newton_schulz_iteration_count;
+                add_orthogonalized(kernels, weights, gradient, &region, scale, iteration_count);
             }
         }
     }

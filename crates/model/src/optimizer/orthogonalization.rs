@@ -1,12 +1,7 @@
 //! Muon's orthogonalization: `X` becomes `P X`, where `P` approximates the inverse square root of `R = X Xᵀ`.
 
-use rayon::prelude::*;
-use shapeshift_kernels::{
-    Buffer, MatrixView, MatrixViewMut, add_values, invert_shifted, multiply_add_matrices, multiply_by_transpose,
-};
-
 use super::newton_schulz::iterate_newton_schulz;
-use crate::numeric::{compute_squared_norm, get_min_task_length, scale_values};
+use super::{MatrixRegion, MuonKernels};
 
 /// Below this norm, underflow makes the Gram matrix inaccurate.
 const MIN_GRAM_NORM: f64 = 1e-24;
@@ -18,62 +13,65 @@ const IDENTITY_WEIGHT: f32 = 0.3;
 /// five Newton-Schulz iterations.
 const PARTIAL_FRACTIONS: [(f32, f32); 2] = [(0.007, 1.4e-5), (0.14, 0.006)];
 
-/// Adds `scale` times the orthogonalized `matrix` to `output`: a matrix with the same singular vectors and singular
-/// values near 1. The Frobenius norm of `matrix` must not exceed 1, and a negligible `matrix` adds nothing.
-pub(super) fn add_orthogonalized(
-    output: MatrixViewMut<f32>,
-    matrix: MatrixView<f32>,
+/// Adds `scale` times the orthogonalized `region` of `matrix` to that of `output`: a matrix with the same singular
+/// vectors and singular values near 1. Its Frobenius norm must not exceed 1, and a negligible one adds nothing.
+pub(super) fn add_orthogonalized<K: MuonKernels>(
+    kernels: &K,
+    output: &mut K::Values,
+    matrix: &K::Values,
+    region: &MatrixRegion,
     scale: f32,
     newton_schulz_iteration_count: Option<usize>,
 ) {
-    let is_wide = matrix.get_row_count() <= matrix.get_column_count();
-    let wide_matrix = if is_wide { matrix } else { matrix.transpose() };
-    let size = wide_matrix.get_row_count();
-    let mut gram = Buffer::allocate(size * size);
-    multiply_by_transpose(MatrixViewMut::new(&mut gram, size, size), wide_matrix);
+    let (mut gram, size) = (kernels.compute_gram_matrix(matrix, region), region.get_gram_size());
     // The Gram matrix's Frobenius norm bounds its largest eigenvalue more tightly than its trace does.
-    let gram_norm = compute_squared_norm(&gram).sqrt();
+    let gram_norm = kernels.compute_squared_norm(&gram).sqrt();
     if gram_norm < MIN_GRAM_NORM {
         return;
     }
-    scale_values(&mut gram, (1.0 / gram_norm) as f32);
-    let mut values = match newton_schulz_iteration_count {
-        Some(iteration_count) => iterate_newton_schulz(gram, size, iteration_count),
-        None => sum_partial_fractions(&gram, size),
+    kernels.scale_values(&mut gram, (1.0 / gram_norm) as f32);
+    let mut preconditioner = match newton_schulz_iteration_count {
+        Some(iteration_count) => iterate_newton_schulz(kernels, gram, size, iteration_count),
+        None => sum_partial_fractions(kernels, &gram, size),
     };
-    scale_values(&mut values, scale / gram_norm.sqrt() as f32);
-    let preconditioner = MatrixView::new(&values, size, size);
-    let (left, right) = if is_wide { (preconditioner, matrix) } else { (matrix, preconditioner) };
-    multiply_add_matrices(output, left, right);
+    kernels.scale_values(&mut preconditioner, scale / gram_norm.sqrt() as f32);
+    kernels.add_preconditioned(output, matrix, region, &preconditioner);
 }
 
 /// Returns `P` for a `gram` of norm 1.
-fn sum_partial_fractions(gram: &[f32], size: usize) -> Buffer {
-    let terms = PARTIAL_FRACTIONS.into_par_iter().with_min_len(get_min_task_length(gram.len()));
-    let mut terms: Vec<_> = terms.map(|(weight, shift)| compute_partial_fraction(gram, size, weight, shift)).collect();
+fn sum_partial_fractions<K: MuonKernels>(kernels: &K, gram: &K::Values, size: usize) -> K::Buffer {
+    let mut terms = kernels.compute_terms(PARTIAL_FRACTIONS.len(), size, |kernels, index| {
+        compute_partial_fraction(kernels, gram, size, PARTIAL_FRACTIONS[index])
+    });
     let mut sum = terms.swap_remove(0);
-    terms.iter().for_each(|term| add_values(&mut sum, term));
-    sum.iter_mut().step_by(size + 1).for_each(|diagonal| *diagonal += IDENTITY_WEIGHT);
+    terms.iter().for_each(|term| kernels.add_scaled(&mut sum, 1.0, term));
+    kernels.add_to_diagonal(&mut sum, size, IDENTITY_WEIGHT);
     sum
 }
 
 /// Rounding can give `gram` an eigenvalue near `-shift`, if it sums many equal products. The term then moves to larger
 /// singular values, and keeps its maximum.
-fn compute_partial_fraction(gram: &[f32], size: usize, mut weight: f32, mut shift: f32) -> Buffer {
+fn compute_partial_fraction<K: MuonKernels>(
+    kernels: &K,
+    gram: &K::Values,
+    size: usize,
+    (mut weight, mut shift): (f32, f32),
+) -> K::Buffer {
     while shift < 1.0 {
-        if let Some(mut inverse) = invert_shifted(gram, size, shift) {
-            scale_values(&mut inverse, weight);
+        if let Some(mut inverse) = kernels.invert_shifted(gram, size, shift) {
+            kernels.scale_values(&mut inverse, weight);
             return inverse;
         }
         (weight, shift) = (4.0 * weight, 16.0 * shift);
     }
-    Buffer::allocate_zeroed(gram.len())
+    kernels.create_zero_matrix(size)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Seed;
+    use crate::optimizer::kernels::HostKernels;
     use crate::transform::Transform;
 
     /// Orthogonalizes `U diag(singular_values) V` and returns the diagonal of the result in the bases `U` and `V`.
@@ -91,8 +89,8 @@ mod tests {
             values
         };
         let (matrix, mut output) = (create_rotated(singular_values), vec![0.0; row_count * column_count]);
-        let output_view = MatrixViewMut::new(&mut output, row_count, column_count);
-        add_orthogonalized(output_view, MatrixView::new(&matrix, row_count, column_count), 1.0, iteration_count);
+        let region = MatrixRegion { rows: 0..row_count, columns: 0..column_count, stride: column_count };
+        add_orthogonalized(&HostKernels, &mut output, &matrix, &region, 1.0, iteration_count);
         let project_output = |index: usize| {
             let component = create_rotated(&Vec::from_iter((0..=index).map(|other| f32::from(other == index))));
             shapeshift_kernels::compute_dot_product(&component, &output)
@@ -129,7 +127,7 @@ mod tests {
 
     #[test]
     fn raise_shift_above_negative_eigenvalue() {
-        let term = compute_partial_fraction(&[1.0, 0.0, 0.0, -2e-5], 2, 0.007, 1.4e-5);
+        let term = compute_partial_fraction(&HostKernels, &[1.0, 0.0, 0.0, -2e-5], 2, (0.007, 1.4e-5));
         assert!((term[3] / (0.028 / 2.04e-4) - 1.0).abs() < 1e-3, "{:?}", &term[..]);
     }
 }

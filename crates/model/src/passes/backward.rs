@@ -1,21 +1,11 @@
 //! The backward pass. It computes only input gradients, which the previous stage waits for, and leaves the operands of
 //! the weight gradients on a second tape.
 
-use shapeshift_kernels::{
-    Buffer, FusedWeightTape, Precision, add_values, backpropagate_attention, backpropagate_rms_norm,
-    backpropagate_swiglu, compute_cross_entropy,
-};
+use shapeshift_kernels::{Buffer, FusedWeightTape, Precision, backpropagate_attention, compute_cross_entropy};
 
-use super::forward::{BlockTape, NormalizedRows};
-use super::projection::{BlockIndices, Projector};
+use super::projection::Projector;
+use super::{BlockIndices, BlockKernels, BlockTape, ProductRecord};
 use crate::{ModelError, StageInput, StageWeights, Tape};
-
-/// One input, and the output gradients of the matrices that read it, by layout index.
-#[derive(Clone)]
-pub(super) struct ProductRecord {
-    pub input: Buffer,
-    pub output_gradients: Vec<(usize, Buffer)>,
-}
 
 /// The operands of one microbatch's weight gradients.
 #[derive(Clone)]
@@ -35,41 +25,21 @@ struct BackwardPass<'a> {
 }
 
 impl BackwardPass<'_> {
-    /// Returns the gradient before the RMSNorm that produced `input`, which the given matrices read.
-    fn backpropagate_normalized(&mut self, input: NormalizedRows, output_gradients: Vec<(usize, Buffer)>) -> Buffer {
-        let terms: Vec<_> = output_gradients.iter().map(|(index, gradient)| (*index, &**gradient)).collect();
-        let mut gradient = self.projector.backpropagate_rows(&terms);
-        backpropagate_rms_norm(&mut gradient, &input.values, &input.scales, self.projector.weights.get_config().width);
-        self.products.push(ProductRecord { input: input.values, output_gradients });
-        gradient
-    }
-
     fn record_product(&mut self, index: usize, input: Buffer, output_gradient: Buffer) {
-        self.products.push(ProductRecord { input, output_gradients: vec![(index, output_gradient)] });
+        self.products.push(ProductRecord::new(index, input, output_gradient));
     }
 
     /// Returns the gradient of the residual stream before a block, from the gradient after it.
     fn backpropagate_block(&mut self, block: BlockIndices, tape: BlockTape, output_gradient: Buffer) -> Buffer {
-        let BlockTape { attention_input, projections, attention_output, ffn_input, mut gate, mut up } = tape;
         let Projector { weights, allocate_buffer, .. } = self.projector;
-        let mut hidden = self.projector.backpropagate_rows(&[(block.down, &output_gradient)]);
-        backpropagate_swiglu(&mut hidden, &mut gate, &mut up);
-        let mut middle_gradient = self.backpropagate_normalized(ffn_input, vec![(block.gate, gate), (block.up, up)]);
-        add_values(&mut middle_gradient, &output_gradient);
-        self.record_product(block.down, hidden, output_gradient);
-
-        let attention_gradient = self.projector.backpropagate_rows(&[(block.attention_output, &middle_gradient)]);
-        let [mut query, mut key, mut value] = projections.each_ref().map(|buffer| allocate_buffer(buffer.len()));
-        let inputs = weights.get_attention_inputs(&projections);
-        backpropagate_attention([&mut query, &mut key, &mut value], &attention_gradient, inputs);
-        drop((projections, attention_gradient));
-        weights.get_rope_table().unrotate_rows(&mut query, weights.get_config().width);
-        weights.get_rope_table().unrotate_rows(&mut key, weights.get_config().get_key_value_width());
-        let gradients = vec![(block.query, query), (block.key, key), (block.value, value)];
-        let mut input_gradient = self.backpropagate_normalized(attention_input, gradients);
-        add_values(&mut input_gradient, &middle_gradient);
-        self.record_product(block.attention_output, attention_output, middle_gradient);
-        input_gradient
+        let backpropagate = |projections: [Buffer; 3], _: &Buffer, gradient: Buffer| {
+            let mut gradients = projections.each_ref().map(|buffer| allocate_buffer(buffer.len()));
+            let outputs = gradients.each_mut().map(|buffer| &mut **buffer);
+            backpropagate_attention(outputs, &gradient, weights.get_attention_inputs(&projections));
+            gradients
+        };
+        let rope_table = weights.get_rope_table();
+        self.projector.backpropagate_block(block, tape, output_gradient, rope_table, &mut self.products, backpropagate)
     }
 
     /// Backpropagates from the end of the residual stream to the stage's input.
@@ -120,18 +90,24 @@ impl StageWeights {
         targets: &[u32],
         token_weight: f32,
     ) -> Result<(f64, Buffer, WeightTape), ModelError> {
-        self.check_input(self.is_last_stage(), || "only the last stage takes compute_loss".into())?;
-        let projector = self.create_training_projector(self.count_sequence_rows(input)?);
-        ModelError::check_length("targets", targets.len(), projector.row_count)?;
-        self.check_tokens(targets)?;
+        let projector = self.create_training_projector(self.check_loss_input(input, targets)?);
         // The backward pass follows at once, so the tape stays in f32 and in the cache.
         let (residual, tape) = projector.apply_blocks(input, Precision::EXACT);
         let head_input = projector.normalize_rows(&residual);
         let mut logits = projector.project_rows(self.get_output_index(), &head_input.values);
         let loss = compute_cross_entropy(&mut logits, targets, self.get_config().vocabulary_size, token_weight);
-        let mut pass = BackwardPass { projector, products: Vec::new() };
-        let gradient = pass.backpropagate_normalized(head_input, vec![(self.get_output_index(), logits)]);
+        let record = ProductRecord::new(self.get_output_index(), head_input.values, logits);
+        let gradient = projector.backpropagate_normalized(&record, &head_input.scales, None);
+        let pass = BackwardPass { projector, products: vec![record] };
         let (input_gradient, weight_tape) = pass.backpropagate_stage(tape, gradient);
         Ok((loss, input_gradient, weight_tape))
+    }
+
+    /// Validates the arguments of [`Self::compute_loss`], and returns their number of rows.
+    pub fn check_loss_input(&self, input: StageInput, targets: &[u32]) -> Result<usize, ModelError> {
+        self.check_input(self.is_last_stage(), || "only the last stage takes compute_loss".into())?;
+        let row_count = self.count_sequence_rows(input)?;
+        ModelError::check_length("targets", targets.len(), row_count)?;
+        self.check_tokens(targets).map(|()| row_count)
     }
 }

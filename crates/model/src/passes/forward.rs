@@ -1,11 +1,9 @@
 //! The forward pass, and the tape that it records for the backward pass.
 
-use shapeshift_kernels::{
-    AttentionInputs, Buffer, FusedTape, Precision, RopeTable, StoredValues, add_values, apply_swiglu,
-    compute_attention, compute_rms_norm,
-};
+use shapeshift_kernels::{AttentionInputs, Buffer, FusedTape, Precision, StoredValues, compute_attention};
 
-use super::projection::{BlockIndices, Projector};
+use super::projection::Projector;
+use super::{BlockKernels, BlockTape, NormalizedRows};
 use crate::{ModelError, StageWeights};
 
 /// The rows that enter a stage, one per token. Training takes whole sequences.
@@ -17,28 +15,12 @@ pub enum StageInput<'a> {
     Activations(&'a [f32]),
 }
 
-/// The output of an RMSNorm, and the factor that it applied to each row.
-#[derive(Clone)]
-pub(super) struct NormalizedRows<Values = Buffer> {
-    pub values: Values,
-    pub scales: Buffer,
-}
-
-/// The activations of one block that its backward pass reads.
-#[derive(Clone)]
-pub(super) struct BlockTape<Values = Buffer> {
-    pub attention_input: NormalizedRows<Values>,
-    /// The rotated queries and keys, and the values.
-    pub projections: [Values; 3],
-    pub attention_output: Values,
-    pub ffn_input: NormalizedRows<Values>,
-    pub gate: Values,
-    pub up: Values,
-}
-
-impl<Values> BlockTape<Values> {
+impl<Values> BlockTape<Values, Buffer> {
     /// Converts every activation except the scales.
-    pub fn convert_values<Converted>(self, convert: impl Fn(Values) -> Converted) -> BlockTape<Converted> {
+    pub(super) fn convert_values<Converted>(
+        self,
+        convert: impl Fn(Values) -> Converted,
+    ) -> BlockTape<Converted, Buffer> {
         let convert_rows = |NormalizedRows { values, scales }| NormalizedRows { values: convert(values), scales };
         BlockTape {
             attention_input: convert_rows(self.attention_input),
@@ -51,7 +33,7 @@ impl<Values> BlockTape<Values> {
     }
 }
 
-impl BlockTape<StoredValues> {
+impl BlockTape<StoredValues, Buffer> {
     fn get_byte_count(&self) -> usize {
         let values =
             [&self.attention_input.values, &self.attention_output, &self.ffn_input.values, &self.gate, &self.up];
@@ -70,7 +52,7 @@ pub struct Tape {
     pub(super) tokens: Vec<u32>,
     pub(super) entry_input: Option<Buffer>,
     /// At most one of the two lists is non-empty.
-    pub(super) blocks: Vec<BlockTape<StoredValues>>,
+    pub(super) blocks: Vec<BlockTape<StoredValues, Buffer>>,
     pub(super) fused_blocks: Vec<FusedTape>,
     /// Present if the exit is trainable.
     pub(super) exit_input: Option<Buffer>,
@@ -87,13 +69,6 @@ impl Tape {
 }
 
 impl Projector<'_> {
-    pub(super) fn normalize_rows(&self, input: &[f32]) -> NormalizedRows {
-        let config = self.weights.get_config();
-        let (mut values, mut scales) = ((self.allocate_buffer)(input.len()), (self.allocate_buffer)(self.row_count));
-        compute_rms_norm(&mut values, &mut scales, input, config.width, config.norm_epsilon);
-        NormalizedRows { values, scales }
-    }
-
     /// Returns the residual stream at the start of the stage, for validated `inputs` of `row_count` rows in total.
     pub(super) fn read_inputs(&self, inputs: &[StageInput]) -> Buffer {
         let config = self.weights.get_config();
@@ -116,35 +91,8 @@ impl Projector<'_> {
         if self.weights.has_entry() { self.project_rows(0, &rows) } else { rows }
     }
 
-    /// Adds one block's output to `residual`. `attend` writes the attention output for queries, keys and values.
-    pub(super) fn apply_block(
-        &self,
-        block: BlockIndices,
-        residual: &mut [f32],
-        rope_table: &RopeTable,
-        attend: impl FnOnce(&mut [f32], &[Buffer; 3]),
-    ) -> BlockTape {
-        let config = self.weights.get_config();
-        let attention_input = self.normalize_rows(residual);
-        let mut projections =
-            [block.query, block.key, block.value].map(|index| self.project_rows(index, &attention_input.values));
-        rope_table.rotate_rows(&mut projections[0], config.width);
-        rope_table.rotate_rows(&mut projections[1], config.get_key_value_width());
-        let mut attention_output = (self.allocate_buffer)(residual.len());
-        attend(&mut attention_output, &projections);
-        // A separate sum keeps the rounding of a large residual out of the product's chain.
-        add_values(residual, &self.project_rows(block.attention_output, &attention_output));
-
-        let ffn_input = self.normalize_rows(residual);
-        let [gate, up] = [block.gate, block.up].map(|index| self.project_rows(index, &ffn_input.values));
-        let mut hidden = (self.allocate_buffer)(gate.len());
-        apply_swiglu(&mut hidden, &gate, &up);
-        add_values(residual, &self.project_rows(block.down, &hidden));
-        BlockTape { attention_input, projections, attention_output, ffn_input, gate, up }
-    }
-
     /// Returns the logits at the last stage, and the outgoing activations at the others.
-    pub(super) fn compute_output(&self, residual: &[f32]) -> Buffer {
+    pub(super) fn compute_output(&self, residual: &Buffer) -> Buffer {
         let index = self.weights.get_output_index();
         if self.weights.is_last_stage() {
             self.project_rows(index, &self.normalize_rows(residual).values)
@@ -157,8 +105,10 @@ impl Projector<'_> {
     pub(super) fn apply_blocks(&self, input: StageInput, tape_precision: Precision) -> (Buffer, Tape) {
         let weights = self.weights;
         let mut residual = self.read_inputs(&[input]);
-        let attend = |output: &mut [f32], projections: &[Buffer; 3]| {
-            compute_attention(output, weights.get_attention_inputs(projections));
+        let attend = |projections: &[Buffer; 3]| {
+            let mut output = (self.allocate_buffer)(projections[0].len());
+            compute_attention(&mut output, weights.get_attention_inputs(projections));
+            output
         };
         let (mut blocks, mut fused_blocks) = (Vec::new(), Vec::new());
         for block in weights.list_blocks() {
@@ -183,12 +133,17 @@ impl Projector<'_> {
 impl StageWeights {
     /// Runs a training forward pass on any stage but the last. Returns the outgoing activations and the tape.
     pub fn forward(&self, input: StageInput) -> Result<(Buffer, Tape), ModelError> {
-        self.check_input(!self.is_last_stage(), || "the last stage takes compute_loss, not forward".into())?;
-        let projector = self.create_training_projector(self.count_sequence_rows(input)?);
+        let projector = self.create_training_projector(self.check_forward_input(input)?);
         let (residual, mut tape) = projector.apply_blocks(input, projector.precision);
         let output = projector.compute_output(&residual);
         tape.exit_input = self.get_config().boundary_width.map(|_| residual);
         Ok((output, tape))
+    }
+
+    /// Validates the argument of [`Self::forward`], and returns its number of rows.
+    pub fn check_forward_input(&self, input: StageInput) -> Result<usize, ModelError> {
+        self.check_input(!self.is_last_stage(), || "the last stage takes compute_loss, not forward".into())?;
+        self.count_sequence_rows(input)
     }
 
     /// Runs whole sequences in f32, with the same bits on every CPU and the bits of [`Self::infer`].

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use shapeshift_kernels::{BlockShape, FusedBlock, FusedTape, FusedWeightTape, PackedMatrix};
 
-use super::projection::{BlockIndices, Projector};
+use super::BlockIndices;
+use super::projection::Projector;
 
 impl Projector<'_> {
     /// Returns the fused kernels for this precision and shape, if there are any.

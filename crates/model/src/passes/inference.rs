@@ -3,15 +3,30 @@
 //! A token's output has the same bits whatever else is in the batch, however its context was divided into calls, and
 //! whether it ran in a tree or in plain decoding.
 
+use std::ops::Range;
+
 use shapeshift_kernels::{AttentionCache, Buffer, RopeTable, TreeMask};
 
+use super::BlockKernels;
 use crate::{ModelConfig, ModelError, StageInput, StageWeights};
+
+/// One block's keys and values, in a device's memory.
+pub trait BlockCache {
+    /// See [`AttentionCache::retain_positions`].
+    fn retain_positions(&mut self, prefix_length: usize, rows: &[u32]);
+}
+
+impl BlockCache for AttentionCache {
+    fn retain_positions(&mut self, prefix_length: usize, rows: &[u32]) {
+        AttentionCache::retain_positions(self, prefix_length, rows);
+    }
+}
 
 /// One request's keys and values at one stage. It is valid only for the weights that filled it.
 #[derive(Clone)]
-pub struct KeyValueCache {
+pub struct KeyValueCache<Block = AttentionCache> {
     stage_index: usize,
-    blocks: Vec<AttentionCache>,
+    blocks: Vec<Block>,
     /// The number of positions before the latest call's rows.
     prefix_length: usize,
     /// The number of rows in the latest call, until [`Self::retain_path`] selects among them.
@@ -30,10 +45,21 @@ impl ModelConfig {
 impl KeyValueCache {
     /// Returns an empty cache for the stage of `weights`.
     pub fn new(weights: &StageWeights) -> Self {
-        let shape = weights.get_config().get_attention_shape();
+        Self::with_blocks(weights, || AttentionCache::new(weights.get_config().get_attention_shape()))
+    }
+
+    /// Returns the allocated size.
+    pub fn get_byte_count(&self) -> usize {
+        self.blocks.iter().map(AttentionCache::get_byte_count).sum()
+    }
+}
+
+impl<Block: BlockCache> KeyValueCache<Block> {
+    /// Returns an empty cache for the stage of `weights`, with one result of `create_block` for each block.
+    pub fn with_blocks(weights: &StageWeights, create_block: impl Fn() -> Block) -> Self {
         Self {
             stage_index: weights.get_stage_index(),
-            blocks: weights.list_blocks().map(|_| AttentionCache::new(shape)).collect(),
+            blocks: weights.list_blocks().map(|_| create_block()).collect(),
             prefix_length: 0,
             latest_row_count: 0,
             latest_tree: None,
@@ -45,9 +71,14 @@ impl KeyValueCache {
         self.prefix_length + self.latest_row_count
     }
 
-    /// Returns the allocated size.
-    pub fn get_byte_count(&self) -> usize {
-        self.blocks.iter().map(AttentionCache::get_byte_count).sum()
+    /// Returns the positions of the latest call's rows.
+    pub fn get_latest_positions(&self) -> Range<usize> {
+        self.prefix_length..self.get_position_count()
+    }
+
+    /// Returns one block's keys and values, and the latest call's tree unless its rows form a chain.
+    pub fn get_block(&mut self, block_index: usize) -> (&mut Block, Option<&TreeMask>) {
+        (&mut self.blocks[block_index], self.latest_tree.as_ref())
     }
 
     /// Keeps only the given rows of the latest call, which must be a path from a root; an empty path undoes the call.
@@ -83,7 +114,10 @@ pub struct InferenceRequest<'a, Cache = KeyValueCache> {
 
 impl StageWeights {
     /// Validates a request. Returns its row count and, unless its rows form a chain, its tree.
-    fn check_request(&self, request: &InferenceRequest) -> Result<(usize, Option<TreeMask>), ModelError> {
+    fn check_request<Block>(
+        &self,
+        request: &InferenceRequest<KeyValueCache<Block>>,
+    ) -> Result<(usize, Option<TreeMask>), ModelError> {
         let (row_count, cache) = (self.count_input_rows(request.input)?, &*request.cache);
         self.check_input(cache.stage_index == self.get_stage_index(), || {
             format!("the cache is from stage {}", cache.stage_index)
@@ -99,10 +133,12 @@ impl StageWeights {
         Ok((row_count, tree.filter(|tree| (0..row_count).any(|row| tree.get_parent(row) != row.checked_sub(1)))))
     }
 
-    /// Runs the new rows of a batch of requests in f32, and appends them to their caches. Returns each request's logits
-    /// at the last stage, and its outgoing activations at the others. On an error no cache has changed.
-    pub fn infer(&self, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, ModelError> {
-        let config = self.get_config();
+    /// Validates `requests` and makes their rows the latest of their caches. Returns each row's position in its
+    /// sequence. On an error no cache has changed.
+    pub fn start_requests<Block: BlockCache>(
+        &self,
+        requests: &mut [InferenceRequest<KeyValueCache<Block>>],
+    ) -> Result<Vec<usize>, ModelError> {
         let shapes = requests.iter().map(|request| self.check_request(request)).collect::<Result<Vec<_>, _>>()?;
         let mut positions = Vec::new();
         for (InferenceRequest { cache, .. }, (row_count, tree)) in requests.iter_mut().zip(shapes) {
@@ -111,32 +147,38 @@ impl StageWeights {
                 (cache.get_position_count(), row_count, tree);
             positions.extend(depths.into_iter().map(|depth| cache.prefix_length + depth));
         }
+        Ok(positions)
+    }
+
+    /// Runs the new rows of a batch of requests in f32, and appends them to their caches. Returns each request's logits
+    /// at the last stage, and its outgoing activations at the others. On an error no cache has changed.
+    pub fn infer(&self, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, ModelError> {
+        if requests.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (config, positions) = (self.get_config(), self.start_requests(requests)?);
         let projector = self.create_exact_projector(positions.len());
         let rope_table = RopeTable::new(positions, config.get_head_width(), config.rope_theta);
         let mut residual = projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
         for (block_index, block) in self.list_blocks().enumerate() {
-            projector.apply_block(
-                block,
-                &mut residual,
-                &rope_table,
-                |output, [queries, keys, values]: &[Buffer; 3]| {
-                    let mut first_row = 0;
-                    for InferenceRequest { cache, .. } in requests.iter_mut() {
-                        let rows = first_row..first_row + cache.latest_row_count;
-                        let [wide, narrow] = [config.width, config.get_key_value_width()]
-                            .map(|width| rows.start * width..rows.end * width);
-                        let (output, tree) = (&mut output[wide.clone()], cache.latest_tree.as_ref());
-                        cache.blocks[block_index].attend(
-                            output,
-                            &queries[wide],
-                            &keys[narrow.clone()],
-                            &values[narrow],
-                            tree,
-                        );
-                        first_row = rows.end;
-                    }
-                },
-            );
+            projector.apply_block(block, &mut residual, &rope_table, |[queries, keys, values]| {
+                let (mut output, mut first_row) = (Buffer::allocate(queries.len()), 0);
+                for InferenceRequest { cache, .. } in requests.iter_mut() {
+                    let rows = first_row..first_row + cache.latest_row_count;
+                    let [wide, narrow] =
+                        [config.width, config.get_key_value_width()].map(|width| rows.start * width..rows.end * width);
+                    let (output, tree) = (&mut output[wide.clone()], cache.latest_tree.as_ref());
+                    cache.blocks[block_index].attend(
+                        output,
+                        &queries[wide],
+                        &keys[narrow.clone()],
+                        &values[narrow],
+                        tree,
+                    );
+                    first_row = rows.end;
+                }
+                output
+            });
         }
         Ok(self.compute_request_outputs(requests, &mut residual))
     }
@@ -154,7 +196,7 @@ impl StageWeights {
             output_row_count += row_end - first_row;
         }
         let projector = self.create_exact_projector(output_row_count);
-        let output = projector.compute_output(&residual[..output_row_count * config.width]);
+        let output = projector.compute_output(&projector.copy_values(&residual[..output_row_count * config.width]));
         let output_width = if self.is_last_stage() { config.vocabulary_size } else { config.get_boundary_width() };
         output_rows
             .into_iter()

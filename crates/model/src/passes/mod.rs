@@ -1,15 +1,18 @@
-//! The hand-written forward, backward and inference passes. All of them run the block code in `forward`, except
+//! The hand-written forward, backward and inference passes. All of them run the sequence in `block`, except
 //! that small stages train in bf16 through `fused`.
 
 mod backward;
+mod block;
 mod forward;
 mod fused;
+mod host_kernels;
 mod inference;
 mod projection;
 mod weight_gradient;
 
 pub use backward::WeightTape;
+pub use block::{BlockIndices, BlockKernels, BlockTape, NormalizedRows, ProductRecord};
 pub use forward::{StageInput, Tape};
-pub use inference::{InferenceRequest, KeyValueCache};
+pub use inference::{BlockCache, InferenceRequest, KeyValueCache};
 pub(crate) use projection::PassCache;
 pub use weight_gradient::GradientAccumulator;

@@ -7,6 +7,7 @@ use shapeshift_kernels::{
     multiply_packed,
 };
 
+use super::BlockIndices;
 use crate::{MatrixRole, ModelConfig, StageWeights, TrainingPrecision};
 
 /// One matrix's packed copies, indexed by `[is_bf16][is_transposed]`.
@@ -25,20 +26,8 @@ impl PassCache {
     }
 }
 
-/// The layout indices of one block's matrices.
-#[derive(Clone, Copy)]
-pub(super) struct BlockIndices {
-    pub query: usize,
-    pub key: usize,
-    pub value: usize,
-    pub attention_output: usize,
-    pub gate: usize,
-    pub up: usize,
-    pub down: usize,
-}
-
 impl ModelConfig {
-    pub(super) fn get_attention_shape(&self) -> AttentionShape {
+    pub fn get_attention_shape(&self) -> AttentionShape {
         AttentionShape {
             head_count: self.head_count,
             key_value_head_count: self.get_key_value_head_count(),
@@ -65,7 +54,7 @@ impl StageWeights {
     }
 
     /// Returns the rotations for the positions of a training sequence.
-    pub(super) fn get_rope_table(&self) -> &RopeTable {
+    pub fn get_rope_table(&self) -> &RopeTable {
         let config = self.get_config();
         let create_table = || RopeTable::new(0..config.sequence_length, config.get_head_width(), config.rope_theta);
         self.pass_cache.rope_table.get_or_init(create_table)
@@ -79,17 +68,17 @@ impl StageWeights {
     }
 
     /// Returns the layout index of the head or the exit.
-    pub(super) fn get_output_index(&self) -> usize {
+    pub fn get_output_index(&self) -> usize {
         self.get_layout().get_matrices().len() - 1
     }
 
     /// Returns whether the matrix at layout index 0 is a narrow boundary's entry.
-    pub(super) fn has_entry(&self) -> bool {
+    pub fn has_entry(&self) -> bool {
         self.get_layout().get_matrices()[0].role == MatrixRole::Entry
     }
 
     /// Lists the stage's blocks in order. A block's matrices are consecutive, in the order of [`MatrixRole`].
-    pub(super) fn list_blocks(&self) -> impl DoubleEndedIterator<Item = BlockIndices> {
+    pub fn list_blocks(&self) -> impl DoubleEndedIterator<Item = BlockIndices> {
         let matrices = self.get_layout().get_matrices().iter().enumerate();
         matrices.filter(|(_, matrix)| matrix.role == MatrixRole::Query).map(|(query, _)| {
             let [query, key, value, attention_output, gate, up, down] = std::array::from_fn(|offset| query + offset);

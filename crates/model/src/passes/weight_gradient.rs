@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shapeshift_kernels::{Buffer, MatrixView, StoredValues, WriteMode, add_values, multiply_with_precision};
 
-use super::backward::ProductRecord;
+use super::ProductRecord;
 use crate::{GradientSum, MatrixLayout, MatrixRole, StageState, StageWeights, WeightTape};
 
 /// The rows of deferred microbatches that share one product, and thereby one pass over the sum.
@@ -22,7 +22,7 @@ impl StageWeights {
         for ProductRecord { input, output_gradients } in tape.products.into_iter().rev() {
             for (index, output_gradient) in output_gradients {
                 let matrix = &self.get_layout().get_matrices()[index];
-                self.add_product(matrix, order_operands(matrix, &input, &output_gradient), tape.row_count, sums);
+                self.add_product(matrix, matrix.order_operands(&input, &output_gradient), tape.row_count, sums);
             }
         }
         if let Some((tokens, gradient)) = tape.embedding {
@@ -44,9 +44,11 @@ impl StageWeights {
     }
 }
 
-/// Returns the operand that is as wide as `matrix` has rows, then the other one.
-fn order_operands<T>(matrix: &MatrixLayout, input: T, output_gradient: T) -> [T; 2] {
-    if matrix.role == MatrixRole::Head { [output_gradient, input] } else { [input, output_gradient] }
+impl MatrixLayout {
+    /// Returns the operand of the weight gradient that is as wide as the matrix has rows, then the other one.
+    pub fn order_operands<T>(&self, input: T, output_gradient: T) -> [T; 2] {
+        if self.role == MatrixRole::Head { [output_gradient, input] } else { [input, output_gradient] }
+    }
 }
 
 /// One microbatch's term of one matrix's gradient.
@@ -85,7 +87,7 @@ impl GradientAccumulator {
                 let input = store_operand(input);
                 for (index, output_gradient) in output_gradients {
                     let matrix = &weights.get_layout().get_matrices()[index];
-                    let operands = order_operands(matrix, input.clone(), store_operand(output_gradient));
+                    let operands = matrix.order_operands(input.clone(), store_operand(output_gradient));
                     self.deferred_products[index].push(DeferredProduct { row_count: tape.row_count, operands });
                 }
             }
