@@ -41,3 +41,11 @@ A stopped node stays up instead of exiting, because it must show the proof, answ
 ## Results
 
 On the previous release, the real-process test of the scenario resumed below saved step 54, and with two corrupt voter logs `status` never suggested a recovery.
+
+| Check | Result |
+| --- | --- |
+| 2,000 simulator seeds | No violation; 121 restarts relied on witnesses |
+| 1,000 seeds with 15 times as many rollback sequences | No violation; 150 such restarts |
+| The previous rule as a planted bug | Caught in 6 of 60 seeds |
+| 600 consensus schedules, with 1,923 damaged disks | No violation |
+| Without restart notices, or without the joint membership | Its scripted test fails |
