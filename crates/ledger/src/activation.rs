@@ -2,6 +2,7 @@
 
 use super::{Ledger, Refusal};
 use crate::feature::Feature;
+use crate::view::borrow_run_view;
 
 impl Ledger {
     pub fn get_protocol_version(&self) -> u32 {
@@ -10,7 +11,7 @@ impl Ledger {
 
     /// Whether the run has `feature`. A new run has all features of the build that wrote its genesis.
     pub fn is_active(&self, feature: Feature) -> bool {
-        feature.get_protocol_version() <= self.protocol_version
+        borrow_run_view!(self).is_active(feature)
     }
 
     pub(super) fn activate_protocol_version(&mut self, version: u32) -> Result<(), Refusal> {
@@ -28,7 +29,9 @@ impl Ledger {
     /// Converts the state that arose without `feature`. It is not called in a run whose genesis has the feature.
     fn convert_state(&mut self, feature: Feature) {
         match feature {
-            Feature::Accounting => self.convert_accounts(self.history_digest),
+            Feature::Accounting => {
+                self.metering.convert_accounts(&self.genesis, self.history_digest, self.serving.get_reservations_mut())
+            }
             Feature::VettedQuorums => self.record_provisional_members(),
             Feature::StepBoundReceipts => {}
             Feature::CompressedEntries | Feature::Lineage => {}

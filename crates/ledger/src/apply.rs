@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::plan::find_plan;
 use super::{
     Command, Ledger, Member, MemberId, Plan, Refusal, Rotation, Save, SavedStage, SavedVersion, Transition,
     are_addresses_bounded,
@@ -11,6 +12,7 @@ use crate::encoding::DecodeError;
 use crate::entry::extend_history;
 use crate::identity::PublicKey;
 use crate::version::Position;
+use crate::view::borrow_run_view;
 
 /// A command, and whether the ledger accepted it.
 type CommandResult = (Command, Result<(), Refusal>);
@@ -60,7 +62,7 @@ impl Ledger {
                 Ok(())
             }
             Command::Admission(command) => self.apply_admission_command(command),
-            Command::Lease(command) => self.apply_lease_command(command),
+            Command::Lease(command) => self.serving.apply_command(borrow_run_view!(self), &mut self.metering, command),
             Command::Save(save) => self.save_version(save),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
         }
@@ -244,8 +246,8 @@ impl Ledger {
         if is_fold {
             self.rotation = None;
             self.rotation_count += u64::from(self.saved.is_some());
-        } else {
-            self.credit_training_step(save.position.step);
+        } else if let Some(plan) = find_plan(&self.plans, save.position.step) {
+            self.metering.credit_training_step(borrow_run_view!(self), plan, save.position.step);
         }
         let training_loss = save.training_loss.or(self.saved.as_ref().and_then(|saved| saved.training_loss));
         self.saved = Some(SavedVersion { position: save.position, stages, training_loss });

@@ -111,3 +111,8 @@ impl Share {
         ((f64::from(self.microbatch_count) / libm::fabs(libm::log(uniform))).to_bits(), hash)
     }
 }
+
+/// Returns the plan for `step` among `plans`, which are ordered by `first_step`.
+pub(crate) fn find_plan(plans: &[Plan], step: u64) -> Option<&Plan> {
+    plans.iter().rev().find(|plan| plan.first_step <= step)
+}

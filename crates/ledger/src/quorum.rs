@@ -78,4 +78,13 @@ impl Ledger {
         members.retain(|member_id| self.get_member_stage(*member_id).is_some_and(|index| stages.contains(&index)));
         self.admission.provisional_members = members;
     }
+
+    /// Whether `member_id` may endorse entries and name the coordinator: it is a replica of stage 0 or in the last set
+    /// of the voter chain, and the founders have not removed it.
+    pub fn is_voter(&self, member_id: MemberId) -> bool {
+        self.members.get(&member_id).is_some_and(|member| {
+            (self.replicas[0].contains(&member_id) || self.admission.voter_set.contains(&member.public_key))
+                && !self.admission.is_removed(member_id)
+        })
+    }
 }

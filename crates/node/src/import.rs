@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shapeshift_model::{Layout, StageState};
-use shapeshift_protocol::download::CHUNK_SIZE;
+use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::{InitialWeights, Input};
 use shapeshift_protocol::{Genesis, RunConfig};

@@ -5,10 +5,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use crate::blob::CHUNK_SIZE;
 use crate::status::DownloadProgress;
 
-/// The size of every chunk but a blob's last.
-pub const CHUNK_SIZE: usize = 256 << 10;
 /// A source's window starts small, so that a slow source holds few chunks at the end.
 const MIN_WINDOW_BYTES: usize = 2 * CHUNK_SIZE;
 /// Twice the bandwidth-delay product of 100 Mbit/s and 80 ms.
@@ -18,7 +17,8 @@ pub(crate) const MAX_REQUEST_COUNT: usize = 128;
 /// Chunks are requested only for the oldest blobs: this many, or more if they fit in `MAX_PREFETCH_BYTES`.
 const MIN_PREFETCH_COUNT: usize = 2;
 const MAX_PREFETCH_BYTES: usize = 64 << 20;
-/// A source that leaves its oldest request unanswered for this long loses its chunks. A late delivery doubles the timeout.
+/// A source that leaves its oldest request unanswered for this long loses its chunks. A late delivery doubles the
+/// timeout.
 const MIN_SOURCE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_SOURCE_TIMEOUT: Duration = Duration::from_secs(16);
 

@@ -8,7 +8,7 @@ use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{Buffer, GradientCodec, InferenceRequest, Seed, StageInput, StageState};
 
 #[derive(Default)]
-pub(crate) struct FaultyDevice {
+pub struct FaultyDevice {
     next_error: Mutex<Option<JobError>>,
 }
 

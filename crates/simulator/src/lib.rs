@@ -7,6 +7,8 @@
 //! A run has two phases. In the first, faults of every kind arrive at random. In the second, the largest possible
 //! minority of every stage stays dead, or several majorities do and the founders recover the run. Training and rotation
 //! must then continue.
+//!
+//! In [`scripted`], a test controls the same machines instead of a seed.
 
 mod byzantine_member;
 mod checkers;
@@ -24,6 +26,7 @@ mod planted_bug;
 mod rollback;
 mod samples;
 mod scenario;
+pub mod scripted;
 mod spool;
 mod voter;
 mod world;

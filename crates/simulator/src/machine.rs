@@ -1,8 +1,10 @@
 //! One simulated machine: a disk that outlives its processes, and the process that runs on it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use shapeshift_model::compute::Executor;
 use shapeshift_protocol::io::{JobLane, ScheduledJob, StorageRequest};
 use shapeshift_protocol::ledger::admission::InvitationToken;
@@ -17,7 +19,7 @@ pub(crate) type MachineIndex = usize;
 
 pub(crate) struct Process {
     pub node: Node,
-    pub backend: Executor<FaultyDevice>,
+    pub backend: Arc<Executor<FaultyDevice>>,
     pub store: Store<MemoryFileSystem>,
     /// While the process is paused, its inputs wait here.
     pub paused_inputs: Option<Vec<Input>>,
@@ -49,11 +51,42 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
+    /// A machine with an empty disk, whose jobs and writes take no time.
+    pub fn new(secret_key: SecretKey, invitation: Option<InvitationToken>) -> Self {
+        Self {
+            public_key: secret_key.get_public_key(),
+            secret_key,
+            invitation,
+            disk: MemoryFileSystem::new(),
+            voter_disk: VoterDisk::default(),
+            backup: None,
+            process: None,
+            generation: 0,
+            stage_index: None,
+            job_duration: Duration::ZERO,
+            write_duration: Duration::ZERO,
+            tape_byte_limit: usize::MAX,
+            has_damaged_disk: false,
+            confirmed_versions: Vec::new(),
+        }
+    }
+
     pub fn create_backup(&self) -> (MemoryFileSystem, VoterDisk) {
         (self.disk.duplicate_disk(), self.voter_disk.clone())
     }
 
     pub fn is_running(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.paused_inputs.is_none())
+    }
+}
+
+/// Returns the bytes that `request` writes.
+pub(crate) fn get_payloads(request: &StorageRequest) -> &[Bytes] {
+    match request {
+        StorageRequest::WriteFile { contents: bytes, .. } | StorageRequest::AppendLog { record: bytes, .. } => {
+            std::slice::from_ref(bytes)
+        }
+        StorageRequest::ReplaceLog { records, .. } => records,
+        StorageRequest::Delete { .. } => &[],
     }
 }

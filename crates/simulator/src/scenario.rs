@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use shapeshift_data::Dataset;
 use shapeshift_model::{CodecConfig, ModelConfig, TrainingPrecision};
 use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
 
@@ -42,6 +43,23 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
+    /// A scenario without machines or faults, which a script adds.
+    pub fn from_run(genesis: Arc<Genesis>, dataset: Dataset) -> Self {
+        Self {
+            genesis,
+            dataset: Arc::new(dataset),
+            founders: Vec::new(),
+            initial_keys: Vec::new(),
+            open_identities: BTreeSet::new(),
+            unguarded_stage_index: 0,
+            loses_majorities: false,
+            one_way_delay: TICK_INTERVAL,
+            loss_probability: 0.0,
+            fault_phase_duration: Duration::ZERO,
+            mean_fault_gap_ms: 0,
+        }
+    }
+
     pub fn draw(rng: &mut impl Rng) -> Self {
         let stage_count = rng.random_range(2..=4);
         let model = ModelConfig {

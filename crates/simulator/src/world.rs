@@ -1,6 +1,7 @@
 //! The event loop that drives every node on simulated time.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use shapeshift_protocol::io::{
     ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,
 };
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
-use shapeshift_storage::{MemoryFileSystem, Store};
+use shapeshift_storage::Store;
 
 use crate::byzantine_member::ByzantineMember;
 use crate::checkers::{Checkers, Promise, Violation};
@@ -26,8 +27,8 @@ use crate::network::{Network, QUEUE_TIMEOUT, choose_send_window};
 use crate::planted_bug::BugInjector;
 use crate::rollback::Rollback;
 use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
+use crate::scripted::ScriptOutputs;
 use crate::spool::SimulatedSpool;
-use crate::voter::VoterDisk;
 use crate::{Options, Statistics};
 
 /// The period of consensus, fault injection and the liveness check.
@@ -68,6 +69,8 @@ pub(crate) struct World {
     pub bug_injector: BugInjector,
     pub invalid_input: Option<InvalidInput>,
     pub byzantine_member: Option<ByzantineMember>,
+    /// Present if a test replaces the random faults, the network, consensus and the checkers.
+    pub script: Option<ScriptOutputs>,
     pub checkers: Checkers,
     pub statistics: Statistics,
 }
@@ -76,7 +79,18 @@ impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut rng);
-        let mut world = Self {
+        let mut world = Self::from_scenario(scenario, rng, options);
+        world.trace(0, format_args!("{:?}", world.scenario.genesis.config));
+        for secret_key in world.scenario.initial_keys.clone() {
+            world.add_machine(secret_key);
+        }
+        world.schedule(Duration::ZERO, Timer::World);
+        world
+    }
+
+    /// A world without machines or timers.
+    pub fn from_scenario(scenario: Scenario, rng: ChaCha8Rng, options: Options) -> Self {
+        Self {
             options,
             rng,
             origin: Instant::now(),
@@ -96,13 +110,8 @@ impl World {
             invalid_input: None,
             byzantine_member: None,
             scenario,
-        };
-        world.trace(0, format_args!("{:?}", world.scenario.genesis.config));
-        for secret_key in world.scenario.initial_keys.clone() {
-            world.add_machine(secret_key);
+            script: None,
         }
-        world.schedule(Duration::ZERO, Timer::World);
-        world
     }
 
     pub fn run(mut self) -> Result<Statistics, Violation> {
@@ -119,9 +128,18 @@ impl World {
         }
     }
 
+    /// Handles the next timer if it is due by `time`, and returns whether it was.
+    pub fn handle_due_timer(&mut self, time: Duration) -> bool {
+        let is_due = self.timers.first_key_value().is_some_and(|((due_time, _), _)| *due_time <= time);
+        if is_due {
+            self.handle_next_timer();
+        }
+        is_due
+    }
+
     fn handle_next_timer(&mut self) {
         let ((time, _), timer) = self.timers.pop_first().expect("the world timer repeats");
-        self.now = time;
+        self.now = self.now.max(time);
         match timer {
             Timer::World => {
                 self.advance_voters();
@@ -171,30 +189,17 @@ impl World {
         let slowdown = if self.rng.random_bool(0.15) { 10 } else { 1 };
         self.machine_indices.insert(public_key, index);
         self.machines.push(Machine {
-            secret_key,
-            public_key,
-            invitation,
-            disk: MemoryFileSystem::new(),
-            voter_disk: VoterDisk::default(),
-            backup: None,
-            process: None,
-            generation: 0,
-            stage_index: None,
             job_duration: draw_milliseconds(&mut self.rng, 1..8) * slowdown,
             write_duration: draw_milliseconds(&mut self.rng, 1..30) * slowdown,
             tape_byte_limit: if self.rng.random_bool(0.2) { 0 } else { usize::MAX },
-            has_damaged_disk: false,
-            confirmed_versions: Vec::new(),
+            ..Machine::new(secret_key, invitation)
         });
         self.start_process(index);
     }
 
-    pub fn start_process(&mut self, index: MachineIndex) {
-        let machine = &mut self.machines[index];
-        if machine.process.is_some() {
-            return;
-        }
-        let options = NodeOptions {
+    pub fn create_node_options(&mut self, index: MachineIndex) -> NodeOptions {
+        let machine = &self.machines[index];
+        NodeOptions {
             max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             secret_key: machine.secret_key.clone(),
             genesis: (index < VOTER_COUNT).then(|| self.scenario.genesis.clone()),
@@ -203,23 +208,32 @@ impl World {
             entropy: self.rng.random(),
             unix_time: self.now,
             tape_byte_limit: machine.tape_byte_limit,
-        };
-        let opened =
-            Store::open(machine.disk.clone()).map_err(|error| error.to_string()).and_then(|(store, contents)| {
-                let node = Node::new(options, self.mutate_contents(contents.into()), self.origin + self.now);
-                Ok((store, node.map_err(|error| error.to_string())?))
-            });
-        let (store, mut node) = match opened {
-            Ok(opened) => opened,
+        }
+    }
+
+    /// Starts a process from the machine's disk, without a tick timer.
+    pub fn create_process(&mut self, index: MachineIndex, options: NodeOptions) -> Result<&mut Node, Box<dyn Error>> {
+        let (store, contents) = Store::open(self.machines[index].disk.clone())?;
+        let node = Node::new(options, self.mutate_contents(contents.into()), self.get_instant())?;
+        let (backend, job_queues, storage_queue) = Default::default();
+        let machine = &mut self.machines[index];
+        machine.generation += 1;
+        let process = Process { node, backend, store, paused_inputs: None, job_queues, storage_queue };
+        Ok(&mut machine.process.insert(process).node)
+    }
+
+    pub fn start_process(&mut self, index: MachineIndex) {
+        if self.machines[index].process.is_some() {
+            return;
+        }
+        let (options, send_window) =
+            (self.create_node_options(index), choose_send_window(&self.machines[index].public_key));
+        match self.create_process(index, options) {
+            Ok(node) => send_window.into_iter().for_each(|bytes| node.set_send_window(bytes)),
             Err(error) => {
                 return self.report_violation(Promise::Durability, format!("machine {index} cannot start: {error}"));
             }
-        };
-        choose_send_window(&self.machines[index].public_key).into_iter().for_each(|bytes| node.set_send_window(bytes));
-        let (backend, job_queues, storage_queue) = Default::default();
-        let machine = &mut self.machines[index];
-        machine.process = Some(Process { node, backend, store, paused_inputs: None, job_queues, storage_queue });
-        machine.generation += 1;
+        }
         self.trace(index, format_args!("started"));
         let delay = draw_milliseconds(&mut self.rng, 0..50);
         self.schedule_process(index, delay, ProcessTimer::Tick);
@@ -297,11 +311,11 @@ impl World {
 
     fn start_job(&mut self, index: MachineIndex, job: ScheduledJob) {
         let Some(process) = &self.machines[index].process else { return };
-        if self.rng.random_bool(DEVICE_ERROR_PROBABILITY) {
+        if self.script.is_none() && self.rng.random_bool(DEVICE_ERROR_PROBABILITY) {
             let create_error = if self.rng.random() { JobError::DeviceLost } else { JobError::DeviceFailed };
             process.backend.get_device().inject_error(create_error("injected by the simulator".into()));
         }
-        let (lane, mut result) = (job.lane, job.run(&process.backend));
+        let (lane, mut result) = (job.lane, job.run(&*process.backend));
         result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
         self.schedule_process(index, result.duration, ProcessTimer::JobFinished(lane, result));
     }
@@ -326,10 +340,15 @@ impl World {
     }
 
     /// A fault that an event triggers takes effect between two outputs.
-    fn execute_outputs(&mut self, index: MachineIndex) {
+    pub fn execute_outputs(&mut self, index: MachineIndex) {
         while let Some(process) = &mut self.machines[index].process
             && let Some(output) = process.node.poll_output()
         {
+            let output = match &mut self.script {
+                Some(script) => script.divert_output(index, output),
+                None => Some(output),
+            };
+            let Some(output) = output else { continue };
             match output {
                 Output::Send { peer, message } => self.send_message(index, peer, message),
                 Output::RequestCredit(credit) => {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::draw::{Candidate, Contribution};
 use super::proposal::Proposal;
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
-use super::state::AdmissionStatus;
-use super::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VoterSetChange};
+use super::state::{AdmissionStatus, MemberRecord};
+use super::voter_chain::VOTER_SET_DOMAIN;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::{Command, Ledger, MemberId, Refusal};
 
@@ -102,7 +102,7 @@ impl AdmissionCommand {
 impl Ledger {
     pub(crate) fn apply_admission_command(&mut self, command: &AdmissionCommand) -> Result<(), Refusal> {
         match *command {
-            AdmissionCommand::Enqueue(ref candidates) => self.enqueue_candidates(candidates),
+            AdmissionCommand::Enqueue(ref candidates) => self.admission.enqueue_candidates(candidates),
             AdmissionCommand::Vote { round, vote, voter, signature } => {
                 let voter_set = &self.admission.voter_set;
                 if !voter_set.contains(&voter)
@@ -112,10 +112,16 @@ impl Ledger {
                 }
                 match vote {
                     DrawVote::Commit { commitment, unix_time } => {
-                        self.add_contribution(round, voter, Contribution { commitment, unix_time, secret: None })?;
+                        let inputs = self.get_draw_inputs();
+                        self.admission.add_contribution(
+                            round,
+                            voter,
+                            Contribution { commitment, unix_time, secret: None },
+                            inputs,
+                        )?;
                     }
-                    DrawVote::ReportAbsence(absent) => self.report_absence(round, voter, absent)?,
-                    DrawVote::ClearExclusions => self.clear_exclusions(round, voter)?,
+                    DrawVote::ReportAbsence(absent) => self.admission.report_absence(round, voter, absent)?,
+                    DrawVote::ClearExclusions => self.admission.clear_exclusions(round, voter)?,
                 }
             }
             AdmissionCommand::Reveal { round, secret } => self.reveal_secret(round, secret)?,
@@ -190,17 +196,9 @@ impl Ledger {
         let is_signed = self.has_voter_signatures(replicas);
         self.admission.proposed_voters = (!is_signed).then(|| (self.replicas[0].clone(), replicas.clone()));
         if is_signed && !self.get_toggled_voters(replicas).is_empty() {
-            self.extend_voter_chain();
+            self.admission.extend_voter_chain();
         }
         is_signed
-    }
-
-    fn extend_voter_chain(&mut self) {
-        let admission = &mut self.admission;
-        let (toggled, signatures) = std::mem::take(&mut admission.pending_change);
-        admission.voter_set = admission.voter_set.derive_next(&toggled);
-        admission.voter_set_changes.push(VoterSetChange { toggled, authority: ChangeAuthority::Voters(signatures) });
-        admission.draw.handle_voter_set_change();
     }
 
     fn add_voter_set_signature(&mut self, voter: PublicKey, signature: Signature) -> Result<(), AdmissionRefusal> {
@@ -218,8 +216,60 @@ impl Ledger {
         }
         admission.pending_change.1.insert(&admission.voter_set.voters, voter, signature);
         if self.get_proposed_voters().is_none() && self.has_voter_signatures(&self.replicas[0]) {
-            self.extend_voter_chain();
+            self.admission.extend_voter_chain();
         }
         Ok(())
+    }
+
+    pub fn reveal_secret(&mut self, round: u64, secret: [u8; 32]) -> Result<(), AdmissionRefusal> {
+        let Some(draw) = self.admission.reveal_secret(round, secret)? else { return Ok(()) };
+        let is_restricted = self.restricts_open_members();
+        let assignments = self.admission.assign_candidates(draw, &self.genesis.config, &self.member_ids, is_restricted);
+        for (Candidate { contact, terms }, stage_index) in assignments {
+            let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
+            let record =
+                MemberRecord { invitation: Some(terms), status: AdmissionStatus::Inactive, exposure: Vec::new() };
+            self.admission.records.insert(member_id, record);
+            self.enqueue_member(member_id);
+        }
+        Ok(())
+    }
+
+    /// `ledger_index` is the reporter's, so that the reports of one incident count once.
+    pub fn record_invalid_tensor(&mut self, reporter: MemberId, sender: MemberId, ledger_index: u64) {
+        let (Some(stage_index), Some(saved)) = (self.get_member_stage(sender), self.get_saved_position()) else {
+            return;
+        };
+        let last_index = self.get_stage_count() - 1;
+        let is_neighbor = |reporter_stage: usize| {
+            reporter_stage.abs_diff(stage_index) <= 1 || (stage_index, reporter_stage) == (0, last_index)
+        };
+        let substitute_count =
+            self.get_available_replicas(stage_index).filter(|member_id| *member_id != sender).count();
+        if !self.is_replica(reporter)
+            || !self.get_member_stage(reporter).is_some_and(is_neighbor)
+            || substitute_count == 0
+        {
+            return;
+        }
+        // Open reporters can have work redone, but no number of them can evict a vetted replica.
+        if self.is_quorum_member(sender) && !self.is_quorum_member(reporter) {
+            return self.set_availability(sender, false);
+        }
+        let remaining_count =
+            self.get_quorum_replicas(stage_index).filter(|id| *id != sender && self.is_available(*id)).count();
+        let keeps_quorum = !self.is_quorum_member(sender) || remaining_count >= self.get_quorum_size(stage_index);
+        let is_available = self.is_available(sender);
+        let containment = &mut self.admission.containment;
+        if !containment.add_reporter(sender, reporter, saved.step, ledger_index) || !is_available {
+            return;
+        }
+        if containment.count_incident(sender, saved.step, self.index)
+            && keeps_quorum
+            && containment.suspend_member(sender, reporter, saved.epoch)
+        {
+            self.deactivate_member(sender, AdmissionStatus::Inactive);
+        }
+        self.set_availability(sender, false);
     }
 }

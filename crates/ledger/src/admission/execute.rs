@@ -4,6 +4,7 @@ use super::command::AdmissionRefusal;
 use super::proposal::{FounderAction, Proposal};
 use super::state::AdmissionStatus;
 use crate::identity::PublicKey;
+use crate::view::borrow_run_view;
 use crate::{Ledger, Refusal};
 
 impl Ledger {
@@ -43,7 +44,7 @@ impl Ledger {
             FounderAction::SetRotationInterval(interval) => self.rotation_interval = *interval,
             FounderAction::RevokeInvitation(key) => self.revoke_invitation(*key)?,
             FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
-            FounderAction::Metering(command) => self.apply_metering_command(command)?,
+            FounderAction::Metering(command) => self.metering.apply_command(borrow_run_view!(self), command)?,
             FounderAction::Recover { generation, voters } => self.begin_generation(proposal, *generation, voters)?,
         }
         self.admission.executed_proposals.insert(proposal.terms.id);

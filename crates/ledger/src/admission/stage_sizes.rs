@@ -1,5 +1,6 @@
 //! Counts each stage's vetted members, which it needs, and its open members, which are bounded.
 
+use super::draw::DrawInputs;
 use super::state::AdmissionStatus;
 use crate::{Ledger, MemberId};
 
@@ -73,5 +74,35 @@ impl Ledger {
             })
         };
         self.get_vetted_sizes().into_iter().enumerate().filter_map(get_warning).collect()
+    }
+
+    /// While a run forms, an absent member keeps its slot until every slot has been assigned once. Otherwise its
+    /// return would leave one stage too large and another waiting for a volunteer that was never invited.
+    fn get_vetted_draw_sizes(&self) -> Vec<usize> {
+        let assigned_sizes = self.count_stage_members(|member_id| self.fills_vetted_slot(member_id));
+        let placement = &self.get_config().placement;
+        let has_free_slot =
+            assigned_sizes.iter().enumerate().any(|(index, size)| *size < placement.get_formation_size(index));
+        if self.saved.is_none() && has_free_slot {
+            return assigned_sizes;
+        }
+        // After a restart most replicas are briefly unavailable. A stage that cannot save even with them goes first.
+        let present_sizes = self.count_stage_members(|id| self.is_present(id) && self.fills_vetted_slot(id));
+        let lacks_holders = |stage_index: usize| {
+            present_sizes[stage_index] < 2 && self.get_quorum_replicas(stage_index).all(|id| self.fills_vetted_slot(id))
+        };
+        if self.restricts_open_members() && (0..present_sizes.len()).any(lacks_holders) {
+            present_sizes
+        } else {
+            self.get_vetted_sizes()
+        }
+    }
+
+    pub(super) fn get_draw_inputs(&self) -> DrawInputs {
+        let open_sizes = if self.restricts_open_members() { self.get_open_sizes() } else { Vec::new() };
+        let mut stage_sizes = self.get_vetted_draw_sizes();
+        stage_sizes.iter_mut().zip(&open_sizes).for_each(|(size, open_size)| *size += open_size);
+        let candidate_count = self.admission.candidates.len();
+        DrawInputs { candidate_count, stage_sizes, is_forming: self.saved.is_none(), open_sizes }
     }
 }

@@ -271,6 +271,11 @@ impl Ledger {
         self.saved.is_none()
             || self.count_available_quorum_replicas(stage_index) < minimum_size.max(self.get_quorum_size(stage_index))
     }
+
+    /// Returns the first epoch in which `member_id` may return, if that is in the future.
+    pub fn get_suspension_end(&self, member_id: MemberId) -> Option<u64> {
+        self.admission.containment.get_suspension_end(member_id, self.get_saved_position()?.epoch)
+    }
 }
 
 impl MemberRecord {

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::proposal::{FounderAction, Proposal};
 use super::signatures::SignatureSet;
+use super::state::AdmissionState;
+use crate::Ledger;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, compute_digest};
-use crate::{Ledger, MemberId};
 
 pub const VOTER_SET_DOMAIN: &str = "shapeshift voter set v1";
 
@@ -55,30 +56,23 @@ fn find_generation_number(changes: &[VoterSetChange]) -> Option<u64> {
     changes.iter().rev().find_map(VoterSetChange::get_generation_number)
 }
 
-impl Ledger {
-    /// Returns the digest of the genesis, without computing it.
-    pub fn get_run_id(&self) -> [u8; 32] {
-        self.admission.voter_set.run_id
-    }
-
-    /// Whether `member_id` may endorse entries and name the coordinator: it is a replica of stage 0 or in the last set
-    /// of the voter chain, and the founders have not removed it.
-    pub fn is_voter(&self, member_id: MemberId) -> bool {
-        self.members.get(&member_id).is_some_and(|member| {
-            (self.replicas[0].contains(&member_id) || self.admission.voter_set.contains(&member.public_key))
-                && !self.admission.is_removed(member_id)
-        })
-    }
-
+impl AdmissionState {
     /// Returns the generation that the last recovery in the voter chain names. Unlike the index, the founders sign it.
     pub fn get_chain_generation_number(&self) -> Option<u64> {
-        find_generation_number(&self.admission.voter_set_changes)
+        find_generation_number(&self.voter_set_changes)
     }
 
-    /// Whether this ledger's voter chain starts with that of `other`, or claims a later recovery.
+    /// Whether this voter chain starts with that of `other`, or claims a later recovery.
     pub fn supersedes_voter_chain(&self, other: &Self) -> bool {
-        self.admission.voter_set_changes.starts_with(&other.admission.voter_set_changes)
+        self.voter_set_changes.starts_with(&other.voter_set_changes)
             || self.get_chain_generation_number() > other.get_chain_generation_number()
+    }
+
+    pub(super) fn extend_voter_chain(&mut self) {
+        let (toggled, signatures) = std::mem::take(&mut self.pending_change);
+        self.voter_set = self.voter_set.derive_next(&toggled);
+        self.voter_set_changes.push(VoterSetChange { toggled, authority: ChangeAuthority::Voters(signatures) });
+        self.draw.handle_voter_set_change();
     }
 }
 

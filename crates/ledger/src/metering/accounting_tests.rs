@@ -4,7 +4,8 @@ use proptest::prelude::*;
 
 use super::statement::MAX_CLOSING_COUNT;
 use super::*;
-use crate::{Genesis, GenesisContents, RunConfig};
+use crate::view::borrow_run_view;
+use crate::{Genesis, GenesisContents, Ledger, RunConfig};
 
 const VOLUNTEERS: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicKey([3; 32])];
 
@@ -35,7 +36,10 @@ fn create_update(name: &str, api_key: Option<&str>) -> AccountUpdate {
 fn apply_update(ledger: &mut Ledger, founder_index: u8, update: &AccountUpdate) -> Result<(), MeteringError> {
     let name = NameSealer::new(&ledger.genesis, &create_key(founder_index)).seal_name(&update.member)?;
     let update = Box::new(update.replace_member(name));
-    ledger.apply_metering_command(&MeteringCommand::UpdateSealedAccount { update, has_checked_names: false })
+    ledger.metering.apply_command(
+        borrow_run_view!(ledger),
+        &MeteringCommand::UpdateSealedAccount { update, has_checked_names: false },
+    )
 }
 
 fn list_balances(ledger: &Ledger, founder_index: u8) -> BTreeMap<String, u64> {
@@ -114,16 +118,22 @@ fn conversion_keeps_accounts_and_earnings_and_removes_names() {
     ledger.metering.accounts.get_mut("alice").unwrap().charged_amount = 100;
     ledger.metering.add_training_tokens(VOLUNTEERS[0], 7);
     ledger.metering.add_served_tokens(VOLUNTEERS[1], 7);
-    ledger.convert_accounts(Digest([9; 32]));
+    ledger.metering.convert_accounts(&ledger.genesis, Digest([9; 32]), ledger.serving.get_reservations_mut());
     assert!(!contains_text(&ledger, "lice"));
     assert_eq!(list_earnings(&ledger.metering), [75, 25]);
     assert_eq!(apply_update(&mut ledger, 0, &create_update("alice", Some("key"))), Err(MeteringError::UncheckedName));
     let command = MeteringCommand::UpdateAccount(create_update("alice", None));
-    assert_eq!(ledger.apply_metering_command(&command), Err(MeteringError::PlaintextName));
+    assert_eq!(ledger.metering.apply_command(borrow_run_view!(ledger), &command), Err(MeteringError::PlaintextName));
 
     let account_id = ledger.metering.get_member(&KeyHash::from_api_key("alice")).unwrap();
     let update = Box::new(create_update("alice", None).replace_member(ledger.metering.names[account_id].clone()));
-    ledger.apply_metering_command(&MeteringCommand::UpdateSealedAccount { update, has_checked_names: true }).unwrap();
+    ledger
+        .metering
+        .apply_command(
+            borrow_run_view!(ledger),
+            &MeteringCommand::UpdateSealedAccount { update, has_checked_names: true },
+        )
+        .unwrap();
     assert_eq!(list_balances(&ledger, 2), [("Alice".into(), 100), ("alice".into(), 200)].into());
 }
 

@@ -6,10 +6,10 @@ use std::time::{Duration, SystemTime};
 use humantime_serde::re::humantime::format_rfc3339_seconds;
 use serde::{Deserialize, Serialize};
 
-use super::{KeyHash, MeteringError, Prices, SealedName};
-use crate::Ledger;
+use super::{KeyHash, Metering, MeteringError, Prices, SealedName};
 use crate::feature::Feature;
 use crate::identity::PublicKey;
+use crate::view::RunView;
 
 /// A change that a majority of founders signs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,19 +126,19 @@ impl MeteringCommand {
     }
 }
 
-impl Ledger {
+impl Metering {
     /// Applies a command whose founder signatures the caller has verified.
-    pub(crate) fn apply_metering_command(&mut self, command: &MeteringCommand) -> Result<(), MeteringError> {
-        match (command, self.is_active(Feature::Accounting)) {
-            (MeteringCommand::SetPrices(prices), _) => self.metering.prices = *prices,
-            (MeteringCommand::UpdateAccount(update), false) => self.metering.update_account(update)?,
+    pub(crate) fn apply_command(&mut self, run: RunView, command: &MeteringCommand) -> Result<(), MeteringError> {
+        match (command, run.is_active(Feature::Accounting)) {
+            (MeteringCommand::SetPrices(prices), _) => self.prices = *prices,
+            (MeteringCommand::UpdateAccount(update), false) => self.update_account(update)?,
             (MeteringCommand::UpdateAccount(_), true) => return Err(MeteringError::PlaintextName),
             (_, false) => return Err(MeteringError::UpgradePending),
             (MeteringCommand::UpdateSealedAccount { update, has_checked_names }, true) => {
-                self.metering.update_sealed_account(&self.genesis, update, *has_checked_names)?
+                self.update_sealed_account(run.genesis, update, *has_checked_names)?
             }
-            (MeteringCommand::RecordPayouts(payouts), true) => self.metering.record_payouts(payouts)?,
-            (MeteringCommand::ClosePeriod { unix_time }, true) => self.metering.close_period(*unix_time)?,
+            (MeteringCommand::RecordPayouts(payouts), true) => self.record_payouts(payouts)?,
+            (MeteringCommand::ClosePeriod { unix_time }, true) => self.close_period(*unix_time)?,
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::revenue::{RevenueOffset, RevenuePool};
 use super::{Metering, MeteringError};
 use crate::identity::PublicKey;
-use crate::{Ledger, StagePlan};
+use crate::view::RunView;
+use crate::{Plan, StagePlan};
 
 /// A trained token costs a forward and a backward pass, about three times the work of a served token.
 const TRAINING_TOKEN_WEIGHT: u64 = 3;
@@ -96,23 +97,19 @@ impl Metering {
         }
         Ok(())
     }
-}
 
-impl Ledger {
     /// Credits a step that is being saved to the owners of its microbatches. The coordinator assigned them, and a
     /// majority of each stage has signed the digest of an update that needs every one of them.
-    pub(crate) fn credit_training_step(&mut self, step: u64) {
-        let Some(plan) = self.get_plan(step) else { return };
-        let stage_owners: Vec<_> = plan.stages.iter().map(StagePlan::get_microbatch_owners).collect();
-        let config = &self.genesis.config;
-        for owners in stage_owners {
+    pub(crate) fn credit_training_step(&mut self, run: RunView, plan: &Plan, step: u64) {
+        let config = &run.genesis.config;
+        for owners in plan.stages.iter().map(StagePlan::get_microbatch_owners) {
             let mut first_index = 0;
             for owners in owners.chunk_by(|a, b| a == b) {
                 let last_index = first_index + owners.len() as u32 - 1;
                 let [first, last] = [first_index, last_index].map(|index| config.get_microbatch_sequences(step, index));
-                if let Some(member) = self.members.get(&owners[0]) {
+                if let Some(member) = run.members.get(&owners[0]) {
                     let token_count = (last.end - first.start) * config.model.sequence_length as u64;
-                    self.metering.add_training_tokens(member.public_key, token_count);
+                    self.add_training_tokens(member.public_key, token_count);
                 }
                 first_index = last_index + 1;
             }

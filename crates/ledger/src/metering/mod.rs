@@ -36,7 +36,7 @@ use self::name::MAX_MEMBER_NAME_LENGTH;
 use self::registry::{MAX_ACCOUNT_COUNT, MAX_KEY_COUNT, replace_name};
 use self::revenue::RevenuePool;
 use self::statement::Closing;
-use crate::Ledger;
+use crate::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::version::Digest;
 
@@ -122,16 +122,21 @@ pub struct Metering {
     closings: Vec<Closing>,
 }
 
-impl Ledger {
+impl Metering {
     /// Seals the names of a version 1 run, and fixes the shares of its revenue at the values that version 1 reported.
     ///
     /// Every node derives the same sealing key, from values that a member that joins later does not receive.
-    pub(crate) fn convert_accounts(&mut self, history_digest: Digest) {
-        let names: Vec<_> = self.metering.accounts.keys().collect();
+    pub(crate) fn convert_accounts<'a>(
+        &mut self,
+        genesis: &Genesis,
+        history_digest: Digest,
+        reservations: impl Iterator<Item = &'a mut Reservation>,
+    ) {
+        let names: Vec<_> = self.accounts.keys().collect();
         let author = SecretKey::from_bytes(compute_digest("shapeshift name conversion v1", &(history_digest, names)));
-        let account_ids = self.metering.seal_names(&self.genesis, &author);
-        self.serving.get_reservations_mut().for_each(|reservation| replace_name(&mut reservation.member, &account_ids));
-        self.metering.allocate_revenue();
+        let account_ids = self.seal_names(genesis, &author);
+        reservations.for_each(|reservation| replace_name(&mut reservation.member, &account_ids));
+        self.allocate_revenue();
     }
 }
 

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::feature::Feature;
-use crate::metering::{AvailableVersions, MeteringError, Reservation, ReservationRequest};
+use crate::metering::{AvailableVersions, Metering, Reservation, ReservationRequest};
 use crate::version::{Digest, Position, Version};
+use crate::view::RunView;
 use crate::{Ledger, MemberId, Refusal};
 
 /// The most versions that are pinned for one purpose.
@@ -123,66 +124,70 @@ fn select_position(saved_position: Position, pinned_positions: &BTreeSet<Positio
     pinned_positions.last().copied().filter(|_| !has_room).unwrap_or(saved_position)
 }
 
-impl Ledger {
-    /// Returns the error with which the ledger would refuse `request` now.
-    pub fn find_reservation_error(&self, request: &ReservationRequest) -> Option<MeteringError> {
-        self.metering.check_reservation(request, self.get_available_versions(&BTreeSet::new()).as_ref()).err()
-    }
-
-    fn get_available_versions(&self, other_pins: &BTreeSet<(Purpose, Position)>) -> Option<AvailableVersions> {
-        let saved_position = self.get_saved_position().filter(|_| self.is_active(Feature::StepBoundReceipts))?;
-        let pinned = self.serving.get_positions(Purpose::Generation, other_pins);
+impl ServingLedger {
+    pub(crate) fn get_available_versions(
+        &self,
+        run: RunView,
+        other_pins: &BTreeSet<(Purpose, Position)>,
+    ) -> Option<AvailableVersions> {
+        let saved_position = run.saved.filter(|_| run.is_active(Feature::StepBoundReceipts))?.position;
+        let pinned = self.get_positions(Purpose::Generation, other_pins);
         Some(AvailableVersions { newest: select_position(saved_position, &pinned), pinned })
     }
 
-    pub(crate) fn apply_lease_command(&mut self, command: &LeaseCommand) -> Result<(), Refusal> {
+    pub(crate) fn apply_command(
+        &mut self,
+        run: RunView,
+        metering: &mut Metering,
+        command: &LeaseCommand,
+    ) -> Result<(), Refusal> {
         let LeaseCommand { gateway, number, update } = command;
         let is_authorized = |update: &LeaseUpdate| {
-            let member = self.members.get(gateway);
+            let member = run.members.get(gateway);
             member.is_some_and(|member| member.stage_index == 0 && member.incarnation == update.incarnation)
         };
-        if !update.as_ref().map_or(self.serving.leases.contains_key(gateway), is_authorized) {
+        if !update.as_ref().map_or(self.leases.contains_key(gateway), is_authorized) {
             return Err(Refusal::UnknownMember(*gateway));
         }
-        let expected_number = self.serving.leases.get(gateway).map_or(0, |lease| lease.next_number);
+        let expected_number = self.leases.get(gateway).map_or(0, |lease| lease.next_number);
         if *number != expected_number {
             return Err(Refusal::WrongLeaseNumber { expected_number, received_number: *number });
         }
-        let mut lease = self.serving.leases.remove(gateway).unwrap_or_default();
+        let mut lease = self.leases.remove(gateway).unwrap_or_default();
         lease.next_number += 1;
         lease.granted_pins.clear();
         if update.as_ref().is_none_or(|update| update.incarnation != lease.incarnation) {
             lease.pins.clear();
             for reservation in std::mem::take(&mut lease.reservations).into_values() {
-                self.metering.settle_reservation(reservation, None);
+                metering.settle_reservation(reservation, None);
             }
         }
         if let Some(update) = update {
             (lease.incarnation, lease.applied_number) = (update.incarnation, Some(*number));
-            self.update_pins(&mut lease, update);
-            self.update_reservations(&mut lease, update);
-            if self.is_active(Feature::Accounting) {
-                self.metering.allocate_revenue();
+            self.update_pins(run, &mut lease, update);
+            self.update_reservations(run, metering, &mut lease, update);
+            if run.is_active(Feature::Accounting) {
+                metering.allocate_revenue();
             }
-            let recorded_position = self.serving.validation.map(|validation| validation.position);
+            let recorded_position = self.validation.map(|validation| validation.position);
             if update.validation.is_some_and(|validation| Some(validation.position) >= recorded_position) {
-                self.serving.validation = update.validation;
+                self.validation = update.validation;
             }
         }
-        let ServingLedger { versions, leases, .. } = &mut self.serving;
+        let ServingLedger { versions, leases, .. } = self;
         leases.insert(*gateway, lease);
         versions.retain(|position, _| leases.values().flat_map(|lease| &lease.pins).any(|pin| pin.1 == *position));
         Ok(())
     }
 
     /// Pins the saved version if there is room. Otherwise generation takes the newer pinned version, and scoring waits.
-    fn update_pins(&mut self, lease: &mut Lease, update: &LeaseUpdate) {
+    fn update_pins(&mut self, run: RunView, lease: &mut Lease, update: &LeaseUpdate) {
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
-        let Some(saved) = &self.saved else { return };
+        let Some(saved) = run.saved else { return };
         for &purpose in &update.acquired_purposes {
-            let position = select_position(saved.position, &self.serving.get_positions(purpose, &lease.pins));
+            let position = select_position(saved.position, &self.get_positions(purpose, &lease.pins));
             if position == saved.position {
-                self.serving.versions.insert(position, saved.stages.iter().map(|stage| stage.digest).collect());
+                self.versions.insert(position, saved.stages.iter().map(|stage| stage.digest).collect());
             } else if purpose == Purpose::Scoring {
                 continue;
             }
@@ -191,24 +196,24 @@ impl Ledger {
         }
     }
 
-    fn update_reservations(&mut self, lease: &mut Lease, update: &LeaseUpdate) {
+    fn update_reservations(&self, run: RunView, metering: &mut Metering, lease: &mut Lease, update: &LeaseUpdate) {
         for Settlement { request_id, completion_tokens, route } in &update.settlements {
             let Some(reservation) = lease.reservations.remove(request_id) else { continue };
-            let token_count = self.metering.settle_reservation(reservation, *completion_tokens);
+            let token_count = metering.settle_reservation(reservation, *completion_tokens);
             for (stage_index, member_id) in route.iter().enumerate() {
-                if let Some(member) = self.members.get(member_id).filter(|member| member.stage_index == stage_index) {
-                    self.metering.add_served_tokens(member.public_key, token_count);
+                if let Some(member) = run.members.get(member_id).filter(|member| member.stage_index == stage_index) {
+                    metering.add_served_tokens(member.public_key, token_count);
                 }
             }
         }
-        let versions = self.get_available_versions(&lease.pins);
+        let versions = self.get_available_versions(run, &lease.pins);
         for (request_id, request) in &update.reservations {
-            if lease.reservations.len() < 2 * self.get_config().serving.max_request_count
+            if lease.reservations.len() < 2 * run.genesis.config.serving.max_request_count
                 && !lease.reservations.contains_key(request_id)
-                && let Ok(reservation) = self.metering.reserve_tokens(request, versions.as_ref())
+                && let Ok(reservation) = metering.reserve_tokens(request, versions.as_ref())
             {
                 // A retry shares the version of an attempt in progress, which another gateway may have pinned.
-                let position = reservation.position.filter(|position| self.serving.versions.contains_key(position));
+                let position = reservation.position.filter(|position| self.versions.contains_key(position));
                 lease.pins.extend(position.map(|position| (Purpose::Generation, position)));
                 lease.reservations.insert(*request_id, reservation);
             }

@@ -16,8 +16,6 @@ mod pledge_records;
 mod recovery;
 mod role;
 mod signer;
-#[cfg(test)]
-mod tests;
 
 pub use self::applicant::read_stored_invitation;
 pub(crate) use self::applicant::{Applicant, store_invitation};

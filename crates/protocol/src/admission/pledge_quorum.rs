@@ -72,7 +72,7 @@ impl PledgeQuorum {
     pub fn verify_voter_set(&mut self, context: &mut Context) -> bool {
         let Context { ledger, now, .. } = *context;
         let voter_set = &ledger.admission.voter_set;
-        let position = (ledger.get_chain_generation_number(), ledger.admission.voter_set_changes.len());
+        let position = (ledger.admission.get_chain_generation_number(), ledger.admission.voter_set_changes.len());
         let chain = &mut context.environment.gate.get_verifier(ledger).chain;
         if position < self.newest_set || chain.verify_set(ledger, position.1) != Some(voter_set) {
             return false;

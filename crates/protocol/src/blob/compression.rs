@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::compress_frame;
 
-use crate::download::CHUNK_SIZE;
+use super::CHUNK_SIZE;
 
 const PLANE_COUNT: usize = size_of::<f32>();
 

@@ -9,10 +9,12 @@ use serde::{Deserialize, Serialize};
 use shapeshift_storage::{Spool, SpooledFile};
 
 use self::compression::CompressedChunk;
-use crate::download::CHUNK_SIZE;
 use crate::identity::compute_digest;
 use crate::merkle::{MerkleTree, compute_root};
 use crate::version::{Digest, Version};
+
+/// The size of every chunk but a blob's last.
+pub const CHUNK_SIZE: usize = 256 << 10;
 
 /// Names the snapshot of `version`, or the update that produces it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

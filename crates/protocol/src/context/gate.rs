@@ -55,12 +55,6 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    /// Treats `identity` as certified for `stage_index`.
-    #[cfg(test)]
-    pub fn certify_stage(&mut self, identity: PublicKey, stage_index: usize) {
-        self.stages.insert(identity, stage_index);
-    }
-
     /// Returns the stage that a certificate, or the genesis, assigns to `identity`.
     pub fn get_certified_stage(&self, ledger: &Ledger, identity: &PublicKey) -> Option<usize> {
         let is_genesis_voter = ledger.genesis.voters.iter().any(|voter| voter.public_key == *identity);
@@ -90,7 +84,7 @@ impl Gate {
             }
             // A former voter could otherwise present the chain as it was when it voted.
             if member_id.is_some_and(|member_id| current.admission.is_removed(member_id))
-                || !snapshot.supersedes_voter_chain(current)
+                || !snapshot.admission.supersedes_voter_chain(&current.admission)
             {
                 return false;
             }

@@ -69,7 +69,7 @@ impl From<PublicMessage> for Message {
 
 /// The stages that may receive a message, relative to the sender's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Audience {
+pub enum Audience {
     /// Weights, optimizer state, weight gradients and initial seeds.
     OwnStage,
     /// Activations.
@@ -155,7 +155,7 @@ impl Message {
     }
 
     /// The stages that may receive this message, or `None` if it contains nothing derived from weights or seeds.
-    pub(crate) fn get_audience(&self, ledger: &Ledger) -> Option<Audience> {
+    pub fn get_audience(&self, ledger: &Ledger) -> Option<Audience> {
         match self {
             Self::Step(message) => match message.body {
                 StepBody::Tensor { kind: TensorKind::Activation, .. } => Some(Audience::NextStage),

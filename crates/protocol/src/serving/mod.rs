@@ -15,8 +15,6 @@ mod router;
 mod stream;
 mod suspects;
 mod task;
-#[cfg(test)]
-mod tests;
 mod worker;
 
 use std::time::Duration;
@@ -27,6 +25,7 @@ use self::compute::BatchOutput;
 pub use self::drafter::{DraftLimits, DraftTree};
 use self::gateway::Gateway;
 use self::probe::RemoteProbes;
+pub use self::suspects::SUSPICION_DURATION;
 use self::worker::Worker;
 use crate::context::Context;
 use crate::inference::{ServingRequest, ServingResponse};

@@ -13,7 +13,7 @@ use crate::ledger::MemberId;
 /// Bounds the list in a chunk.
 pub(super) const MAX_SUSPECT_COUNT: usize = 64;
 /// After this long without a failure a replica is tried again, which costs one traversal if it is still faulty.
-pub(super) const SUSPICION_DURATION: Duration = Duration::from_secs(120);
+pub const SUSPICION_DURATION: Duration = Duration::from_secs(120);
 /// The penalties of the likely cause of a failure and of the other suspect.
 const PENALTIES: [u32; 2] = [16, 1];
 

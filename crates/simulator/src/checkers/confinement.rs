@@ -7,7 +7,7 @@ use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TransferMessage};
 
 use super::{Checkers, Promise};
-use crate::machine::MachineIndex;
+use crate::machine::{MachineIndex, get_payloads};
 use crate::world::World;
 
 /// Enough for the rotations that can be in progress or pinned.
@@ -22,13 +22,7 @@ pub(super) struct Exposure {
 
 impl Checkers {
     pub fn contains_seed(&self, request: &StorageRequest) -> bool {
-        let payloads = match request {
-            StorageRequest::WriteFile { contents: bytes, .. } | StorageRequest::AppendLog { record: bytes, .. } => {
-                std::slice::from_ref(bytes)
-            }
-            StorageRequest::ReplaceLog { records, .. } => records,
-            StorageRequest::Delete { .. } => &[],
-        };
+        let payloads = get_payloads(request);
         payloads.iter().any(|bytes| self.has_recent_seed(bytes))
     }
 

@@ -5,13 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use postcard::experimental::serialized_size;
-
-use super::cluster::TestCluster;
-use super::run::create_config;
-use crate::Message;
-use crate::compression::compress_record;
-use crate::ledger::Command;
-use crate::message::{ControlMessage, FeedMessage};
+use shapeshift_protocol::Message;
+use shapeshift_protocol::compression::compress_record;
+use shapeshift_protocol::ledger::Command;
+use shapeshift_protocol::message::{ControlMessage, FeedMessage};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 #[test]
 fn tags_add_few_bytes_to_control_traffic() {

@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use shapeshift_model::compute::Backend;
-
-use super::cluster::{TestCluster, TestNode};
-use super::run::create_config;
-use crate::Ledger;
-use crate::io::TICK_INTERVAL;
+use shapeshift_protocol::Ledger;
+use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_simulator::scripted::{TestCluster, TestNode, create_config};
 
 const STEP_COUNT: u64 = 80;
 
 fn count_resources(node: &TestNode) -> usize {
-    drop(node.backend.take_garbage());
-    node.backend.count_resources()
+    let backend = node.backend.as_ref().unwrap();
+    drop(backend.take_garbage());
+    backend.count_resources()
 }
 
 #[test]

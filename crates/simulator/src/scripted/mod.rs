@@ -1,42 +1,83 @@
-//! Whole nodes in lockstep under a test's control. A message takes one tick; jobs and writes take no time.
+//! The simulator's machines in lockstep under a test's control, instead of a seed's.
 //!
-//! The simulator draws its faults from a seed. These tests instead script them, and forge ledgers and messages.
+//! A message takes one tick, jobs and writes take no time, and consensus is ideal. A test scripts the faults, and may
+//! forge ledgers and messages.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod run;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::error::Error;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use rand::Rng;
-use shapeshift_backend_cpu::CpuBackend;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use shapeshift_data::Dataset;
-
-use super::run::{TestRun, VOCABULARY_SIZE};
-use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, StorageRequest, TICK_INTERVAL};
-use crate::ledger::admission::{FounderAction, InvitationToken};
-use crate::ledger::{Entry, MemberId};
-use crate::{
+use shapeshift_model::Seed;
+use shapeshift_model::compute::Executor;
+use shapeshift_protocol::inference::ServingResponse;
+use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, ExitReason, InitialWeights, TICK_INTERVAL};
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken};
+use shapeshift_protocol::ledger::{Entry, MemberId};
+use shapeshift_protocol::{
     Event, Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, RunConfig, SecretKey, Status, StoredContents,
 };
+use shapeshift_storage::{MemoryFileSystem, Store, read_contents};
+
+pub use self::run::{DEFAULT_EXPIRY, TestRun, create_config};
+use crate::Options;
+use crate::faulty_device::FaultyDevice;
+use crate::machine::{Machine, MachineIndex, get_payloads};
+use crate::scenario::Scenario;
+use crate::world::World;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Sees each message with its sender and recipient. It may change the message, and returns whether to deliver it.
 type Interceptor = Box<dyn FnMut(usize, usize, &mut Message) -> bool>;
 
+/// Replaces a proposed entry, given the ledger that it follows.
+type EntryFilter = Box<dyn FnMut(&Ledger, Bytes) -> Bytes>;
+
+/// The outputs that the world leaves to the script.
+#[derive(Default)]
+pub(crate) struct ScriptOutputs {
+    outputs: VecDeque<(MachineIndex, Output)>,
+    written_bytes: Vec<Bytes>,
+}
+
+impl ScriptOutputs {
+    /// Returns `output` if the world carries it out.
+    pub fn divert_output(&mut self, index: MachineIndex, output: Output) -> Option<Output> {
+        match &output {
+            Output::Store { request, .. } => self.written_bytes.extend_from_slice(get_payloads(request)),
+            Output::Send { .. }
+            | Output::Consensus(_)
+            | Output::Admitted { .. }
+            | Output::Serving { .. }
+            | Output::Event(_)
+            | Output::Exit(_) => {
+                self.outputs.push_back((index, output));
+                return None;
+            }
+            _ => {}
+        }
+        Some(output)
+    }
+}
+
 pub struct TestNode {
     pub key: SecretKey,
     pub identity: PublicKey,
     pub invitation: Option<InvitationToken>,
-    pub disk: StoredContents,
-    pub process: Option<Node>,
-    pub backend: CpuBackend,
+    /// The backend of the latest process.
+    pub backend: Option<Arc<Executor<FaultyDevice>>>,
     pub stage_index: Option<usize>,
     pub exit_reason: Option<ExitReason>,
     pub rejections: Vec<String>,
     /// The stages that have sent this node state, tensors or seeds, with the message counts.
     pub restricted_counts: BTreeMap<usize, usize>,
-    pub sent_byte_count: usize,
     pub max_protocol_version: u32,
     /// The highest index and term that the present process has passed to consensus as witnessed.
     pub witnessed: (u64, u64),
@@ -44,15 +85,14 @@ pub struct TestNode {
 }
 
 pub struct TestCluster {
+    world: World,
     pub run: TestRun,
     pub nodes: Vec<TestNode>,
-    indices: BTreeMap<PublicKey, usize>,
     /// The state after every committed entry.
     pub ledger: Ledger,
     pub leader: Option<usize>,
     pub term: u64,
     proposals: Vec<Bytes>,
-    origin: Instant,
     pub elapsed: Duration,
     in_flight: Vec<(usize, usize, Message)>,
     /// These nodes reach only each other.
@@ -60,31 +100,45 @@ pub struct TestCluster {
     /// Nothing commits, and no voter receives a ledger from consensus.
     pub is_consensus_stopped: bool,
     pub interceptor: Interceptor,
+    pub entry_filter: EntryFilter,
+    /// The responses to each inference request, whose ID must be unique in the cluster.
+    pub responses: BTreeMap<u64, Vec<ServingResponse>>,
     /// Everything written to any disk and every event, if a test asks for it.
     pub written_bytes: Option<Vec<Bytes>>,
-    dataset: Arc<Dataset>,
 }
 
 impl TestCluster {
     /// Starts the first voters.
     pub fn start(config: RunConfig) -> Self {
-        Self::start_with_version(config, crate::feature::PROTOCOL_VERSION)
+        Self::start_with_version(config, shapeshift_protocol::feature::PROTOCOL_VERSION)
     }
 
     /// Starts the first voters of a run in `protocol_version`, which is also the newest that its nodes support.
     pub fn start_with_version(config: RunConfig, protocol_version: u32) -> Self {
         let mut run = TestRun::new(config, 0);
-        run.genesis = crate::Genesis::with_protocol_version((**run.genesis).clone(), protocol_version).into();
-        let mut draw_tokens = |count| (0..count).map(|_| run.rng.random_range(0..VOCABULARY_SIZE)).collect();
+        run.genesis =
+            shapeshift_protocol::Genesis::with_protocol_version((**run.genesis).clone(), protocol_version).into();
+        Self::start_run(run)
+    }
+
+    /// Starts the first voters of `run`.
+    pub fn start_run(mut run: TestRun) -> Self {
+        let mut draw_tokens = |count| {
+            (0..count).map(|_| run.rng.random_range(0..run.genesis.config.model.vocabulary_size as u32)).collect()
+        };
+        let scenario =
+            Scenario::from_run(run.genesis.clone(), Dataset::from_tokens(draw_tokens(2000), draw_tokens(100)));
+        let mut world = World::from_scenario(scenario, ChaCha8Rng::seed_from_u64(0), Options::default());
+        world.script = Some(ScriptOutputs::default());
         let mut cluster = Self {
-            dataset: Arc::new(Dataset::from_tokens(draw_tokens(2000), draw_tokens(100))),
+            world,
+            entry_filter: Box::new(|_, bytes| bytes),
+            responses: BTreeMap::new(),
             nodes: Vec::new(),
-            indices: BTreeMap::new(),
             ledger: Ledger::new(run.genesis.clone()),
             leader: None,
             term: 0,
             proposals: Vec::new(),
-            origin: Instant::now(),
             elapsed: Duration::ZERO,
             in_flight: Vec::new(),
             partition: BTreeSet::new(),
@@ -122,19 +176,17 @@ impl TestCluster {
 
     pub fn add_node(&mut self, key: SecretKey, invitation: Option<InvitationToken>) -> usize {
         let (index, identity) = (self.nodes.len(), key.get_public_key());
-        self.indices.insert(identity, index);
+        self.world.machine_indices.insert(identity, index);
+        self.world.machines.push(Machine::new(key.clone(), None));
         self.nodes.push(TestNode {
             key,
             identity,
             invitation,
-            disk: StoredContents::default(),
-            process: None,
-            backend: CpuBackend::default(),
+            backend: None,
             stage_index: None,
             exit_reason: None,
             rejections: Vec::new(),
             restricted_counts: BTreeMap::new(),
-            sent_byte_count: 0,
             max_protocol_version: self.run.genesis.get_protocol_version(),
             witnessed: (0, 0),
             known_term: 0,
@@ -144,39 +196,59 @@ impl TestCluster {
     }
 
     pub fn stop_node(&mut self, index: usize) {
-        self.nodes[index].process = None;
+        if let Some(mut process) = self.world.machines[index].process.take() {
+            process.storage_queue.iter().for_each(|(_, request)| process.store.execute_request(request).unwrap());
+        }
         self.leader.take_if(|leader| *leader == index);
     }
 
-    pub fn create_process(&mut self, index: usize) -> Result<Node, crate::StartError> {
-        let node = &self.nodes[index];
+    pub fn try_restart_node(&mut self, index: usize) -> Result<(), Box<dyn Error>> {
+        self.stop_node(index);
+        let node = &mut self.nodes[index];
         let options = NodeOptions {
-            secret_key: node.key.clone(),
-            genesis: (index < self.run.voters.len()).then(|| self.run.genesis.clone()),
             invitation: node.invitation.clone(),
-            addresses: Vec::new(),
             entropy: self.run.rng.random(),
-            unix_time: self.elapsed,
-            tape_byte_limit: usize::MAX,
             max_protocol_version: node.max_protocol_version,
+            ..self.world.create_node_options(index)
         };
-        let contents = StoredContents { files: node.disk.files.clone(), logs: node.disk.logs.clone() };
-        Node::new(options, contents, self.origin + self.elapsed)
+        self.world.create_process(index, options)?;
+        node.backend = self.world.machines[index].process.as_ref().map(|process| process.backend.clone());
+        (node.exit_reason, node.witnessed, node.known_term) = (None, (0, 0), 0);
+        self.world.execute_outputs(index);
+        self.finish_due_work();
+        Ok(())
     }
 
     pub fn restart_node(&mut self, index: usize) {
-        self.stop_node(index);
-        self.nodes[index].process = Some(self.create_process(index).unwrap());
-        let node = &mut self.nodes[index];
-        (node.exit_reason, node.witnessed, node.known_term) = (None, (0, 0), 0);
-        self.execute_outputs(index);
+        self.try_restart_node(index).unwrap();
+    }
+
+    pub fn read_disk(&self, index: usize) -> StoredContents {
+        read_contents(&self.world.machines[index].disk).unwrap().into()
+    }
+
+    /// Changes what the node's next process finds on its disk.
+    pub fn edit_disk(&mut self, index: usize, change: impl FnOnce(&mut StoredContents)) {
+        let mut contents = self.read_disk(index);
+        change(&mut contents);
+        self.wipe_disk(index);
+        let (mut store, _) = Store::open(self.world.machines[index].disk.clone()).unwrap();
+        contents.files.iter().for_each(|(name, bytes)| store.write_file(name, bytes).unwrap());
+        contents.logs.iter().for_each(|(name, records)| store.replace_log(name, records).unwrap());
+    }
+
+    pub fn wipe_disk(&mut self, index: usize) {
+        self.world.machines[index].disk = MemoryFileSystem::new();
+    }
+
+    /// Returns the state machine of the node's process, if one is running.
+    pub fn get_process(&self, index: usize) -> Option<&Node> {
+        self.world.machines[index].process.as_ref().map(|process| &process.node)
     }
 
     pub fn handle_input(&mut self, index: usize, input: Input) {
-        if let Some(process) = &mut self.nodes[index].process {
-            process.handle(self.origin + self.elapsed, input);
-            self.execute_outputs(index);
-        }
+        self.world.handle_input(index, input);
+        self.finish_due_work();
     }
 
     /// Sends `message` in the name of `sender`, whose own state machine would not send it.
@@ -184,74 +256,59 @@ impl TestCluster {
         self.in_flight.push((sender, recipient, message.into()));
     }
 
-    fn execute_outputs(&mut self, index: usize) {
-        while let Some(output) = self.nodes[index].process.as_mut().and_then(Node::poll_output) {
-            match output {
-                Output::Send { peer, message } => {
-                    self.nodes[index].sent_byte_count += postcard::experimental::serialized_size(&message).unwrap();
-                    self.in_flight.extend(self.indices.get(&peer).map(|recipient| (index, *recipient, message)));
-                }
-                Output::RunJob(job) => {
-                    self.handle_input(index, Input::JobFinished(job.run(&self.nodes[index].backend)))
-                }
-                Output::Store { request_id, request } => {
-                    self.execute_storage_request(index, request);
-                    self.handle_input(index, Input::StorageFinished { request_id, result: Ok(()) });
-                }
-                Output::Consensus(ConsensusRequest::Propose(bytes)) if self.leader == Some(index) => {
-                    self.proposals.push(bytes)
-                }
-                Output::Consensus(ConsensusRequest::SetWitnessedIndex(ledger_index)) => {
-                    self.nodes[index].witnessed.0 = self.nodes[index].witnessed.0.max(ledger_index)
-                }
-                Output::Consensus(ConsensusRequest::SetWitnessedTerm(term)) => {
-                    self.nodes[index].witnessed.1 = self.nodes[index].witnessed.1.max(term)
-                }
-                Output::Admitted { stage_index, .. } => {
-                    self.nodes[index].stage_index = Some(stage_index);
-                    if stage_index == 0 {
-                        self.handle_input(index, Input::Dataset(self.dataset.clone()));
-                    }
-                }
-                Output::Event(Event::Rejected { reason, .. }) => self.nodes[index].rejections.push(reason),
-                Output::Event(event) => {
-                    self.written_bytes.iter_mut().for_each(|log| log.push(format!("{event:?}").into()))
-                }
-                Output::Exit(reason) => {
-                    self.nodes[index].exit_reason = Some(reason);
-                    self.stop_node(index);
-                }
-                _ => {}
+    /// Runs every output, job and write that is due, and those that follow from them.
+    fn finish_due_work(&mut self) {
+        while let Some(script) = &mut self.world.script {
+            let written_bytes = std::mem::take(&mut script.written_bytes);
+            self.written_bytes.iter_mut().for_each(|log| log.extend_from_slice(&written_bytes));
+            if let Some((index, output)) = script.outputs.pop_front() {
+                self.execute_output(index, output);
+            } else if !self.world.handle_due_timer(self.elapsed) {
+                break;
             }
         }
     }
 
-    fn execute_storage_request(&mut self, index: usize, request: StorageRequest) {
-        let StoredContents { files, logs } = &mut self.nodes[index].disk;
-        let written = match request {
-            StorageRequest::WriteFile { name, contents } => {
-                files.insert(name, contents.clone());
-                vec![contents]
+    fn execute_output(&mut self, index: usize, output: Output) {
+        match output {
+            _ if self.get_process(index).is_none() => {}
+            Output::Send { peer, message } => {
+                self.in_flight
+                    .extend(self.world.machine_indices.get(&peer).map(|recipient| (index, *recipient, message)));
             }
-            StorageRequest::ReplaceLog { name, records } => {
-                logs.insert(name, records.clone());
-                records
+            Output::Serving { request_id, response } => self.responses.entry(request_id).or_default().push(response),
+            Output::Consensus(ConsensusRequest::Propose(bytes)) if self.leader == Some(index) => {
+                self.proposals.push(bytes)
             }
-            StorageRequest::AppendLog { name, record, .. } => {
-                logs.entry(name).or_default().push(record.clone());
-                vec![record]
+            Output::Consensus(ConsensusRequest::SetWitnessedIndex(ledger_index)) => {
+                self.nodes[index].witnessed.0 = self.nodes[index].witnessed.0.max(ledger_index)
             }
-            StorageRequest::Delete { name } => {
-                files.remove(&name);
-                logs.remove(&name);
-                Vec::new()
+            Output::Consensus(ConsensusRequest::SetWitnessedTerm(term)) => {
+                self.nodes[index].witnessed.1 = self.nodes[index].witnessed.1.max(term)
             }
-        };
-        self.written_bytes.iter_mut().for_each(|log| log.extend(written.clone()));
+            Output::Admitted { stage_index, .. } => {
+                self.nodes[index].stage_index = Some(stage_index);
+                if let Some(seed) = self.run.weight_seed.map(|seed| Seed::derive_stage_seed(seed, stage_index)) {
+                    self.world.handle_input(index, Input::InitialWeights(InitialWeights::Seed(seed)));
+                }
+                if stage_index == 0 {
+                    self.world.handle_input(index, Input::Dataset(self.world.scenario.dataset.clone()));
+                }
+            }
+            Output::Event(Event::Rejected { reason, .. }) => self.nodes[index].rejections.push(reason),
+            Output::Event(event) => self.written_bytes.iter_mut().for_each(|log| log.push(format!("{event:?}").into())),
+            Output::Exit(reason) => {
+                self.nodes[index].exit_reason = Some(reason);
+                self.stop_node(index);
+            }
+            _ => {}
+        }
     }
 
-    fn advance_tick(&mut self) {
-        self.elapsed += TICK_INTERVAL;
+    /// Moves the clock by `duration`, delivers the messages in flight, commits the proposals and ticks every node.
+    pub fn run_round(&mut self, duration: Duration) {
+        self.elapsed += duration;
+        self.world.now = self.elapsed;
         for (sender, recipient, mut message) in std::mem::take(&mut self.in_flight) {
             if self.partition.contains(&sender) != self.partition.contains(&recipient)
                 || !(self.interceptor)(sender, recipient, &mut message)
@@ -272,15 +329,14 @@ impl TestCluster {
     /// Consensus is a single log that grows while a majority of stage 0 runs outside the partition.
     fn advance_consensus(&mut self) {
         let generation = self.ledger.get_generation_number();
-        let ledgers = self.nodes.iter().filter_map(|node| node.process.as_ref()?.get_ledger());
+        let ledgers = (0..self.nodes.len()).filter_map(|index| self.get_process(index)?.get_ledger());
         if let Some(recovered) = ledgers.into_iter().find(|ledger| ledger.get_generation_number() > generation) {
             (self.term, self.ledger, self.leader) = (recovered.index, recovered.clone(), None);
         }
         let mut voters = self.list_replicas(0);
         let voter_count = voters.len();
         voters.retain(|index| {
-            self.nodes[*index].process.as_ref().is_some_and(|node| node.get_ledger().is_some())
-                && !self.partition.contains(index)
+            self.get_process(*index).is_some_and(|node| node.get_ledger().is_some()) && !self.partition.contains(index)
         });
         if voters.len() <= voter_count / 2 || self.is_consensus_stopped {
             self.leader = None;
@@ -290,25 +346,22 @@ impl TestCluster {
             (self.leader, self.term) = (Some(voters[0]), self.term + 1);
             self.proposals.clear();
         }
-        for bytes in std::mem::take(&mut self.proposals) {
-            let entry = Entry { previous_index: self.ledger.index, index: self.ledger.index + 1, bytes };
-            self.ledger.apply_entry(entry.index, &entry.bytes).unwrap();
-            for index in &voters {
-                self.handle_input(*index, Input::Consensus(ConsensusEvent::Committed(entry.clone())));
-            }
-        }
         let peer = self.leader.map(|leader| self.nodes[leader].identity);
-        for index in voters {
-            if self.nodes[index]
-                .process
-                .as_ref()
-                .and_then(Node::get_ledger)
-                .is_some_and(|ledger| ledger.index < self.ledger.index)
+        for index in voters.iter().copied() {
+            if self.get_process(index).and_then(Node::get_ledger).is_some_and(|ledger| ledger.index < self.ledger.index)
             {
                 self.install_ledger(index, &self.ledger.clone());
             }
             if std::mem::replace(&mut self.nodes[index].known_term, self.term) != self.term {
                 self.handle_input(index, Input::Consensus(ConsensusEvent::Leader { peer, term: self.term }));
+            }
+        }
+        for bytes in std::mem::take(&mut self.proposals) {
+            let bytes = (self.entry_filter)(&self.ledger, bytes);
+            let entry = Entry { previous_index: self.ledger.index, index: self.ledger.index + 1, bytes };
+            self.ledger.apply_entry(entry.index, &entry.bytes).unwrap();
+            for index in &voters {
+                self.handle_input(*index, Input::Consensus(ConsensusEvent::Committed(entry.clone())));
             }
         }
     }
@@ -328,7 +381,7 @@ impl TestCluster {
     }
 
     pub fn run_for(&mut self, duration: Duration) {
-        (0..duration.as_millis() / TICK_INTERVAL.as_millis()).for_each(|_| self.advance_tick());
+        (0..duration.as_millis() / TICK_INTERVAL.as_millis()).for_each(|_| self.run_round(TICK_INTERVAL));
     }
 
     #[track_caller]
@@ -336,21 +389,21 @@ impl TestCluster {
         let deadline = self.elapsed + WAIT_TIMEOUT;
         while !condition(self) {
             let list_activities = || {
-                let describe = |node: &TestNode| {
+                let describe = |(index, node): (usize, &TestNode)| {
                     (
                         node.stage_index,
-                        node.process.as_ref().map(|process| process.get_status().activity),
+                        self.get_process(index).map(|process| process.get_status().activity),
                         node.rejections.last().cloned(),
                     )
                 };
-                self.nodes.iter().map(|node| format!("{:?}\n", describe(node))).collect::<String>()
+                self.nodes.iter().enumerate().map(|node| format!("{:?}\n", describe(node))).collect::<String>()
             };
             assert!(
                 self.elapsed < deadline,
                 "timed out after {WAIT_TIMEOUT:?} of simulated time:\n{}",
                 list_activities()
             );
-            self.advance_tick();
+            self.run_round(TICK_INTERVAL);
         }
     }
 
@@ -382,7 +435,7 @@ impl TestCluster {
     }
 
     pub fn get_status(&self, index: usize) -> Status {
-        self.nodes[index].process.as_ref().unwrap().get_status()
+        self.get_process(index).unwrap().get_status()
     }
 
     pub fn get_member_id(&self, index: usize) -> Option<MemberId> {
@@ -392,12 +445,12 @@ impl TestCluster {
     /// Whether the node is an available replica in its present process.
     pub fn is_serving(&self, index: usize) -> bool {
         self.get_member_id(index).is_some_and(|member_id| self.ledger.is_available(member_id))
-            && self.nodes[index].process.is_some()
+            && self.get_process(index).is_some()
             && self.get_status(index).is_registered
     }
 
     pub fn list_replicas(&self, stage_index: usize) -> Vec<usize> {
         let members = self.ledger.replicas[stage_index].iter().map(|member_id| &self.ledger.members[member_id]);
-        members.map(|member| self.indices[&member.public_key]).collect()
+        members.map(|member| self.world.machine_indices[&member.public_key]).collect()
     }
 }

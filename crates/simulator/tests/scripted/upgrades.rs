@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use serde_json::json;
-
-use super::cluster::TestCluster;
-use super::run::create_config;
-use crate::encoding::encode_versioned;
-use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, UnsupportedProtocolVersion};
-use crate::io::{ConsensusEvent, ExitReason};
-use crate::ledger::Entry;
-use crate::ledger::admission::FounderAction;
-use crate::{Input, read_stored_ledger};
+use shapeshift_protocol::encoding::encode_versioned;
+use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, UnsupportedProtocolVersion};
+use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
+use shapeshift_protocol::ledger::Entry;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::{Input, read_stored_ledger};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 const OUTDATED: ExitReason = ExitReason::Outdated(UnsupportedProtocolVersion {
     run_version: PROTOCOL_VERSION,
@@ -83,7 +81,7 @@ fn committed_entry_with_anything_unknown_stops_the_node_and_is_not_applied() {
         cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
         let reason = cluster.nodes[1].exit_reason.as_ref().unwrap().to_string();
         assert!(reason.contains(expected_text), "{reason}");
-        assert_eq!(read_stored_ledger(&cluster.nodes[1].disk).unwrap().unwrap().index, previous_index);
+        assert_eq!(read_stored_ledger(&cluster.read_disk(1)).unwrap().unwrap().index, previous_index);
         cluster.restart_node(1);
     }
 }
@@ -94,9 +92,13 @@ fn record_of_an_unknown_format_in_any_log_prevents_the_start() {
     let stage_log_name = format!("stage-0-0-{}.log", "0".repeat(64));
     let names = ["ledger.log", "invitation.log", "certificate.log", "assignments.log", &stage_log_name];
     for name in names {
-        cluster.nodes[4].disk.logs.entry(name.to_owned()).or_default().push(vec![9, 0].into());
-        let error = cluster.create_process(4).err().unwrap().to_string();
+        cluster.edit_disk(4, |disk| {
+            disk.logs.entry(name.to_owned()).or_default().push(vec![9, 0].into());
+        });
+        let error = cluster.try_restart_node(4).unwrap_err().to_string();
         assert!(error.contains("format version 9 is unknown"), "{name}: {error}");
-        cluster.nodes[4].disk.logs.get_mut(name).unwrap().pop();
+        cluster.edit_disk(4, |disk| {
+            disk.logs.get_mut(name).unwrap().pop();
+        });
     }
 }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-
-use super::cluster::TestCluster;
-use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
-use crate::ledger::Refusal;
-use crate::ledger::admission::{AdmissionRefusal, FounderAction, InvitationToken, Proposal, ProposalTerms};
-use crate::{Input, Ledger};
+use shapeshift_protocol::ledger::Refusal;
+use shapeshift_protocol::ledger::admission::{
+    AdmissionRefusal, FounderAction, InvitationToken, Proposal, ProposalTerms,
+};
+use shapeshift_protocol::{Input, Ledger};
+use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
 
 #[test]
 fn proposal_needs_a_majority_of_this_run_and_executes_once() {
@@ -29,8 +29,13 @@ fn proposal_needs_a_majority_of_this_run_and_executes_once() {
     let mut altered = proposal.clone();
     altered.terms.action = FounderAction::EndTraining;
     assert!(matches!(get_refusal(&ledger, &altered, 0), AdmissionRefusal::UnsignedProposal(_)));
-    let other_run =
-        Ledger::new(crate::Genesis::new(crate::GenesisContents { nonce: [1; 32], ..(**run.genesis).clone() }).into());
+    let other_run = Ledger::new(
+        shapeshift_protocol::Genesis::new(shapeshift_protocol::GenesisContents {
+            nonce: [1; 32],
+            ..(**run.genesis).clone()
+        })
+        .into(),
+    );
     assert!(matches!(get_refusal(&other_run, &proposal, 0), AdmissionRefusal::UnsignedProposal(_)));
     assert!(matches!(get_refusal(&ledger, &proposal, DEFAULT_EXPIRY + 1), AdmissionRefusal::ExpiredProposal { .. }));
 

@@ -1,12 +1,10 @@
 //! Bad tensors are refused and redone elsewhere, and a node that keeps sending them is evicted.
 
 use bytes::Bytes;
-
-use super::cluster::TestCluster;
-use super::run::create_config;
-use crate::Message;
-use crate::ledger::admission::AdmissionStatus;
-use crate::message::{StepBody, TensorKind};
+use shapeshift_protocol::Message;
+use shapeshift_protocol::ledger::admission::AdmissionStatus;
+use shapeshift_protocol::message::{StepBody, TensorKind};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 /// Selects the uncompressed values that a faulty node corrupts.
 type PayloadSelector = fn(&mut StepBody) -> Option<&mut Bytes>;

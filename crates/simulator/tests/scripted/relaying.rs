@@ -2,23 +2,23 @@
 
 use std::time::Duration;
 
-use super::cluster::TestCluster;
-use super::forgery::has_rejection;
-use super::run::create_config;
-use crate::encoding::encode_versioned;
-use crate::ledger::admission::{ChangeAuthority, FounderAction, VerifiedVoterChain, VoterSetChange};
-use crate::ledger::{Command, Entry, MemberId};
-use crate::message::{
+use shapeshift_protocol::encoding::encode_versioned;
+use shapeshift_protocol::ledger::admission::{ChangeAuthority, FounderAction, VerifiedVoterChain, VoterSetChange};
+use shapeshift_protocol::ledger::{Command, Entry, MemberId};
+use shapeshift_protocol::message::{
     AdmissionMessage, AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Endorsement, EntryBatch,
     FeedMessage, Snapshot, StageReport,
 };
-use crate::{Ledger, Message};
+use shapeshift_protocol::{Ledger, Message};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use super::forgery::has_rejection;
 
 /// Exceeds every index and term of a test run.
 const FALSE_COUNTER: u64 = 1 << 30;
 
 fn get_node_ledger(cluster: &TestCluster, index: usize) -> &Ledger {
-    cluster.nodes[index].process.as_ref().unwrap().get_ledger().unwrap()
+    cluster.get_process(index).unwrap().get_ledger().unwrap()
 }
 
 /// Continues `ledger` with a false entry, which node `forger` endorses in the name of `signer`.
@@ -34,7 +34,7 @@ fn forge_state(cluster: &TestCluster, mut ledger: Ledger, forger: usize, signer:
 /// Sends every node a false continuation of its ledger, a false snapshot that continues `base`, and a false
 /// announcement.
 fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forger: usize, signer: MemberId) {
-    let running: Vec<_> = (0..cluster.nodes.len()).filter(|index| cluster.nodes[*index].process.is_some()).collect();
+    let running: Vec<_> = (0..cluster.nodes.len()).filter(|index| cluster.get_process(*index).is_some()).collect();
     for recipient in running.into_iter().filter(|index| *index != forger) {
         let (batch, _) = forge_state(cluster, get_node_ledger(cluster, recipient).clone(), forger, signer);
         let (_, snapshot) = forge_state(cluster, base.clone(), forger, signer);
@@ -45,7 +45,10 @@ fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forger: usize, 
             Message::Feed(FeedMessage::Snapshot(Box::new(snapshot))),
             Message::Control(ControlMessage::Announcement(Box::new(announcement))),
         ] {
-            cluster.handle_input(recipient, crate::Input::Message { peer: cluster.nodes[forger].identity, message });
+            cluster.handle_input(
+                recipient,
+                shapeshift_protocol::Input::Message { peer: cluster.nodes[forger].identity, message },
+            );
         }
     }
 }
@@ -55,7 +58,7 @@ fn broadcast_forgeries(cluster: &mut TestCluster, base: &Ledger, forger: usize, 
 fn assert_unaffected(cluster: &mut TestCluster) {
     cluster.wait_for_steps(2);
     let coordinator = cluster.nodes[cluster.leader.unwrap()].identity;
-    for (index, node) in cluster.nodes.iter().enumerate().filter(|(_, node)| node.process.is_some()) {
+    for (index, node) in cluster.nodes.iter().enumerate().filter(|(index, _)| cluster.get_process(*index).is_some()) {
         let status = cluster.get_status(index);
         assert!(status.ledger_index <= cluster.ledger.index, "node {index} has index {}", status.ledger_index);
         assert!(node.witnessed.0 <= cluster.ledger.index && node.witnessed.1 <= cluster.term, "{:?}", node.witnessed);
@@ -146,14 +149,16 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
 fn voter_witnesses_a_true_index_and_term_but_not_a_claim() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let (voter, byzantine_member) = (2, cluster.list_replicas(2)[1]);
-    let old_disk = cluster.nodes[voter].disk.logs.clone();
+    let old_disk = cluster.read_disk(voter).logs;
     cluster.wait_for_steps(3);
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(2));
 
     // Only the other stages can tell the voter with the old disk what it has forgotten.
     (0..3).for_each(|index| cluster.stop_node(index));
-    cluster.nodes[voter].disk.logs = old_disk;
+    cluster.edit_disk(voter, |disk| {
+        disk.logs = old_disk;
+    });
     cluster.restart_node(voter);
     let announcement_version = AnnouncementVersion { term: FALSE_COUNTER, sequence: 0 };
     let report = StageReport { ledger_index: FALSE_COUNTER, announcement_version, ..StageReport::default() };

@@ -4,11 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use shapeshift_model::{CodecConfig, GradientCodec};
-
-use super::cluster::TestCluster;
-use super::run::create_config;
-use crate::Message;
-use crate::message::{StepBody, StepMessage};
+use shapeshift_protocol::Message;
+use shapeshift_protocol::message::{StepBody, StepMessage};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 const FAILURE_STEP: u64 = 6;
 const FINAL_STEP: u64 = 8;

@@ -41,11 +41,11 @@ fn bind_receipt_to_version_that_replaces_lost_one() {
 #[test]
 fn complete_barrier_only_after_commit() {
     let mut cluster = Cluster::new(ServingConfig::default());
-    cluster.is_consensus_down = true;
+    cluster.is_consensus_stopped = true;
     let request_id = cluster.submit_request(0, ServingRequest::Synchronize);
     cluster.run_for(Duration::from_secs(5));
     assert_eq!(cluster.responses[&request_id], []);
-    cluster.is_consensus_down = false;
+    cluster.is_consensus_stopped = false;
     assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Settled);
     let ledger_index = cluster.ledger.index;
     cluster.assert_idle();

@@ -1,16 +1,20 @@
-mod cluster;
+//! Inference and metering under scripted faults.
+
 mod faulty_replicas;
+mod fixture;
 mod retries;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::cluster::{Cluster, REPLICA_COUNT, STAGE_COUNT, VOCABULARY_SIZE};
-use super::*;
-use crate::inference::*;
-use crate::ledger::serving::{ServingConfig, get_message_row_count};
-use crate::metering::{Idempotency, KeyHash, MeteringError};
-use crate::version::Position;
+use shapeshift_protocol::inference::*;
+use shapeshift_protocol::ledger::serving::{ServingConfig, get_message_row_count};
+use shapeshift_protocol::message::ServingMessage;
+use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
+use shapeshift_protocol::status::ServingStatus;
+use shapeshift_protocol::version::Position;
+
+use self::fixture::{Cluster, REPLICA_COUNT, STAGE_COUNT, VOCABULARY_SIZE};
 
 const PROMPT: [u32; 4] = [1, 2, 3, 4];
 const SAMPLING: Sampling = Sampling { temperature: 0.7, top_p: 0.9, seed: 5 };
@@ -72,10 +76,12 @@ impl Cluster {
 
     fn assert_idle(&mut self) {
         self.run_for(Duration::from_secs(1));
-        for node in &self.nodes {
-            let status = node.serving.get_status(&self.ledger.serving);
-            assert_eq!(ServingStatus { validation: None, failover_count: 0, ..status }, ServingStatus::default());
-            assert_eq!(node.environment.rejected_message_count, 0);
+        for status in (0..self.nodes.len()).map(|node_index| self.get_status(node_index)) {
+            assert_eq!(
+                ServingStatus { validation: None, failover_count: 0, ..status.serving },
+                ServingStatus::default()
+            );
+            assert_eq!(status.rejected_message_count, 0);
         }
     }
 }
@@ -247,11 +253,11 @@ fn charge_once_for_retry_at_other_gateway_after_consensus_outage() {
         let request = create_paid_generation("alice", 10, Some(Idempotency::new(&[7; 32], b"body")));
         let request_id = cluster.submit_request(gateway_index, request);
         cluster.wait_for_answer(request_id);
-        cluster.is_consensus_down = true;
+        cluster.is_consensus_stopped = true;
         cluster.send_request(gateway_index, request_id, ServingRequest::Finish { delivered_tokens: 10 });
         cluster.run_for(Duration::from_secs(10));
         assert!(!cluster.responses[&request_id].contains(&ServingResponse::Settled));
-        cluster.is_consensus_down = false;
+        cluster.is_consensus_stopped = false;
         cluster.run_until(|cluster| cluster.responses[&request_id].contains(&ServingResponse::Settled));
     }
     let usage = &cluster.ledger.metering.create_report().members[0];

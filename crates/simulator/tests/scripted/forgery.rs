@@ -4,18 +4,17 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::cluster::TestCluster;
-use super::run::{DEFAULT_EXPIRY, TestRun, create_config};
-use crate::inference::ServingRequest;
-use crate::io::{ExitReason, Input, TICK_INTERVAL};
-use crate::ledger::MemberId;
-use crate::ledger::admission::{
+use shapeshift_protocol::inference::ServingRequest;
+use shapeshift_protocol::io::{ExitReason, Input, TICK_INTERVAL};
+use shapeshift_protocol::ledger::MemberId;
+use shapeshift_protocol::ledger::admission::{
     AdmissionStatus, Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError,
     CertificateVerifier, ChangeAuthority, FounderAction, InvitationError, InvitationToken, Redemption, SignatureSet,
     VOTER_SET_DOMAIN, VoterSet, VoterSetChange,
 };
-use crate::message::{AdmissionMessage, Audience, SeedMessage, ServingMessage, TransferMessage};
-use crate::{Ledger, Message, PublicKey, SecretKey, StoredContents};
+use shapeshift_protocol::message::{AdmissionMessage, Audience, SeedMessage, ServingMessage, TransferMessage};
+use shapeshift_protocol::{Ledger, Message, PublicKey, SecretKey};
+use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
 
 pub fn sign_by_all<T: serde::Serialize>(
     voter_set: &VoterSet,
@@ -219,12 +218,14 @@ fn forged_ledger_does_not_give_a_member_or_the_coordinator_another_stage() {
         request_state(&mut cluster, byzantine_member, 5);
 
         // Without its certificate the Byzantine member asks the voters to sign the forged assignment.
-        cluster.nodes[byzantine_member].disk.logs.remove("certificate.log");
+        cluster.edit_disk(byzantine_member, |disk| {
+            disk.logs.remove("certificate.log");
+        });
         cluster.restart_node(byzantine_member);
         cluster.run_for(Duration::from_secs(4));
         request_state(&mut cluster, byzantine_member, 5);
         assert!(has_rejection(&cluster, &format!("certified for stage {byzantine_stage}")));
-        assert!(!cluster.nodes[byzantine_member].disk.logs.contains_key("certificate.log"));
+        assert!(!cluster.read_disk(byzantine_member).logs.contains_key("certificate.log"));
         assert!(
             (4..7).all(|stage_index| !cluster.nodes[byzantine_member].restricted_counts.contains_key(&stage_index))
         );
@@ -270,7 +271,7 @@ fn removed_identity_receives_nothing_further() {
     assert_eq!(cluster.wait_for_exit(removed), ExitReason::Removed);
 
     request_state(&mut cluster, removed, 1);
-    cluster.nodes[removed].disk = StoredContents::default();
+    cluster.wipe_disk(removed);
     cluster.nodes[removed].invitation = Some(cluster.run.invite_identity(cluster.nodes[removed].identity, true));
     cluster.restart_node(removed);
     assert_eq!(cluster.wait_for_exit(removed), ExitReason::Removed);

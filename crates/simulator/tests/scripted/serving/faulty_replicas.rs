@@ -1,5 +1,7 @@
 //! Replicas that send NaN.
 
+use shapeshift_protocol::serving::SUSPICION_DURATION;
+
 use super::*;
 
 #[test]
@@ -9,9 +11,9 @@ fn find_only_healthy_replica_of_every_stage() {
         cluster
             .faulty_nodes
             .extend((0..STAGE_COUNT * REPLICA_COUNT).filter(|index| index % REPLICA_COUNT != healthy_index));
-        let (expiry_time, mut failover_count) = (cluster.now + suspects::SUSPICION_DURATION, 0);
-        while cluster.now < expiry_time {
-            failover_count = cluster.nodes[0].serving.get_status(&cluster.ledger.serving).failover_count as usize;
+        let (expiry_time, mut failover_count) = (cluster.elapsed + SUSPICION_DURATION, 0);
+        while cluster.elapsed < expiry_time {
+            failover_count = cluster.get_status(0).serving.failover_count as usize;
             let request_id = cluster.start_answer(0);
             cluster.verify_answer(request_id);
             cluster.finish_request(0, request_id, 60);

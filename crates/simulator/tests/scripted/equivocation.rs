@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::cluster::TestCluster;
-use super::forgery::{has_rejection, sign_by_all};
-use super::run::create_config;
-use crate::ledger::MemberId;
-use crate::ledger::admission::{
+use shapeshift_protocol::ledger::MemberId;
+use shapeshift_protocol::ledger::admission::{
     Assignment, ChangeAuthority, FounderAction, InvitationTerms, VOTER_SET_DOMAIN, VoterSetChange,
 };
-use crate::message::{AdmissionMessage, VoterMessage};
-use crate::{Ledger, Message, PublicKey};
+use shapeshift_protocol::message::{AdmissionMessage, VoterMessage};
+use shapeshift_protocol::{Ledger, Message, PublicKey};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use super::forgery::{has_rejection, sign_by_all};
 
 /// The coordinator, whose process is stopped so that the test can act in its name.
 const BYZANTINE_VOTER: usize = 0;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::cluster::TestCluster;
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
 use super::ledger_driver::LedgerDriver;
-use super::run::create_config;
 
 #[test]
 fn run_forms_only_with_vetted_replicas_in_its_unguarded_stage() {

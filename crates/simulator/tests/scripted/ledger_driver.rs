@@ -3,17 +3,16 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-
-use super::run::{DEFAULT_EXPIRY, TestRun};
-use crate::encoding::encode_versioned;
-use crate::genesis::Contact;
-use crate::identity::SecretKey;
-use crate::ledger::admission::{
+use shapeshift_protocol::encoding::encode_versioned;
+use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::identity::SecretKey;
+use shapeshift_protocol::ledger::admission::{
     AdmissionCommand, AdmissionStatus, Candidate, DrawVote, InvitationTerms, SignatureSet, compute_commitment,
 };
-use crate::ledger::{Command, MemberId, Save, StageSave};
-use crate::version::{Digest, Position};
-use crate::{Ledger, PublicKey, RunConfig};
+use shapeshift_protocol::ledger::{Command, MemberId, Save, StageSave};
+use shapeshift_protocol::version::{Digest, Position};
+use shapeshift_protocol::{Ledger, PublicKey, RunConfig};
+use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestRun};
 
 pub struct LedgerDriver {
     pub run: TestRun,

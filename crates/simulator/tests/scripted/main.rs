@@ -1,7 +1,6 @@
-//! Admission tests that need the ledger or whole nodes. Those that lie do so through the crate's private fields.
+//! Protocol tests that script their faults and forgeries.
 
 mod catching_up;
-mod cluster;
 mod coalition;
 mod containment;
 mod control_bytes;
@@ -13,7 +12,7 @@ mod ledger_driver;
 mod open_members;
 mod relaying;
 mod resources;
-mod run;
+mod serving;
 mod striping;
 mod surge;
 mod upgrades;

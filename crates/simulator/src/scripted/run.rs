@@ -6,18 +6,16 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use shapeshift_model::{CodecConfig, ModelConfig};
+use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
+use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
 
-use crate::genesis::Contact;
-use crate::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
-use crate::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
-
-pub const VOCABULARY_SIZE: u32 = 16;
 /// Test clocks start at Unix time 0.
 pub const DEFAULT_EXPIRY: u64 = 86_400;
 
 /// A tiny model whose rotations happen only when a test or a waiting joiner triggers them.
 pub fn create_config(stage_count: usize, replica_count: usize) -> RunConfig {
-    let (width, vocabulary_size) = (8, VOCABULARY_SIZE as usize);
+    let (width, vocabulary_size) = (8, 16);
     let model = ModelConfig {
         stage_count,
         width,
@@ -42,6 +40,8 @@ pub struct TestRun {
     pub genesis: Arc<Genesis>,
     pub founders: Vec<SecretKey>,
     pub voters: Vec<SecretKey>,
+    /// Fixes the initial weights.
+    pub weight_seed: Option<u64>,
 }
 
 impl TestRun {
@@ -59,7 +59,7 @@ impl TestRun {
             dataset_digest: [0; 32],
             nonce: rng.random(),
         });
-        Self { rng, genesis: Arc::new(genesis), founders, voters }
+        Self { rng, genesis: Arc::new(genesis), founders, voters, weight_seed: None }
     }
 
     pub fn create_key(&mut self) -> SecretKey {

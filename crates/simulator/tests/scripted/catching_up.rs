@@ -3,13 +3,11 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use shapeshift_protocol::io::{TICK_INTERVAL, TransferSpool};
+use shapeshift_protocol::message::TransferMessage;
+use shapeshift_protocol::{Input, Message};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::DirectorySpool;
-
-use super::cluster::TestCluster;
-use super::run::create_config;
-use crate::io::{TICK_INTERVAL, TransferSpool};
-use crate::message::TransferMessage;
-use crate::{Input, Message};
 
 type HeldMessage = (usize, usize, Message);
 

@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::cluster::TestCluster;
-use super::run::create_config;
-use crate::io::TICK_INTERVAL;
-use crate::ledger::Command;
-use crate::ledger::admission::FounderAction;
-use crate::message::{AdmissionMessage, ControlMessage, FeedMessage, Message};
+use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::ledger::Command;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage, Message};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 const VOTER_COUNT: usize = 3;
 

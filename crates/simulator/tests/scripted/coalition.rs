@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::ledger::admission::{AdmissionCommand, AdmissionStatus, Candidate, InvitationTerms};
+use shapeshift_protocol::ledger::{Command, MemberId};
+use shapeshift_protocol::{Ledger, PublicKey};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::cluster::TestCluster;
 use super::ledger_driver::LedgerDriver;
-use super::run::create_config;
-use crate::genesis::Contact;
-use crate::ledger::admission::{AdmissionCommand, AdmissionStatus, Candidate, InvitationTerms};
-use crate::ledger::{Command, MemberId};
-use crate::{Ledger, PublicKey};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Strategy {
@@ -102,7 +101,7 @@ fn open_nodes_receive_only_their_own_stage_across_restarts_and_partitions() {
         cluster.partition = (0..node_count).choose_multiple(&mut cluster.run.rng, 6).into_iter().collect();
         cluster.restart_node(round as usize % 3);
         for index in coalition.iter().copied().choose_multiple(&mut cluster.run.rng, 4) {
-            cluster.nodes[index].disk = Default::default();
+            cluster.wipe_disk(index);
             cluster.restart_node(index);
         }
     }

@@ -3,11 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::cluster::TestCluster;
-use super::run::create_config;
-use crate::StoredContents;
-use crate::ledger::admission::{AdmissionStatus, FounderAction};
-use crate::message::{AdmissionMessage, Message, SeedMessage, VoterMessage};
+use shapeshift_protocol::ledger::admission::{AdmissionStatus, FounderAction};
+use shapeshift_protocol::message::{AdmissionMessage, Message, SeedMessage, VoterMessage};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 #[test]
 fn formation_gives_each_stage_its_configured_size_without_rejections() {
@@ -63,8 +61,8 @@ fn wiped_and_evicted_nodes_return_to_their_stage() {
         Some(AdmissionStatus::Inactive)
     );
 
-    cluster.nodes[wiped].disk = StoredContents::default();
-    cluster.nodes[reinvited].disk = StoredContents::default();
+    cluster.wipe_disk(wiped);
+    cluster.wipe_disk(reinvited);
     cluster.nodes[reinvited].invitation = Some(cluster.run.invite_identity(cluster.nodes[reinvited].identity, true));
     [wiped, evicted, reinvited].into_iter().for_each(|index| cluster.restart_node(index));
     cluster.wait_until(|cluster| [wiped, evicted, reinvited].iter().all(|index| cluster.is_serving(*index)));

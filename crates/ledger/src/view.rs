@@ -1,0 +1,33 @@
+//! What the lease and metering rules may read of the rest of the ledger.
+
+use std::collections::BTreeMap;
+
+use crate::feature::Feature;
+use crate::{Genesis, Member, MemberId, SavedVersion};
+
+#[derive(Clone, Copy)]
+pub(crate) struct RunView<'a> {
+    pub genesis: &'a Genesis,
+    pub members: &'a BTreeMap<MemberId, Member>,
+    pub saved: Option<&'a SavedVersion>,
+    pub protocol_version: u32,
+}
+
+impl RunView<'_> {
+    pub fn is_active(&self, feature: Feature) -> bool {
+        feature.get_protocol_version() <= self.protocol_version
+    }
+}
+
+/// Borrows only the viewed fields of a ledger, so that its sub-states stay mutable.
+macro_rules! borrow_run_view {
+    ($ledger:expr) => {
+        $crate::view::RunView {
+            genesis: &$ledger.genesis,
+            members: &$ledger.members,
+            saved: $ledger.saved.as_ref(),
+            protocol_version: $ledger.protocol_version,
+        }
+    };
+}
+pub(crate) use borrow_run_view;
