@@ -28,7 +28,7 @@ from namespaces import (
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 TIMEOUT_SECONDS = 240
 UNTESTED_SECTIONS = {
-    "Recover from the loss of stage 0's majority",  # Covered by crates/cli/tests/cluster/founders.rs.
+    "Recover from lost majorities",  # Covered by crates/cli/tests/cluster/founders.rs.
     "Running as a service",  # Needs root and systemd.
 }
 
@@ -228,7 +228,9 @@ def test_collective_follows_the_guides(tmp_path: Path) -> None:
         answer = json.loads(gateway.run_command(founder_guide.get_command("^curl")))
         assert answer.get("usage", {}).get("completion_tokens") == 20, answer
         assert answer["step"] >= 20 and answer["epoch"] >= 2
-        assert re.search(r"alice +1 +4 +20 ", gateway.run_command(founder_usage_command))
+        gateway.wait_for_status(
+            lambda _: bool(re.search(r"alice +1 +4 +20 ", gateway.run_command(founder_usage_command)))
+        )
 
         volunteer.run_command(volunteer_guide.get_command("^mkdir"))
         volunteer.run_command(volunteer_guide.get_command("completions bash"))
