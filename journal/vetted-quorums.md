@@ -57,6 +57,7 @@ partition between the honest voters.
 | A replica without a certificate was needed as a certified witness for its own certificate | A witness may show its vetted invitation instead |
 | A surviving voter whose ledger predated all replicas asked no witness, and recovered to before step 0 | The survey asks all active members, and needs one in every stage |
 | After a power loss the survivors held only a version that their ledgers did not name yet | The ledger is synced before a segment is deleted |
+| Witnesses answered just before the last entry reached them, and the recovery dropped that save | The survey asks everyone again each second, for at least 3 s |
 | Restarting the survey for each corrected proposal kept it from ever finishing (a bug in this change) | A new proposal keeps the survey's answers |
 
 Half of the seeds use the default 8-bit codecs. At width 8 the distance from the exact update, relative to its length,

@@ -14,6 +14,8 @@ use crate::ledger::admission::{Proposal, get_majority_size};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::AdmissionMessage;
 
+/// The lost voters' last entries may still be in transit, so the survey repeats its question for at least this long.
+const MIN_SURVEY_DURATION: Duration = Duration::from_secs(3);
 /// With answers from only a majority of some stage, the survey waits this long for the rest.
 const SURVEY_DURATION: Duration = Duration::from_secs(5);
 /// With answers from only a minority of some stage, it waits this long, which covers a redial of every connection.
@@ -105,7 +107,7 @@ impl Survey {
         let members =
             ledger.members.keys().copied().filter(|id| ledger.is_replica(*id) || ledger.admission.is_active(*id));
         if take_timeout(&mut self.request_time, now, REQUEST_INTERVAL) {
-            for member_id in members.filter(|member_id| !self.ledger_indices.contains_key(member_id)) {
+            for member_id in members {
                 context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
             }
             newer_witnesses
@@ -117,7 +119,10 @@ impl Survey {
                 context.send(*witness, AdmissionMessage::LedgerRequest.into());
             }
         }
-        if !newer_witnesses.is_empty() || self.describe_wait(ledger, now).is_some() {
+        if now - self.start_time < MIN_SURVEY_DURATION
+            || !newer_witnesses.is_empty()
+            || self.describe_wait(ledger, now).is_some()
+        {
             return None;
         }
         let mut recovered = ledger.clone();
