@@ -34,3 +34,27 @@ step.
 The disturbed join misses the target of 1.5 by 0.3 s. A lost source and a restart cost only about 1 MB and 1 s. The
 time beyond the link's is 2 to 3 s of admission and about 10 s of Muon on two threads. Compression shortens the join,
 but makes the ratio worse, because the computation stays.
+
+## Long histories and short steps
+
+A source kept 512 MiB of updates in memory, which is two of a real-size stage, and offers listed a digest for every
+chunk. A joiner needed two round trips for each update, so it never reached a stage with shorter steps. The rejected
+options were not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where pinned data lives | Unsynced temporary files, written only while a learner has a pin | The segments: their snapshot is up to eight updates old, and reads would share a thread with the syncs that saves wait for |
+| Verifying a chunk | A Merkle proof in each chunk | Fetching the digest list in pages: one more round trip and one more state |
+| Short steps | 64 operations an offer, and pushes from one source under a credit of 8 MiB a second | Batches alone: the joiner stays 1.5 round trips behind, and it must hold exactly the saved version once |
+| Sources of a dataset file | One at a time, through the same downloader | Several: only the whole file has a digest, so one faulty peer would corrupt every attempt |
+
+The simulator found a wrong guess. The source timeout counted any delivery as progress, so pushes kept a source alive
+whose one lost chunk blocked all later operations. It now follows the oldest request.
+
+One run of `benchmarks/join.py` with width 512, FFN 8,192 and 3 s steps, all ten processes on four cores of a loaded
+machine: the four sources served the 83 MB snapshot from disk, and the joiner replayed four operations.
+
+| Joiner | Received | Time | Over link time |
+| --- | --- | --- | --- |
+| Undisturbed | 120 MB | 14.1 s | 1.46 |
+| Loses a source, restarts | 108 MB | 13.7 s | 1.59 |
