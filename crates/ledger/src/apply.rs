@@ -236,8 +236,9 @@ impl Ledger {
         }
         let mut stages = Vec::with_capacity(save.stages.len());
         for (stage_index, stage) in save.stages.iter().enumerate() {
-            if stage.parent_digest != self.get_saved_version(stage_index).map(|parent| parent.digest) {
-                return Err(Refusal::WrongParent { stage_index });
+            let expected = self.get_saved_version(stage_index).map(|parent| parent.digest);
+            if stage.parent_digest != expected {
+                return Err(Refusal::WrongParent { stage_index, expected, received: stage.parent_digest });
             }
             let (replicas, quorum_size) = (&self.replicas[stage_index], self.get_quorum_size(stage_index));
             let holders = self.check_holders(stage_index, replicas, &stage.holders, save.ledger_index, quorum_size)?;

@@ -171,8 +171,8 @@ pub enum Refusal {
     WrongAttempt { expected_attempt: u64, received_attempt: u64 },
     #[error("position {received:?} is not the expected position {expected:?}")]
     WrongPosition { expected: Option<Position>, received: Option<Position> },
-    #[error("the parent digest of stage {stage_index} is not the saved digest")]
-    WrongParent { stage_index: usize },
+    #[error("the parent digest {received:?} of stage {stage_index} is not the saved digest {expected:?}")]
+    WrongParent { stage_index: usize, expected: Option<Digest>, received: Option<Digest> },
     #[error("stage {stage_index} has {holder_count} holders, but needs {required_count}")]
     TooFewHolders { stage_index: usize, holder_count: usize, required_count: usize },
     #[error("a rotation to epoch {epoch} after step {after_step} does not fit the schedule")]

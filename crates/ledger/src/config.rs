@@ -46,8 +46,8 @@ pub struct TrainingConfig {
     /// How many steps may run ahead of the saved step.
     pub max_unsaved_steps: u64,
     /// Starts a step halfway through the previous one, on weights that are one update old. It nearly doubles the steps
-    /// a second where latency binds. It is off because a synchronous run with twice the batch reaches a lower loss in
-    /// the same time; try it once a larger batch no longer helps (`journal/staleness.md`).
+    /// a second where latency is the bottleneck. It is off because a synchronous run with twice the batch reaches a
+    /// lower loss in the same time; try it once a larger batch no longer helps (`journal/staleness.md`).
     pub overlap_steps: bool,
     pub routing: Routing,
     /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
@@ -226,7 +226,8 @@ impl RunConfig {
         )
     }
 
-    /// Bounds a microbatch's activations, gradients and targets: no codec needs over five bytes a value and a row's scale.
+    /// Bounds a microbatch's activations, gradients and targets: no codec needs over five bytes a value and a row's
+    /// scale.
     pub fn get_max_tensor_bytes(&self) -> usize {
         self.get_microbatch_tokens() * (5 * self.model.get_boundary_width() + 16)
     }

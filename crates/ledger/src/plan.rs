@@ -28,7 +28,7 @@ pub struct StagePlan {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StageLoad {
     pub milliseconds: u32,
-    /// Otherwise the uplink binds.
+    /// Otherwise the uplink is the bottleneck.
     pub is_compute_bound: bool,
 }
 

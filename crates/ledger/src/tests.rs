@@ -106,7 +106,12 @@ fn refuse_a_save_of_an_aborted_attempt_or_another_parent() {
     assert_eq!(apply_command(&mut ledger, Command::Save(aborted)), Err(expected));
     let mut diverged = create_save(&ledger);
     diverged.stages[1].parent_digest = Some(Digest([2; 32]));
-    assert_eq!(apply_command(&mut ledger, Command::Save(diverged)), Err(Refusal::WrongParent { stage_index: 1 }));
+    let (expected, received) =
+        (ledger.get_saved_version(1).map(|saved| saved.digest), diverged.stages[1].parent_digest);
+    assert_eq!(
+        apply_command(&mut ledger, Command::Save(diverged)),
+        Err(Refusal::WrongParent { stage_index: 1, expected, received })
+    );
 }
 
 #[test]

@@ -65,11 +65,6 @@ impl Relay {
         Ok(Self { server: server::Server::spawn(server_config).await?, local_address })
     }
 
-    /// Returns the bound address.
-    pub fn get_local_address(&self) -> SocketAddr {
-        self.local_address
-    }
-
     /// Returns the value for [`crate::NetworkConfig::relay`], provided that the bound address is reachable as it is.
     pub fn get_url(&self) -> String {
         format!("http://{}", self.local_address)

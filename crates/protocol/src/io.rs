@@ -156,7 +156,7 @@ pub enum ConsensusRequest {
     SetVoters(BTreeSet<PublicKey>),
     /// Some node has applied the entry with this index.
     SetWitnessedIndex(u64),
-    /// Some node has heard of a coordinator of this term, so an entry of this term is committed.
+    /// Some node has received a coordinator announcement for this term, so an entry of this term is committed.
     SetWitnessedTerm(u64),
     /// A quorum of witnesses knows of no index or term beyond those already set.
     ConfirmWitnessQuorum,

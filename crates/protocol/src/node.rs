@@ -137,7 +137,7 @@ impl Node {
         match (&mut self.participant, &mut self.applicant, input) {
             (Some(participant), _, input) => participant.handle(environment, input),
             (None, Some((applicant, _)), Input::Tick) => applicant.handle_tick(environment),
-            (None, Some((applicant, _)), Input::Leave) => applicant.exit(environment, ExitReason::Left),
+            (None, Some((applicant, _)), Input::Leave) => applicant.request_exit(environment, ExitReason::Left),
             (None, Some((applicant, _)), Input::Message { peer, message: Message::Admission(message) }) => {
                 if let Some(ledger) = applicant.handle_message(environment, peer, message)
                     && let Some((applicant, contents)) = self.applicant.take()

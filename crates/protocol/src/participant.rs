@@ -164,11 +164,11 @@ impl Participant {
                 let ledger = context.ledger;
                 let is_voter = |peer: &PublicKey| ledger.find_member_id(peer).is_some_and(|id| ledger.is_voter(id));
                 if let Err(error) = context.environment.check_peer_versions(is_voter) {
-                    return self.exit(environment, error.into());
+                    return self.request_exit(environment, error.into());
                 }
                 let has_contact = self.group.has_coordinator_contact(context.now);
                 if self.clone_detector.check_supersession(context, has_contact) {
-                    return self.exit(environment, ExitReason::Fenced);
+                    return self.request_exit(environment, ExitReason::Fenced);
                 }
                 if has_contact {
                     self.contact_time = context.now;
@@ -236,7 +236,7 @@ impl Participant {
 
     fn handle_admission_outcome(&mut self, environment: &mut Environment, outcome: Option<AdmissionOutcome>) {
         match outcome {
-            Some(AdmissionOutcome::Removed) => self.exit(environment, ExitReason::Removed),
+            Some(AdmissionOutcome::Removed) => self.request_exit(environment, ExitReason::Removed),
             Some(AdmissionOutcome::InstallLedger(ledger)) => self.install_ledger(environment, (*ledger).into()),
             Some(AdmissionOutcome::InstallSnapshot(peer, snapshot)) => {
                 self.install_snapshot(environment, peer, *snapshot)
@@ -397,7 +397,7 @@ impl Participant {
 
     fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
         if let Err(error) = environment.check_ledger_version(&endorsed.ledger) {
-            return self.exit(environment, error.into());
+            return self.request_exit(environment, error.into());
         }
         let is_new_generation = endorsed.ledger.get_generation_number() != self.get_ledger().get_generation_number();
         if self.process.feed.install_ledger(environment, endorsed) {
@@ -420,7 +420,7 @@ impl Participant {
         if let Err(reason) =
             self.process.feed.append_entries(environment, (&entries, endorsement), sync, observe_command)
         {
-            return self.exit(environment, reason);
+            return self.request_exit(environment, reason);
         }
         let mut recipients = self.group.get_followers(&self.process.get_context(environment));
         recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
@@ -444,10 +444,10 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         let ledger = context.ledger;
         if !ledger.members.contains_key(&context.member_id) || ledger.admission.is_removed(context.member_id) {
-            return self.exit(environment, ExitReason::Removed);
+            return self.request_exit(environment, ExitReason::Removed);
         }
         match (self.is_registered, context.is_registered()) {
-            (true, false) => return self.exit(environment, ExitReason::Fenced),
+            (true, false) => return self.request_exit(environment, ExitReason::Fenced),
             (false, true) => {
                 self.is_registered = true;
                 let Context { stage_index, incarnation, .. } = *context;
@@ -498,7 +498,7 @@ impl Participant {
         if self.leave_deadline.is_some_and(|deadline| !is_replica || context.now >= deadline)
             && self.describe_handover_wait(context.now).is_none()
         {
-            return self.exit(environment, ExitReason::Left);
+            return self.request_exit(environment, ExitReason::Left);
         }
         if let Some(fork) = &mut self.fork {
             context.environment.proposals.clear();
@@ -539,7 +539,7 @@ impl Participant {
         describe_handover_wait(self.get_ledger(), self.process.member_id, is_ledger_current)
     }
 
-    fn exit(&mut self, environment: &mut Environment, reason: ExitReason) {
+    fn request_exit(&mut self, environment: &mut Environment, reason: ExitReason) {
         self.has_exited = true;
         environment.outbox.request_exit(reason);
     }

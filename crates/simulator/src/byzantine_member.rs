@@ -1,4 +1,5 @@
-//! One member outside stage 0 lies about the ledger and the coordinator, and every promise must still hold.
+//! One member outside stage 0 sends false claims about the ledger and the coordinator, and every promise must still
+//! hold.
 
 use std::ops::Range;
 

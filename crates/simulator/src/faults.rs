@@ -213,7 +213,7 @@ impl World {
 
     pub(crate) fn repair_fault(&mut self, repair: Repair) {
         let index = match repair {
-            Repair::Network => return self.network.heal(),
+            Repair::Network => return self.network.restore_links(),
             Repair::OpenMembers => return self.wipe_open_members(),
             Repair::Machine(index) if self.faults.dead_machines.iter().any(|dead| dead.contains(&index)) => return,
             Repair::Machine(index)
@@ -235,7 +235,7 @@ impl World {
     fn advance_liveness_phase(&mut self) {
         if !std::mem::replace(&mut self.faults.is_over, true) {
             self.trace(0, format_args!("the fault phase is over"));
-            self.network.heal();
+            self.network.restore_links();
             self.network.loss_probability = 0.0;
             // A holder that has found no successor gets its second signal.
             for (index, generation) in std::mem::take(&mut self.faults.leaving_processes) {

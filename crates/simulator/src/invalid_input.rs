@@ -1,7 +1,7 @@
 //! Feeds running nodes arbitrary messages from valid members, and arbitrary records from their own disks.
 //!
 //! Altered entries and snapshots carry a voter's valid endorsement, so that they reach the code that applies them.
-//! The promises do not cover voters that lie, so the checkers' verdicts are ignored. What counts is that no node
+//! The promises do not cover Byzantine voters, so the checkers' verdicts are ignored. What counts is that no node
 //! panics or allocates without bound.
 
 use std::ops::Range;
@@ -31,8 +31,8 @@ const REACTION_DURATION: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct InvalidInput {
     message_probability: f64,
-    /// The variant index of the altered messages. One lie about the ledger or the coordinator can stop a run, which
-    /// would then never reach the other variants.
+    /// The variant index of the altered messages. One false claim about the ledger or the coordinator can stop a run,
+    /// which would then never reach the other variants.
     variant_index: u8,
 }
 

@@ -1,4 +1,4 @@
-//! Stage 0 and some other stages lose their majorities for good, and the founders recover the run.
+//! Stage 0 and some other stages permanently lose their majorities, and the founders recover the run.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -28,8 +28,8 @@ impl World {
         self.machines[index].process.as_ref()?.node.get_ledger()
     }
 
-    /// Returns the machines to destroy, which spare one holder of the saved version in each stage. Returns `None` while
-    /// the voters are changing.
+    /// Returns the machines to destroy, which exclude one holder of the saved version in each stage. Returns `None`
+    /// while the voters are changing.
     pub(crate) fn select_lost_majorities(&mut self) -> Option<BTreeSet<MachineIndex>> {
         if self.consensus.voters != BTreeSet::from_iter(self.list_vetted_replicas(0)) {
             return None;

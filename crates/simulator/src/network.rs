@@ -51,7 +51,7 @@ impl Network {
             && !self.broken_links.contains(&(first.min(second), first.max(second)))
     }
 
-    pub fn heal(&mut self) {
+    pub fn restore_links(&mut self) {
         self.partition.clear();
         self.broken_links.clear();
     }

@@ -41,11 +41,3 @@ pub enum StorageError {
         expected_version: u32,
     },
 }
-
-impl StorageError {
-    /// Returns whether the operation failed for lack of disk space or quota.
-    pub fn is_disk_full(&self) -> bool {
-        matches!(self, Self::Io { source, .. }
-            if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
-    }
-}

@@ -37,6 +37,10 @@ fn read_valid_contents(disk: &MemoryFileSystem) -> Contents {
     contents
 }
 
+fn is_disk_full(error: StorageError) -> bool {
+    matches!(error, StorageError::Io { source, .. } if source.kind() == std::io::ErrorKind::StorageFull)
+}
+
 #[test]
 fn keep_completed_operations_after_power_loss_at_every_system_call() {
     let reference_disk = MemoryFileSystem::new();
@@ -96,12 +100,12 @@ fn append_after_full_disk_and_failed_sync() {
     let mut store = open_store(&disk);
     store.append_log(LOG, b"first", false).unwrap();
     disk.set_capacity(Some(disk.get_byte_count() + 20));
-    assert!(store.append_log(LOG, &[1; 100], true).unwrap_err().is_disk_full());
-    assert!(store.write_file("state", &[1; 100]).unwrap_err().is_disk_full());
+    assert!(is_disk_full(store.append_log(LOG, &[1; 100], true).unwrap_err()));
+    assert!(is_disk_full(store.write_file("state", &[1; 100]).unwrap_err()));
     disk.set_capacity(None);
     store.append_log(LOG, b"second", false).unwrap();
     disk.set_operation_limit(Some(1));
-    assert!(!store.append_log(LOG, b"failed", true).unwrap_err().is_disk_full());
+    assert!(!is_disk_full(store.append_log(LOG, b"failed", true).unwrap_err()));
     disk.set_operation_limit(None);
     store.append_log(LOG, b"third", true).unwrap();
     disk.crash(&mut ChaCha8Rng::seed_from_u64(0));
@@ -136,7 +140,7 @@ fn lock_and_reopen_private_directory() {
     let emulator = DiskEmulator::default();
     let (mut store, _) = Store::open(emulator.wrap_file_system(OsFileSystem::open(&directory).unwrap())).unwrap();
     emulator.set_conditions(DiskConditions { is_full: true, ..DiskConditions::default() });
-    assert!(store.append_log(LOG, b"refused", true).unwrap_err().is_disk_full());
+    assert!(is_disk_full(store.append_log(LOG, b"refused", true).unwrap_err()));
     emulator.set_conditions(DiskConditions::default());
     store.append_log(LOG, b"record", true).unwrap();
     store.write_file("state", b"bytes").unwrap();

@@ -39,7 +39,7 @@ pub enum FounderAction {
     RemoveIdentity(PublicKey),
     /// Changes prices or a member's account.
     Metering(MeteringCommand),
-    /// Starts a new consensus generation after stage 0 has lost its majority for good.
+    /// Starts a new consensus generation after stage 0 has permanently lost its majority.
     Recover {
         /// The current generation plus one.
         generation: u64,

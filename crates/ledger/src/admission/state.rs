@@ -260,7 +260,7 @@ impl Ledger {
                 stages.insert(stage_index);
             }
             if let Some(record) = self.admission.records.get_mut(&member_id) {
-                record.activate(epoch);
+                record.grant_access(epoch);
             }
         }
     }
@@ -279,7 +279,7 @@ impl Ledger {
 }
 
 impl MemberRecord {
-    fn activate(&mut self, epoch: u64) {
+    fn grant_access(&mut self, epoch: u64) {
         self.status = AdmissionStatus::Active;
         match self.exposure.last_mut() {
             Some(interval) if interval.last_epoch.is_none_or(|last_epoch| last_epoch >= epoch) => {

@@ -126,9 +126,9 @@ impl Applicant {
         let version_check = environment.check_peer_versions(|peer| self.contacts.contains(peer));
         match self.progress {
             Progress::Exited => {}
-            _ if let Err(error) = version_check => self.exit(environment, error.into()),
+            _ if let Err(error) = version_check => self.request_exit(environment, error.into()),
             Progress::Refused { error, deadline, .. } if environment.now >= deadline => {
-                self.exit(environment, ExitReason::Refused(error));
+                self.request_exit(environment, ExitReason::Refused(error));
             }
             _ if environment.now < self.request_deadline => {}
             Progress::Fetching { .. } => self.send_request(environment),
@@ -150,7 +150,7 @@ impl Applicant {
         self.contacts.rotate_left(self.contacts.len().min(1));
     }
 
-    pub fn exit(&mut self, environment: &mut Environment, reason: ExitReason) {
+    pub fn request_exit(&mut self, environment: &mut Environment, reason: ExitReason) {
         self.progress = Progress::Exited;
         environment.outbox.request_exit(reason);
     }
@@ -172,7 +172,7 @@ impl Applicant {
                 ledger.find_member_id(&environment.public_key)?;
                 match snapshot.verify(&ledger, self.run_id, None, &mut environment.gate) {
                     Ok(()) if let Err(error) = environment.check_ledger_version(&ledger) => {
-                        self.exit(environment, error.into())
+                        self.request_exit(environment, error.into())
                     }
                     Ok(()) => return Some(EndorsedLedger { ledger, endorsement: Some(snapshot.endorsement) }),
                     Err(error) => environment.reject_message(peer, error),
@@ -181,7 +181,7 @@ impl Applicant {
             AdmissionMessage::Removed(proposal) => {
                 let identity = environment.public_key;
                 if self.genesis.as_ref().is_some_and(|genesis| proposal.proves_removal(genesis, identity)) {
-                    self.exit(environment, ExitReason::Removed);
+                    self.request_exit(environment, ExitReason::Removed);
                 }
             }
             _ if !is_contact || is_fetching => {}
@@ -233,7 +233,7 @@ impl Applicant {
     fn handle_refusal(&mut self, environment: &mut Environment, peer: PublicKey, error: InvitationError) {
         if let Progress::Refused { refusers, .. } = &mut self.progress {
             if refusers.insert(peer) {
-                self.exit(environment, ExitReason::Refused(error));
+                self.request_exit(environment, ExitReason::Refused(error));
             }
             return;
         }

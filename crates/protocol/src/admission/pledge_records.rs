@@ -45,14 +45,14 @@ impl PledgeRecords {
         self.invitations.values().copied().collect()
     }
 
-    pub fn contradicts(&self, assignment: &Assignment) -> bool {
+    pub fn contradicts_assignment(&self, assignment: &Assignment) -> bool {
         self.stages.get(&assignment.identity).is_some_and(|stage_index| *stage_index != assignment.stage_index)
             || self.invitations.get(&assignment.terms.key).is_some_and(|first| first.identity != assignment.identity)
     }
 
     /// Returns whether `assignment` is consistent with the records and was not among them.
     fn insert_assignment(&mut self, assignment: &Assignment) -> bool {
-        if self.contradicts(assignment) || self.invitations.contains_key(&assignment.terms.key) {
+        if self.contradicts_assignment(assignment) || self.invitations.contains_key(&assignment.terms.key) {
             return false;
         }
         self.stages.insert(assignment.identity, assignment.stage_index);
@@ -66,7 +66,8 @@ impl PledgeRecords {
         let mut unwritten = assignments.to_vec();
         unwritten.retain(|assignment| {
             self.insert_assignment(assignment)
-                || (self.unsynced_writes.contains_key(&assignment.terms.key) && !self.contradicts(assignment))
+                || (self.unsynced_writes.contains_key(&assignment.terms.key)
+                    && !self.contradicts_assignment(assignment))
         });
         if unwritten.is_empty() {
             return None;
@@ -89,7 +90,8 @@ impl PledgeRecords {
                 .reject_message(sender, format_args!("a pledge of {assignment_count} assignments exceeds the limit"));
         }
         let request_id = self.record_assignments(context, assignments);
-        let conflicts = assignments.iter().filter(|assignment| self.contradicts(assignment)).copied().collect();
+        let conflicts =
+            assignments.iter().filter(|assignment| self.contradicts_assignment(assignment)).copied().collect();
         let reply = VoterMessage::PledgeReply { round, conflicts };
         match request_id {
             _ if round == 0 => {}

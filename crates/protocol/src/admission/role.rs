@@ -292,7 +292,7 @@ impl AdmissionRole {
     pub fn handle_tick(&mut self, context: &mut Context, is_leaving: bool) -> Option<AdmissionOutcome> {
         self.verify_stored_certificate(context);
         let (ledger, now) = (context.ledger, context.now);
-        context.advance_gate();
+        context.retry_certificate_requests();
         self.intake.handle_tick(context);
         if self.lacks_certificate(ledger, context.member_id)
             && self.attestation_deadline.is_none_or(|deadline| now >= deadline)

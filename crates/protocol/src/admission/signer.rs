@@ -25,7 +25,7 @@ const UNANIMITY_TIMEOUT: Duration = Duration::from_secs(1);
 const PLEDGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `status` reports a failed pledge. A member without a certificate causes the next one sooner.
 const FAILURE_RETENTION: Duration = Duration::from_secs(20);
-/// Voters that pass their records to a new voter. With two, one of them is honest if a single voter lies.
+/// Voters that pass their records to a new voter. With two, one of them is honest if at most one voter is Byzantine.
 const HANDOVER_SENDER_COUNT: usize = 2;
 
 /// The assignments of some members according to one ledger.
@@ -97,7 +97,7 @@ impl BatchSigner {
 
     /// Whether this voter has evidence against `assignment`.
     pub fn is_disputed(&self, assignment: &Assignment) -> bool {
-        self.records.contradicts(assignment) || self.disputed_identities.contains(&assignment.identity)
+        self.records.contradicts_assignment(assignment) || self.disputed_identities.contains(&assignment.identity)
     }
 
     fn is_confirmed(&self, assignment: &Assignment) -> bool {

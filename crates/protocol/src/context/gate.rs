@@ -19,7 +19,7 @@ const HOLD_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HELD_BYTES: usize = 64 << 20;
 
 impl Audience {
-    fn includes(self, own_stage: usize, peer_stage: usize, stage_count: usize) -> bool {
+    fn includes_stage(self, own_stage: usize, peer_stage: usize, stage_count: usize) -> bool {
         match self {
             Self::OwnStage => peer_stage == own_stage,
             Self::NextStage => peer_stage == own_stage + 1,
@@ -112,7 +112,9 @@ impl Context<'_> {
         let gate = &mut self.environment.gate;
         let own_stage = gate.get_certified_stage(ledger, &self.environment.outbox.public_key);
         match own_stage.zip(gate.get_certified_stage(ledger, &member.public_key)) {
-            Some((own_stage, peer_stage)) if audience.includes(own_stage, peer_stage, ledger.get_stage_count()) => {
+            Some((own_stage, peer_stage))
+                if audience.includes_stage(own_stage, peer_stage, ledger.get_stage_count()) =>
+            {
                 self.environment.outbox.enqueue_message(member.public_key, message);
             }
             Some((own_stage, peer_stage)) => self.reject_message(
@@ -183,7 +185,7 @@ impl Context<'_> {
     }
 
     /// Repeats unanswered certificate requests and drops what has waited too long.
-    pub fn advance_gate(&mut self) {
+    pub fn retry_certificate_requests(&mut self) {
         let (gate, now) = (&mut self.environment.gate, self.now);
         while let Some(expired) = gate.held_messages.pop_front_if(|held| now - held.hold_time >= HOLD_TIMEOUT) {
             gate.held_byte_count -= expired.byte_count;

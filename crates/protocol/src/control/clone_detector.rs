@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::context::Context;
 
-/// One peer's word must not be enough to stop a node.
+/// One peer's report must not be enough to stop a node.
 const MIN_WITNESS_COUNT: usize = 2;
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(5);
 

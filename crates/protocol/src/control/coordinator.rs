@@ -132,7 +132,7 @@ impl Coordinator {
         }
         // Membership commands name the saved position, so they precede the save.
         let mut entry = Vec::new();
-        self.membership.decide(context, self.schedule.get_step_duration(), &mut entry);
+        self.membership.decide_changes(context, self.schedule.get_step_duration(), &mut entry);
         self.decide_seeds(ledger, now, &mut entry);
         if entry.is_empty() && ledger.is_training() {
             let next_step = self.schedule.is_early_in_step(now).then_some(running_step + 1);

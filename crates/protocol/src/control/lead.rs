@@ -22,7 +22,7 @@ const CERTIFICATE_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the report rate while many members change at once.
 const MIN_MEMBERSHIP_REPORT_INTERVAL: Duration = Duration::from_millis(40);
 
-/// What the lead hears from its stage, itself included.
+/// The reports that the lead has received from its stage, its own included.
 pub(super) struct StageView<'a> {
     pub reports: BTreeMap<MemberId, &'a MemberReport>,
     pub silent_members: Vec<MemberId>,
@@ -188,7 +188,7 @@ fn summarize_stage(context: &mut Context, view: &StageView) -> StageReport {
 
     certificates.retain(|certificate| certificate.signatures.len() >= quorum_size);
     for certificate in &mut certificates {
-        // A random subset with one spare gets past invalid signatures without the lead verifying any.
+        // A random subset with one extra signature tolerates invalid ones, so the lead need not verify any.
         certificate.signatures.shuffle(&mut context.environment.rng);
         certificate.signatures.truncate(quorum_size + 1);
     }

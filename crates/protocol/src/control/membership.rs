@@ -27,7 +27,7 @@ pub(super) struct ReceivedReport {
 pub(super) struct Membership {
     start_time: Instant,
     reports: BTreeMap<usize, ReceivedReport>,
-    /// When each member was last heard with a working disk.
+    /// When each member last reported a working disk.
     contact_times: BTreeMap<MemberId, Instant>,
     quarantine_deadlines: BTreeMap<MemberId, Instant>,
     /// Since when each silent learner has been silent.
@@ -81,7 +81,12 @@ impl Membership {
         members.map(|member| (member.member_id, &member.performance)).collect()
     }
 
-    pub fn decide(&mut self, context: &mut Context, step_duration: Option<Duration>, commands: &mut Vec<Command>) {
+    pub fn decide_changes(
+        &mut self,
+        context: &mut Context,
+        step_duration: Option<Duration>,
+        commands: &mut Vec<Command>,
+    ) {
         let Context { ledger, now, .. } = *context;
         self.contact_times.retain(|_, time| now - *time <= ledger.get_config().membership.eviction_timeout);
         self.quarantine_deadlines.retain(|_, deadline| now < *deadline);
@@ -201,7 +206,7 @@ impl Membership {
             add_trailing(extended.iter().copied().filter(is_retained).collect())
         };
 
-        // The ledger's holders may have crashed, so only those that the lead hears can take over from a leaver.
+        // The ledger's holders may have crashed, so only those that send heartbeats can replace a leaving member.
         let working = members.iter().filter(|member| !member.health.is_leaving && !member.health.has_storage_failed);
         let successors: BTreeSet<_> =
             working.map(|member| member.member_id).filter(|id| holders.contains(id)).collect();
@@ -245,7 +250,7 @@ impl Membership {
         if self.get_reports(now).all(|(_, received)| received.report.broken_links.is_empty()) {
             return None;
         }
-        // A peer that no lead hears has crashed, which is not the link's fault.
+        // A peer that reaches no lead has crashed, so its links are not the cause.
         let heard = self.get_reports(now).flat_map(|(_, received)| &received.report.members);
         let heard: BTreeSet<_> = heard.map(|member| member.member_id).collect();
         let is_working = |id: &MemberId| {

@@ -1,8 +1,8 @@
 //! Heartbeats within a stage, and the choice of its lead.
 //!
-//! A member heartbeats its lead, and a lead heartbeats its stage. A replica that hears nobody of better rank acts as
-//! lead, so after a failure the first few replicas broadcast and all follow the best. Two leads at once are harmless: a
-//! lead only relays. An open member never leads.
+//! A member heartbeats its lead, and a lead heartbeats its stage. A replica that receives none from a better rank acts
+//! as lead, so after a failure the first few replicas broadcast and all follow the best. Two leads at once are
+//! harmless: a lead only relays. An open member never leads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -25,8 +25,8 @@ const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_millis(2000);
 const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPLY_INTERVAL: Duration = Duration::from_millis(280);
 const FIRST_LEAD_CANDIDATE_COUNT: usize = 3;
-/// A new lead delays its first report and broadcast by this much for each further better member that it has not heard.
-/// Otherwise every member of a stage that is still connecting would dial its whole stage and the voters.
+/// A new lead delays its first report and broadcast by this much for each further better member that has sent no
+/// heartbeat. Otherwise every member of a stage that is still connecting would dial its whole stage and the voters.
 const DELAY_PER_UNHEARD_MEMBER: Duration = Duration::from_millis(500);
 const MAX_REPORT_DELAY: Duration = Duration::from_secs(6);
 const PEER_RETENTION: Duration = Duration::from_secs(60);

@@ -16,7 +16,7 @@ pub(super) struct Upgrade {
 }
 
 impl Upgrade {
-    /// Returns the protocol version to activate. `members` are those that their leads hear now.
+    /// Returns the protocol version to activate. `members` are those whose heartbeats reach their leads.
     pub fn decide_version<'a>(
         &mut self,
         ledger: &Ledger,

@@ -18,6 +18,10 @@ const ENDORSEMENT_DOMAIN: &str = "shapeshift ledger endorsement v1";
 pub(crate) enum EndorsementError {
     #[error(transparent)]
     Decode(#[from] DecodeError),
+    #[error("ledger entry {index} with previous_index {previous_index} does not follow index {expected_index}")]
+    WrongEntryIndex { index: u64, previous_index: u64, expected_index: u64 },
+    #[error("the ledger snapshot is of run {}, expected run {}", hex::encode(received), hex::encode(expected))]
+    WrongRun { received: [u8; 32], expected: [u8; 32] },
     #[error("the ledger state with index {index} has no valid signature of {signer:?}")]
     InvalidSignature { index: u64, signer: MemberId },
     #[error("the ledger state with index {index} is endorsed by {signer:?}, which is not a voter")]
@@ -59,7 +63,11 @@ impl EntryBatch {
         let (mut index, mut history_digest) = (ledger.index, ledger.history_digest);
         for entry in &self.entries {
             if !entry.follows_index(index) {
-                return Err(DecodeError::Inconsistent("sequence of ledger entries").into());
+                return Err(EndorsementError::WrongEntryIndex {
+                    index: entry.index,
+                    previous_index: entry.previous_index,
+                    expected_index: index,
+                });
             }
             (index, history_digest) = (entry.index, extend_history(history_digest, entry.index, &entry.bytes));
         }
@@ -96,7 +104,7 @@ impl Snapshot {
         let Endorsement { signer, state_digest, ref certificate, .. } = self.endorsement;
         let index = decoded.index;
         if decoded.genesis.get_run_id() != run_id {
-            return Err(DecodeError::Inconsistent("run of the ledger snapshot").into());
+            return Err(EndorsementError::WrongRun { received: decoded.genesis.get_run_id(), expected: run_id });
         }
         let identity = decoded.members.get(&signer).ok_or(EndorsementError::NotVoter { index, signer })?.public_key;
         if Digest::from_content(&self.bytes) != state_digest {

@@ -1,8 +1,8 @@
 //! Keeps a node's copy of the ledger current and on its disk.
 //!
 //! The coordinator pushes committed entries to the stage leads, and each lead pushes them to its stage. A node that
-//! sees a gap, or hears a higher index from any peer, pulls what it lacks. Whatever does not come from this node's own
-//! consensus member needs a voter's [`Endorsement`].
+//! sees a gap, or receives a higher index from any peer, pulls what it lacks. Whatever does not come from this node's
+//! own consensus member needs a voter's [`Endorsement`].
 
 mod claims;
 mod endorsement;

@@ -95,7 +95,7 @@ pub struct StageReport {
     #[serde(rename = "hint_version")]
     pub announcement_version: AnnouncementVersion,
     pub saved_position: Option<Position>,
-    /// The registered members that the lead hears.
+    /// The registered members whose heartbeats reach the lead.
     pub members: Vec<MemberSummary>,
     /// Replicas whose heartbeats have timed out.
     pub silent_members: Vec<MemberId>,

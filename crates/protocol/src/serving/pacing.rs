@@ -12,8 +12,8 @@ const CONGESTED_RATIO: f64 = 1.5;
 const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(200);
 const MIN_DRAFT_SCALE: f64 = 1.0 / 32.0;
 
-/// Draft trees trade rows for traversals. That pays while the pipeline is idle, and costs once rows queue, so their
-/// total size follows the queueing delay like a congestion window.
+/// Draft trees trade rows for traversals. That lowers latency while the pipeline is idle, and raises it once rows
+/// queue, so their total size follows the queueing delay like a congestion window.
 #[derive(Default)]
 pub(super) struct Pacing {
     measurements: Option<Measurements>,

@@ -307,7 +307,7 @@ impl Coalition {
     async fn send_prompts(&mut self) -> anyhow::Result<()> {
         let mut requests = tokio::task::JoinSet::new();
         for tokens in self.prompts.iter().cloned() {
-            let (prompt, sampling) = (Prompt::Tokens(tokens), Sampling { temperature: 0.0, top_p: 1.0, seed: 0 });
+            let (prompt, sampling) = (Prompt::Tokens(tokens), Sampling::GREEDY);
             let request = PromptRequest { prompt, max_token_count: 1, sampling, max_draft_tokens: Some(0) };
             let cluster = &self.supervisor.cluster;
             requests.spawn(cluster.host.send_prompt(cluster.directory.0.clone(), request));

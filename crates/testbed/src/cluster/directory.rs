@@ -39,7 +39,7 @@ pub struct NodeRecord {
     pub is_vetted: bool,
     /// Which of the scenario's machines the node runs on. A newcomer takes over that of the node it replaces.
     pub profile_index: usize,
-    /// Whether churn has removed the identity for good.
+    /// Whether churn has removed the identity permanently.
     pub has_departed: bool,
     /// Set by the audit for a node that records.
     #[serde(default)]

@@ -23,7 +23,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Every other node is polled at most once a second, and less often so that the total stays below this rate.
 const MAX_POLLS_PER_SECOND: f64 = 50.0;
-/// A status of the run that is older than this gives way to any other node's.
+/// A status of the run that is older than this is replaced by any other node's.
 const STALE_STATUS_AGE: Duration = Duration::from_secs(2);
 /// `nodes.json` first appears once every stage is known, or after this time.
 const NODE_LIST_DELAY: Duration = Duration::from_secs(20);
