@@ -49,7 +49,7 @@ pub fn import_model(
         "--context-length is {sequence_length}, but max_position_embeddings of {source} is {max_length}"
     );
     let defaults = RunConfig { optimizer: create_fine_tuning_optimizer(), ..RunConfig::default() };
-    config.optimizer = run.override_config(defaults)?.optimizer;
+    RunConfig { optimizer: config.optimizer, training: config.training, .. } = run.override_defaults(defaults)?;
     if !run.has_step_count()? {
         config.training.steps = 0;
     }

@@ -6,7 +6,15 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use shapeshift_model::OptimizerConfig;
 use shapeshift_protocol::config::RunConfig;
+
+/// Overlap raises the loss of a shorter run by more than the codecs leave of the 2% bound (`journal/staleness.md`).
+const MIN_OVERLAP_STEP_COUNT: u64 = 1000;
+/// With fewer stages, propagation and filling the pipeline are a small part of a step.
+const MIN_OVERLAP_STAGE_COUNT: usize = 8;
+/// Two steps in flight, and two whose saves are being committed.
+const OVERLAP_UNSAVED_STEP_COUNT: u64 = 4;
 
 #[derive(Clone, Default, clap::Args)]
 pub struct RunOptions {
@@ -31,9 +39,25 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
-    /// Returns the validated configuration of a new run.
+    /// Returns the validated configuration of a new run, whose defaults depend on its length and its stage count.
     pub fn build_config(&self) -> anyhow::Result<RunConfig> {
-        self.override_config(RunConfig::default())
+        let mut defaults = RunConfig::default();
+        let RunConfig { model, training, imported_digests, .. } = self.apply_options(defaults.clone())?;
+        if imported_digests.is_empty() {
+            defaults.optimizer = OptimizerConfig::create_for_length(training.steps);
+            defaults.training.overlap_steps = training.steps >= MIN_OVERLAP_STEP_COUNT
+                && model.stage_count >= MIN_OVERLAP_STAGE_COUNT
+                && (training.max_unsaved_steps > 2 || !self.has_file_setting("training", "max_unsaved_steps")?);
+        }
+        self.override_defaults(defaults)
+    }
+
+    /// Like [`Self::override_config`] for a new run, in which overlap raises the default of `max_unsaved_steps`.
+    pub fn override_defaults(&self, mut defaults: RunConfig) -> anyhow::Result<RunConfig> {
+        if self.apply_options(defaults.clone())?.training.overlap_steps {
+            defaults.training.max_unsaved_steps = OVERLAP_UNSAVED_STEP_COUNT;
+        }
+        self.override_config(defaults)
     }
 
     /// Returns whether `--steps` or the file sets the step count.
@@ -49,6 +73,12 @@ impl RunOptions {
 
     /// Applies the file's settings and then the flags to `base`, and validates the result.
     pub fn override_config(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
+        let config = self.apply_options(base)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    fn apply_options(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
         let mut config = match &self.config {
             Some(path) => apply_config_file(&base, path)?,
             None => base,
@@ -61,7 +91,6 @@ impl RunOptions {
             config.placement.formation_size = replica_count.into();
             config.placement.formation_sizes.clear();
         }
-        config.validate()?;
         Ok(config)
     }
 }
@@ -127,11 +156,38 @@ mod tests {
     use super::*;
 
     #[test]
+    fn defaults_follow_the_length_of_a_new_run_only() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let options = RunOptions { config: Some(file.path().into()), ..RunOptions::default() };
+        let build_config = |settings: &str| {
+            std::fs::write(&file, format!("[training]\n{settings}")).unwrap();
+            options.build_config().unwrap()
+        };
+        assert_eq!(build_config("steps = 100").optimizer, OptimizerConfig::default());
+        assert_eq!(build_config("steps = 1000\n[optimizer]\nmuon_momentum = 0.8").optimizer.muon_momentum, 0.8);
+        for (settings, expected) in [
+            ("steps = 100", (false, 2)),
+            ("steps = 100\noverlap_steps = true", (true, 4)),
+            ("steps = 1000\noverlap_steps = false", (false, 2)),
+            ("steps = 1000\nmax_unsaved_steps = 1", (false, 1)),
+            ("steps = 1000\n[model]\nstage_count = 4", (false, 2)),
+            ("steps = 1000", (true, 4)),
+        ] {
+            let training = build_config(settings).training;
+            assert_eq!((training.overlap_steps, training.max_unsaved_steps), expected, "{settings}");
+        }
+        assert!(build_config("steps = 1000").optimizer.muon_momentum > OptimizerConfig::default().muon_momentum);
+        let resumed = options.override_config(RunConfig::default()).unwrap();
+        assert_eq!((resumed.optimizer, resumed.training.overlap_steps), (OptimizerConfig::default(), false));
+    }
+
+    #[test]
     fn flags_override_the_file_and_differences_name_the_parameter() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "[model]\nstage_count = 8\nwidth = 64").unwrap();
         let options = RunOptions { config: Some(file.path().into()), stages: Some(4), ..RunOptions::default() };
-        let differences = list_differences(&RunConfig::default(), &options.build_config().unwrap()).unwrap();
+        let differences =
+            list_differences(&RunOptions::default().build_config().unwrap(), &options.build_config().unwrap()).unwrap();
         assert_eq!(differences.len(), 2);
         assert!(differences.contains(&"model.stage_count is 32, not 4".to_owned()), "{differences:?}");
         assert!(differences.contains(&"model.width is 128, not 64".to_owned()), "{differences:?}");

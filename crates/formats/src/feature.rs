@@ -23,6 +23,8 @@ pub enum Feature {
     StepBoundReceipts,
     /// The ledger records the ranges of its entries, which expose a fork.
     Lineage,
+    /// With `training.overlap_steps`, the ledger names the stages that run a step before they have its parent.
+    PlannedOverlap,
 }
 
 impl Feature {

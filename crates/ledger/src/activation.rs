@@ -33,7 +33,8 @@ impl Ledger {
                 self.metering.convert_accounts(&self.genesis, self.history_digest, self.serving.get_reservations_mut())
             }
             Feature::VettedQuorums => self.record_provisional_members(),
-            Feature::StepBoundReceipts => {}
+            Feature::PlannedOverlap if self.overlaps_steps() => self.abort_attempt(),
+            Feature::StepBoundReceipts | Feature::PlannedOverlap => {}
             Feature::CompressedEntries | Feature::Lineage => {}
         }
     }

@@ -91,6 +91,7 @@ impl Ledger {
     pub fn abort_attempt(&mut self) {
         self.attempt += 1;
         self.rotation = None;
+        self.restart_pipeline();
     }
 
     /// A member that becomes unavailable loses its share of every plan. It gets work again only from a new plan.
@@ -189,6 +190,9 @@ impl Ledger {
                     self.replicas[stage_index].contains(&share.member_id) && self.is_available(share.member_id);
             }
         }
+        if self.requires_pipeline_restart(&plan) {
+            self.abort_attempt();
+        }
         self.plans.retain(|earlier| earlier.first_step < plan.first_step);
         self.plans.push(plan);
         self.remove_finished_plans();
@@ -206,6 +210,9 @@ impl Ledger {
         let last_step = if self.is_training() { self.get_last_scheduled_step() } else { saved_step };
         if self.rotation.is_some() || epoch != self.next_epoch || !(saved_step..=last_step).contains(&after_step) {
             return Err(Refusal::InvalidRotation { epoch, after_step });
+        }
+        if after_step == saved_step {
+            self.restart_pipeline();
         }
         self.next_epoch += 1;
         let seed_commitments = vec![None; self.get_stage_count()];

@@ -45,10 +45,11 @@ pub struct TrainingConfig {
     pub microbatch_sequences: usize,
     /// How many steps may run ahead of the saved step.
     pub max_unsaved_steps: u64,
-    /// Starts a step halfway through the previous one, on weights that are one update old. It nearly doubles the steps
-    /// a second where latency is the bottleneck. It is off because a synchronous run with twice the batch reaches a
-    /// lower loss in the same time; try it once a larger batch no longer helps (`journal/staleness.md`).
+    /// Keeps two steps in flight, which doubles the steps a second of a latency-bound run. It raises the loss of a short
+    /// run, so a new run has it only if it is long and has many stages (`journal/staleness.md`).
     pub overlap_steps: bool,
+    /// With `overlap_steps`, the leading fraction of the stages that do not wait for the previous step's update.
+    pub stale_stage_fraction: f32,
     pub routing: Routing,
     /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
     /// one matrix overlap the transfer of others.
@@ -75,6 +76,7 @@ impl Default for TrainingConfig {
             microbatch_sequences: 1,
             max_unsaved_steps: 2,
             overlap_steps: false,
+            stale_stage_fraction: 0.53,
             routing: Routing::default(),
             reduction_stripe_bytes: 2 << 20,
         }
@@ -178,6 +180,8 @@ impl RunConfig {
             max_unsaved_steps,
             "at least 3 with training.overlap_steps",
         )?;
+        let fraction = self.training.stale_stage_fraction;
+        require(fraction > 0.0 && fraction <= 1.0, "training.stale_stage_fraction", fraction, "above 0 and at most 1")?;
         let stripe_bytes = self.training.reduction_stripe_bytes;
         require(stripe_bytes >= 256, "training.reduction_stripe_bytes", stripe_bytes, "at least 256")?;
         let (digest_count, stage_count) = (self.imported_digests.len(), self.model.stage_count);
@@ -211,6 +215,11 @@ impl RunConfig {
             format!("{eviction_timeout:?}"),
             "at least 2s",
         )
+    }
+
+    /// The number of stale stages in an overlapped step.
+    pub fn get_stale_stage_count(&self) -> usize {
+        (self.training.stale_stage_fraction * self.model.stage_count as f32).ceil() as usize
     }
 
     fn get_microbatch_tokens(&self) -> usize {

@@ -13,6 +13,7 @@ mod entry;
 pub mod genesis;
 mod lineage;
 pub mod metering;
+mod overlap;
 mod plan;
 mod quorum;
 pub mod serving;
@@ -135,6 +136,9 @@ pub struct Ledger {
     pub saved: Option<SavedVersion>,
     /// Rises with every abort, which invalidates all unsaved work.
     pub attempt: u64,
+    /// With overlapped steps, the saved step when the pipeline was last emptied. The step after it is synchronous.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    restart_step: u64,
     /// The epoch that the next rotation takes. An aborted number is never reused.
     pub next_epoch: u64,
     pub rotation: Option<Rotation>,
@@ -169,6 +173,7 @@ impl Ledger {
             replicas: vec![BTreeSet::new(); config.model.stage_count],
             saved: None,
             attempt: 0,
+            restart_step: 0,
             next_epoch: 0,
             rotation: None,
             rotation_count: 0,

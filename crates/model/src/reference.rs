@@ -1,6 +1,5 @@
 //! Training of a whole model in one process: the reference against which a cluster's loss is judged.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -30,21 +29,21 @@ pub struct ClusterEmulation {
     pub replica_count: usize,
     /// The number of steps between rotations; 0 disables them.
     pub rotation_step_count: u64,
-    /// The number of steps by which stage 0's weights lag when it computes gradients. The lag falls linearly to 0 at
-    /// the last stage, and a rotation drains the pipeline.
-    pub max_staleness: usize,
+    /// The number of leading stages that run their passes on a prediction of the previous step's result.
+    pub stale_stage_count: usize,
 }
 
 impl Default for ClusterEmulation {
     fn default() -> Self {
-        Self { codec: CodecConfig::UNCOMPRESSED, replica_count: 1, rotation_step_count: 0, max_staleness: 0 }
+        Self { codec: CodecConfig::UNCOMPRESSED, replica_count: 1, rotation_step_count: 0, stale_stage_count: 0 }
     }
 }
 
 /// Trains all stages on the current rayon pool. Results do not depend on the number of threads.
 pub struct ReferenceTrainer {
-    /// The pipeline after each of the last `max_staleness + 1` steps, newest first.
-    versions: VecDeque<Vec<Arc<StageState>>>,
+    stages: Vec<Arc<StageState>>,
+    /// What the stale stages use instead of `stages` in the next step's passes.
+    predictions: Vec<Arc<StageState>>,
     optimizer: OptimizerConfig,
     emulation: ClusterEmulation,
     step: u64,
@@ -76,8 +75,14 @@ impl ReferenceTrainer {
         optimizer.validate()?;
         let stage_count = stages.first().map_or(1, |stage| stage.get_weights().get_config().stage_count);
         ModelError::check_length("stages", stages.len(), stage_count)?;
-        let versions = VecDeque::from([stages]);
-        Ok(Self { versions, optimizer: optimizer.clone(), emulation: ClusterEmulation::default(), step, total_steps })
+        Ok(Self {
+            stages,
+            predictions: Vec::new(),
+            optimizer: optimizer.clone(),
+            emulation: ClusterEmulation::default(),
+            step,
+            total_steps,
+        })
     }
 
     /// Applies `emulation` to all later steps.
@@ -87,9 +92,14 @@ impl ReferenceTrainer {
         Ok(Self { emulation, ..self })
     }
 
+    /// Runs the next step's passes of the leading stages on `predictions`.
+    pub fn with_predictions(self, predictions: Vec<Arc<StageState>>) -> Self {
+        Self { predictions, ..self }
+    }
+
     /// Returns the current pipeline, for [`crate::compute_mean_loss`] and [`crate::compute_log_probabilities`].
     pub fn get_stages(&self) -> &[Arc<StageState>] {
-        &self.versions[0]
+        &self.stages
     }
 
     /// Returns the seed with which a cluster orders its training sequences.
@@ -124,12 +134,15 @@ impl ReferenceTrainer {
             device.finish_update(update, &gradient).map(Arc::new)
         });
         let stages = stages.collect::<Result<_, _>>()?;
-        self.versions.push_front(stages);
-        self.versions.truncate(self.emulation.max_staleness.saturating_add(1));
+        let stale_stages = self.stages.par_iter().take(self.emulation.stale_stage_count);
+        let predictions =
+            stale_stages.map(|stage| stage.predict_update(&self.optimizer, learning_rate_scale).map(Arc::new));
+        (self.predictions, self.stages) = (predictions.collect::<Result<_, _>>()?, stages);
         self.step += 1;
         if self.step.is_multiple_of(self.emulation.rotation_step_count) {
-            let stages = rotate_stages(self.get_stages(), &Seed::derive_stage_seed(self.step, usize::MAX), false);
-            self.versions = VecDeque::from([stages]);
+            let seed = Seed::derive_stage_seed(self.step, usize::MAX);
+            [self.stages, self.predictions] =
+                [&self.stages, &self.predictions].map(|stages| rotate_stages(stages, &seed, false));
         }
         Ok(loss / inputs.len() as f64)
     }
@@ -140,12 +153,7 @@ impl ReferenceTrainer {
 
     /// Returns the weights with which each stage computes this step's gradient.
     fn select_weights(&self) -> Vec<&Arc<StageState>> {
-        let last_index = self.get_stages().len() - 1;
-        let select_stage = |index: usize| {
-            let lag = self.emulation.max_staleness.saturating_mul(last_index - index).div_ceil(last_index.max(1));
-            &self.versions[lag.min(self.versions.len() - 1)][index]
-        };
-        (0..=last_index).map(select_stage).collect()
+        self.predictions.iter().chain(self.stages.iter().skip(self.predictions.len())).collect()
     }
 
     /// Returns the summed loss and the contributions of each stage.

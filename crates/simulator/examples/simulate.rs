@@ -20,11 +20,16 @@ struct Arguments {
     /// Makes one member of stage 1 forge and withhold ledger entries, snapshots and announcements.
     #[arg(long, conflicts_with = "invalid_input")]
     byzantine_member: bool,
+    /// Keeps two steps in flight.
+    #[arg(long)]
+    overlap_steps: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, trace, invalid_input, byzantine_member } = Arguments::parse();
-    let (seeds, options) = (first_seed..first_seed + seed_count, Options { planted_bug: None, trace });
+    let Arguments { first_seed, seed_count, trace, invalid_input, byzantine_member, overlap_steps } =
+        Arguments::parse();
+    let (seeds, options) =
+        (first_seed..first_seed + seed_count, Options { planted_bug: None, trace, overlaps_steps: overlap_steps });
     if invalid_input {
         let (message_count, failed_seeds) = simulate_invalid_input(seeds, options);
         println!("seeds {failed_seeds:?} panicked; the others received {message_count} invalid messages");

@@ -16,6 +16,7 @@ use shapeshift_protocol::ledger::Entry;
 use shapeshift_protocol::{Input, Ledger};
 
 use crate::checkers::Promise;
+use crate::checkers::StepSchedule;
 use crate::machine::MachineIndex;
 use crate::scenario::{VOTER_COUNT, draw_milliseconds};
 use crate::voter::{Voter, VoterDisk};
@@ -235,11 +236,11 @@ impl World {
         let previous_index = self.consensus.ledger.index;
         self.consensus.last_entry.index += 1;
         let entry = Entry { previous_index, index: self.consensus.last_entry.index, bytes };
-        let total_steps = self.consensus.ledger.total_steps;
+        let schedule = StepSchedule::new(&self.consensus.ledger);
         let results =
             self.consensus.ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
         self.consensus.log.push(entry);
-        self.check_entry(&results, total_steps);
+        self.check_entry(&results, schedule);
     }
 
     fn update_follower(&mut self, follower: MachineIndex, leader: MachineIndex) {

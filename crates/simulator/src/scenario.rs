@@ -60,7 +60,7 @@ impl Scenario {
         }
     }
 
-    pub fn draw(rng: &mut impl Rng) -> Self {
+    pub fn draw(rng: &mut impl Rng, overlaps_steps: bool) -> Self {
         let stage_count = rng.random_range(2..=4);
         let model = ModelConfig {
             stage_count,
@@ -79,6 +79,11 @@ impl Scenario {
         config.training.microbatch_sequences = rng.random_range(1..=2);
         config.training.max_unsaved_steps = rng.random_range(1..=3);
         config.training.steps = if rng.random_bool(0.15) { rng.random_range(1..20) } else { 400 };
+        if overlaps_steps {
+            config.training.overlap_steps = true;
+            config.training.max_unsaved_steps += 2;
+            config.training.stale_stage_fraction = rng.random_range(0.2..=1.0);
+        }
         // Half of the scenarios reduce their gradients of seven to nine blocks in stripes.
         if config.training.batch_tokens.is_multiple_of(2 * SEQUENCE_LENGTH) {
             config.training.reduction_stripe_bytes = 768;

@@ -23,6 +23,17 @@ fn keep_every_promise_on_a_thousand_seeds() {
 }
 
 #[test]
+fn keep_every_promise_with_overlapped_steps() {
+    let options = Options { overlaps_steps: true, ..Options::default() };
+    let (totals, failures) = simulate_seeds(0..300, options);
+    assert_eq!(failures, [], "replay with the example `simulate --overlap-steps --trace --first-seed N`");
+    assert!(totals.folded_prediction_count > 500 && totals.catch_up_count > 300, "too little happened: {totals:?}");
+    let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(PlantedBug::AcceptOldEpoch), ..options });
+    let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Consistency).count();
+    assert!(caught_count >= 3, "an activation of an old epoch was caught in {caught_count} of 10 seeds: {failures:?}");
+}
+
+#[test]
 fn keep_every_promise_with_a_byzantine_member() {
     let (totals, failures) = simulate_byzantine_member(0..200, Options::default());
     assert_eq!(failures, [], "replay with the example `simulate --byzantine-member --trace --first-seed N`");
@@ -39,7 +50,7 @@ fn replay_a_seed_exactly() {
 #[test]
 fn catch_a_rollback_by_a_bare_majority() {
     let (_, failures) =
-        simulate_seeds(0..120, Options { planted_bug: Some(PlantedBug::TrustBareMajority), trace: false });
+        simulate_seeds(0..120, Options { planted_bug: Some(PlantedBug::TrustBareMajority), ..Options::default() });
     let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
     assert!(caught_count >= 3, "the rollback was caught in {caught_count} of 120 seeds: {failures:?}");
 }
@@ -55,7 +66,7 @@ fn catch_each_planted_bug() {
         (PlantedBug::LoseSeeds, Promise::Progress),
     ];
     for (bug, expected_promise) in cases {
-        let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(bug), trace: false });
+        let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(bug), ..Options::default() });
         let caught_count = failures.iter().filter(|(_, violation)| violation.promise == expected_promise).count();
         assert!(caught_count >= 3, "{bug:?} was caught in {caught_count} of 10 seeds: {failures:?}");
     }

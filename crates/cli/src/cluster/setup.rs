@@ -94,8 +94,7 @@ impl ClusterOptions {
         self.corpus.with_default_tokenizer(path.exists().then_some(path))
     }
 
-    fn build_config(&self, base: RunConfig, scenario: &Scenario) -> anyhow::Result<RunConfig> {
-        let mut config = self.run.override_config(base)?;
+    fn apply_scenario(&self, mut config: RunConfig, scenario: &Scenario) -> anyhow::Result<RunConfig> {
         if self.run.replicas.is_none() {
             scenario.set_replica_counts(&mut config)?;
         }
@@ -113,7 +112,7 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
     let scenario = scenario.unwrap_or_default().with_link(options.link)?;
     let directory = ClusterDirectory(std::path::absolute(&options.data_dir)?);
     if !directory.get_manifest_path().exists() {
-        options.build_config(RunConfig::default(), &scenario)?;
+        options.apply_scenario(options.run.build_config()?, &scenario)?;
         if !directory.get_lock_path().exists() {
             check_unused_directory(&directory.0, "a local cluster's directory")?;
         }
@@ -149,7 +148,7 @@ fn remove_incomplete_run(directory: &ClusterDirectory) -> std::io::Result<()> {
 
 fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
     remove_incomplete_run(directory).with_context(|| format!("cannot clear {}", directory.0.display()))?;
-    let mut config = options.build_config(RunConfig::default(), scenario)?;
+    let mut config = options.apply_scenario(options.run.build_config()?, scenario)?;
     if let Some((trained_config, stages)) = options.trained_model.as_deref() {
         config = trained_config.clone();
         config.training.steps = 0;
@@ -214,7 +213,7 @@ fn get_digest(dataset: &Dataset) -> anyhow::Result<[u8; 32]> {
 /// rotation interval may differ, because founders can change them.
 fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
     let (manifest, genesis) = (directory.read_manifest()?, read_genesis(&directory.get_genesis_path())?);
-    let mut config = options.build_config(genesis.config.clone(), scenario)?;
+    let mut config = options.apply_scenario(options.run.override_config(genesis.config.clone())?, scenario)?;
     let mut differences = Vec::new();
     let stored_dataset = Dataset::open(&directory.get_dataset_path())?;
     if options.corpus.is_specified() && !options.get_corpus(directory).matches_dataset(&directory.get_dataset_path())? {

@@ -11,6 +11,7 @@ mod large_tensors;
 mod lifecycle;
 mod options;
 mod outages;
+mod overlap;
 mod quorums;
 mod released_data;
 mod restarts;

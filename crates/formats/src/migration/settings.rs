@@ -8,9 +8,9 @@ fn get_later_settings() -> Value {
     json!({
         "config": {
             "model": {},
-            "optimizer": {},
+            "optimizer": { "prediction_factor": 0.0 },
             "codec": {},
-            "training": {},
+            "training": { "stale_stage_fraction": 0.5 },
             "rotation": {},
             "membership": {},
             // The limit applies only once `Feature::VettedQuorums` is active.

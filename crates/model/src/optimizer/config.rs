@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::newton_schulz::MAX_ITERATION_COUNT;
 use crate::ModelError;
 
+/// The lengths of the runs on which the defaults, and the settings of long runs, were tuned.
+const TUNED_STEP_COUNTS: [f64; 2] = [100.0, 1000.0];
+
 /// Muon for block and boundary matrices, and Adam with one second moment per row for the embedding and the head.
 /// `journal/optimizer.md` records how the defaults were chosen.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +43,8 @@ pub struct OptimizerConfig {
     pub warmup_fraction: f32,
     /// The final fraction of the run over which rates fall linearly to 0.
     pub decay_fraction: f32,
+    /// With overlapped steps, the factor on all rates with which a stale stage predicts the update that it lacks.
+    pub prediction_factor: f32,
 }
 
 impl Default for OptimizerConfig {
@@ -58,11 +63,34 @@ impl Default for OptimizerConfig {
             max_gradient_norm: 1.0,
             warmup_fraction: 0.02,
             decay_fraction: 0.2,
+            prediction_factor: 0.0,
         }
     }
 }
 
 impl OptimizerConfig {
+    /// Returns the settings for training from random weights for `total_steps`. Between the two lengths at which they
+    /// were tuned, they are linear in the logarithm of the length.
+    pub fn create_for_length(total_steps: u64) -> Self {
+        let [short_length, long_length] = TUNED_STEP_COUNTS;
+        let length = (total_steps as f64).clamp(short_length, long_length);
+        let weight = libm::log(length / short_length) / libm::log(long_length / short_length);
+        let interpolate = |short: f32, long: f64| {
+            let value = f64::from(short) + weight * (long - f64::from(short));
+            ((value * 1e4).round() / 1e4) as f32
+        };
+        let short = Self::default();
+        Self {
+            muon_learning_rate: interpolate(short.muon_learning_rate, 0.03),
+            embedding_learning_rate: interpolate(short.embedding_learning_rate, 0.05),
+            head_learning_rate: interpolate(short.head_learning_rate, 1.0),
+            muon_momentum: interpolate(short.muon_momentum, 0.92),
+            warmup_fraction: interpolate(short.warmup_fraction, 0.05),
+            decay_fraction: interpolate(short.decay_fraction, 0.5),
+            ..short
+        }
+    }
+
     /// Checks every parameter.
     pub fn validate(&self) -> Result<(), ModelError> {
         let below_one = 0.9999;
@@ -78,6 +106,7 @@ impl OptimizerConfig {
             ("optimizer.max_gradient_norm", self.max_gradient_norm, 1e-6..=1e6),
             ("optimizer.warmup_fraction", self.warmup_fraction, 0.0..=1.0),
             ("optimizer.decay_fraction", self.decay_fraction, 0.0..=1.0),
+            ("optimizer.prediction_factor", self.prediction_factor, 0.0..=4.0),
         ] {
             let requirement = format!("must be between {} and {}", range.start(), range.end());
             ModelError::check_config(range.contains(&value), parameter, value, requirement)?;
@@ -90,6 +119,17 @@ impl OptimizerConfig {
             iteration_count,
             format!("must be between 1 and {MAX_ITERATION_COUNT}"),
         )
+    }
+
+    /// Returns the settings with which an update by a zero gradient, which follows the momentum, predicts the next one.
+    pub fn create_prediction_config(&self) -> Self {
+        Self {
+            muon_learning_rate: self.prediction_factor * self.muon_learning_rate,
+            boundary_learning_rate: self.prediction_factor * self.boundary_learning_rate,
+            embedding_learning_rate: self.prediction_factor * self.embedding_learning_rate,
+            head_learning_rate: self.prediction_factor * self.head_learning_rate,
+            ..self.clone()
+        }
     }
 
     /// Returns the factor in `0..=1` on all peak rates at the 1-based `step` of a run of `total_steps`.

@@ -70,8 +70,12 @@ fn take_same_steps_after_rotation() {
 
 #[test]
 fn stay_within_two_percent_with_default_codecs() {
-    let emulation =
-        ClusterEmulation { codec: CodecConfig::default(), replica_count: 3, rotation_step_count: 7, max_staleness: 0 };
+    let emulation = ClusterEmulation {
+        codec: CodecConfig::default(),
+        replica_count: 3,
+        rotation_step_count: 7,
+        stale_stage_count: 0,
+    };
     let [actual, expected] =
         [emulation, ClusterEmulation::default()].map(|emulation| train_model(&create_config(), emulation, 40).1[39]);
     assert_ne!(actual, expected);
@@ -81,10 +85,21 @@ fn stay_within_two_percent_with_default_codecs() {
 #[test]
 fn delay_gradients_with_staleness() {
     let (_, synchronous) = train_model(&create_config(), ClusterEmulation::default(), 40);
-    let (_, stale) = train_model(&create_config(), ClusterEmulation { max_staleness: 1, ..Default::default() }, 40);
+    let (_, stale) = train_model(&create_config(), ClusterEmulation { stale_stage_count: 2, ..Default::default() }, 40);
     assert_eq!(stale[0], synchronous[0]);
     assert_ne!(stale[1], synchronous[1]);
     assert!(stale[39] < 0.5 * stale[0], "loss falls from {} only to {}", stale[0], stale[39]);
+}
+
+#[test]
+fn follow_same_stale_curve_with_rotation() {
+    let [expected, actual] = [0, 2].map(|rotation_step_count| {
+        let emulation = ClusterEmulation { stale_stage_count: 2, rotation_step_count, ..Default::default() };
+        train_model(&ModelConfig { training_precision: TrainingPrecision::F32, ..create_config() }, emulation, 30).1
+    });
+    for (step, (actual, expected)) in actual.iter().zip(expected).enumerate() {
+        assert!((actual / expected - 1.0).abs() < 0.005, "step {step}: {actual} against {expected}");
+    }
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Coordinator {
         }
         let saved_step = ledger.get_saved_step();
         let max_running_step = saved_step + ledger.get_config().training.max_unsaved_steps;
-        let overlap = u64::from(ledger.get_config().training.overlap_steps);
+        let overlap = u64::from(ledger.overlaps_steps());
         let running_step = (held_step.max(saved_step) + 1 + overlap).min(max_running_step);
         if commands.is_empty() {
             commands.extend(self.schedule.decide_rotation(ledger, now, running_step, is_rotation_requested));

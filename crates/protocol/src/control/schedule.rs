@@ -103,15 +103,19 @@ impl Schedule {
             return (ledger.is_formed() && has_voter_chain).then(|| begin(0));
         }
         let waits_for_step = ledger.is_training() && !self.is_recovering;
-        let lead_time = self.step_duration.filter(|_| waits_for_step).unwrap_or_default() * 3 / 2;
-        if !is_requested && (now + lead_time).saturating_duration_since(self.rotation_origin) < ledger.rotation_interval
-        {
-            return None;
-        }
+        let step_duration = self.step_duration.filter(|_| waits_for_step).unwrap_or_default();
+        let overlap_count = u32::from(ledger.overlaps_steps());
+        let is_due = |later_step_count: &u32| {
+            let fold_time = now + step_duration * (overlap_count + later_step_count) + step_duration * 3 / 2;
+            is_requested || fold_time.saturating_duration_since(self.rotation_origin) >= ledger.rotation_interval
+        };
+        // An overlapped step needs the seeds when it starts, so their agreement may begin one step earlier.
+        let later_step_count = (0..=overlap_count).find(is_due)?;
         if !waits_for_step {
             return Some(begin(ledger.get_saved_step()));
         }
-        self.is_early_in_step(now).then(|| begin(running_step.min(ledger.get_last_scheduled_step())))
+        let after_step = (running_step + u64::from(later_step_count)).min(ledger.get_last_scheduled_step());
+        self.is_early_in_step(now).then(|| begin(after_step))
     }
 
     /// The last resort against a stall that no stage can diagnose.

@@ -1,6 +1,6 @@
 //! The versions that a replica holds in memory, and the operations that lead from one to the next.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use shapeshift_model::Seed;
 use shapeshift_model::compute::{DeriveJob, DerivedState, SnapshotJob, StateId, StoredState};
@@ -77,6 +77,10 @@ pub(crate) struct Derived {
 #[derive(Default)]
 pub(super) struct Chain {
     versions: VecDeque<HeldVersion>,
+    /// The parent of the update of the base's step. Its state is kept until a prediction could use it.
+    retired_parent: Option<(Version, Option<StateId>)>,
+    /// The seeds of folds by the position that they produce, until a prediction could use them.
+    fold_seeds: BTreeMap<Position, Vec<Seed>>,
     is_deriving: bool,
 }
 
@@ -91,6 +95,38 @@ impl Chain {
 
     pub fn find_mut(&mut self, version: Version) -> Option<&mut HeldVersion> {
         self.versions.iter_mut().find(|held| held.version == version)
+    }
+
+    /// Whether `version` is held, or is the parent of the update that led to the base.
+    pub fn descends_from(&self, version: Version) -> bool {
+        self.find(version).is_some() || self.retired_parent.as_ref().is_some_and(|(parent, _)| *parent == version)
+    }
+
+    /// In an anchored chain, the version that `step` updates. `step` is the saved step or a later one.
+    pub fn find_update_parent(&self, context: &Context, step: u64) -> Option<(Version, StateId)> {
+        let Some(epoch) = context.ledger.get_step_epoch(step) else {
+            return self.retired_parent.clone().and_then(|(version, state)| Some((version, state?)));
+        };
+        let held = self.iter().find(|held| held.version.position == Position { step: step - 1, epoch })?;
+        Some((held.version, held.state.clone()))
+    }
+
+    pub fn find_fold_seeds(&self, position: Position) -> Option<&[Seed]> {
+        self.fold_seeds.get(&position).map(Vec::as_slice)
+    }
+
+    /// Supplies the agreed seeds of a fold that this chain may not have reached.
+    pub fn record_fold_seeds(&mut self, position: Position, seeds: Vec<Seed>) {
+        self.fold_seeds.insert(position, seeds);
+    }
+
+    /// Called after the open steps have taken the inputs of their predictions, which they do from an anchored chain.
+    pub fn release_prediction_inputs(&mut self, context: &Context) {
+        if context.ledger.overlaps_steps() && !self.is_anchored(context) {
+            return;
+        }
+        self.retired_parent.iter_mut().for_each(|(_, state)| *state = None);
+        self.fold_seeds.clear();
     }
 
     pub fn get_base_version(&self) -> Option<Version> {
@@ -118,6 +154,9 @@ impl Chain {
 
     fn truncate_versions(&mut self, context: &mut Context, length: usize) {
         context.free_buffers(self.versions.split_off(length));
+        if length == 0 {
+            (self.retired_parent, self.fold_seeds) = Default::default();
+        }
     }
 
     /// Drops the versions that the ledger has superseded, contradicted or aborted. Returns the operations that led
@@ -132,8 +171,14 @@ impl Chain {
                 self.truncate_versions(context, index);
             }
             while self.versions.get(1).is_some_and(|held| held.version.position <= saved.position) {
-                self.versions.pop_front();
+                let parent = self.versions.pop_front();
                 let base = &mut self.versions[0];
+                if let Some(Operation::Fold { seeds, .. }) = &base.operation {
+                    self.fold_seeds.insert(base.version.position, seeds.clone());
+                } else {
+                    self.fold_seeds.clear();
+                    self.retired_parent = parent.map(|held| (held.version, Some(held.state)));
+                }
                 confirmed.extend(base.record.clone().zip(base.operation.take()));
             }
             self.versions.iter_mut().take(1).for_each(|base| base.acknowledgement = None);

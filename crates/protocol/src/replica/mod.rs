@@ -13,6 +13,7 @@ mod disk_format;
 mod partners;
 mod persistence;
 mod pipeline;
+mod prediction;
 mod reduction;
 mod routes;
 mod seeds;
@@ -236,7 +237,8 @@ impl Replica {
             }
             self.catch_up.fetch_missing_versions(context, &mut self.chain, self.trainer.get_last_shard_time());
         }
-        let has_data = context.stage_index > 0 || self.trainer.dataset.is_some() || !context.ledger.is_training();
+        self.chain.release_prediction_inputs(context);
+        let has_data = self.trainer.has_step_inputs(context, &self.chain);
         let follows_ledger =
             self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context.now));
         self.has_urgent_change |= self.is_current != (has_data && follows_ledger);

@@ -119,10 +119,6 @@ impl Pipeline {
         }
     }
 
-    pub fn has_started(&self) -> bool {
-        self.microbatches.values().any(|batch| !matches!(batch.progress, Progress::Waiting))
-    }
-
     pub fn release_sum(&mut self) {
         self.sum = None;
     }

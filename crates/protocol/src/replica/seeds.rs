@@ -170,13 +170,19 @@ impl SeedExchange {
             self.initial_weights.take().into_iter().for_each(|weights| context.free_buffers(weights));
         }
 
-        let Some(fold) = self.fold.as_ref().filter(|_| !chain.is_deriving()) else { return };
+        let Some(fold) = self.fold.as_ref() else { return };
         let PendingFold { position, attempt, is_initial, is_frozen, .. } = *fold;
-        let has_parent = tip.map_or(is_initial, |tip| tip.step == position.step && tip.epoch < position.epoch);
-        let Some(seed_commitments) = fold.commitments.clone().filter(|_| has_parent) else { return };
+        let Some(seed_commitments) = fold.commitments.clone() else { return };
         let boundaries = (context.stage_index..).zip(&seed_commitments);
         let seeds = boundaries.map(|(boundary_index, agreed)| self.find_seed(position.epoch, boundary_index, *agreed));
         let Some(mut seeds) = seeds.collect::<Option<Vec<_>>>() else { return };
+        if chain.is_anchored(context) {
+            chain.record_fold_seeds(position, seeds.clone());
+        }
+        let has_parent = tip.map_or(is_initial, |tip| tip.step == position.step && tip.epoch < position.epoch);
+        if !has_parent || chain.is_deriving() {
+            return;
+        }
         if is_initial && !ledger.get_config().imported_digests.is_empty() && self.initial_weights.is_none() {
             return;
         }

@@ -11,6 +11,7 @@ use super::ReplicaJobResult;
 use super::chain::{Chain, Derivation};
 use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
+use super::prediction::Prediction;
 use super::reduction::{Reduction, ReductionJobOutput, VerifiedShard};
 use super::routes::Routes;
 use crate::context::Context;
@@ -30,6 +31,7 @@ pub(crate) enum StepJobOutput {
     /// With the plan revision.
     Reduction(u64, ReductionJobOutput),
     Verified(VerifiedShard),
+    Predicted(Result<StateId, JobError>),
     /// The job has done work in advance. If it has failed, a later job repeats the work or reports the error.
     Prepared,
 }
@@ -44,10 +46,10 @@ pub(crate) struct StepJobResult {
 pub(super) struct StepScope {
     pub work_id: u64,
     pub tag: StepTag,
-    /// The version that the step updates. Tensors that arrive before it wait, unless `stale_state` is set.
+    /// The version that the step updates.
     pub parent: Option<(Version, StateId)>,
-    /// With overlapped steps: the parent's parent, in the same epoch, if the passes start before the parent exists.
-    stale_state: Option<StateId>,
+    /// The parent or, in a stale stage, its prediction. Tensors that arrive before it wait.
+    pass_state: Option<StateId>,
     pub dataset: Option<Arc<Dataset>>,
     pub routes: Routes,
 }
@@ -55,7 +57,7 @@ pub(super) struct StepScope {
 impl StepScope {
     /// The weights on which the passes run.
     pub fn get_pass_state(&self) -> Option<&StateId> {
-        self.stale_state.as_ref().or(self.parent.as_ref().map(|(_, state)| state))
+        self.pass_state.as_ref()
     }
 
     pub fn get_parent_digest(&self) -> Option<Digest> {
@@ -95,28 +97,22 @@ pub(super) struct StepWork {
     pub successor_waiters: BTreeSet<MemberId>,
     progress_time: Instant,
     pub last_shard_time: Option<Instant>,
-    /// When the passes first had weights.
-    pub start_time: Option<Instant>,
+    /// Present if this stage is stale in the step.
+    pub prediction: Option<Prediction>,
 }
 
 impl StepWork {
     pub fn new(work_id: u64, tag: StepTag, context: &Context) -> Self {
+        let is_stale = context.stage_index < context.ledger.get_stale_stage_count(tag.position.step);
         Self {
-            scope: StepScope {
-                work_id,
-                tag,
-                parent: None,
-                stale_state: None,
-                dataset: None,
-                routes: Routes::default(),
-            },
+            scope: StepScope { work_id, tag, parent: None, pass_state: None, dataset: None, routes: Routes::default() },
             pipeline: Pipeline::new(context),
             reduction: None,
             is_update_known: false,
             successor_waiters: BTreeSet::new(),
             progress_time: context.now,
             last_shard_time: None,
-            start_time: None,
+            prediction: is_stale.then(Prediction::default),
         }
     }
 
@@ -125,29 +121,17 @@ impl StepWork {
         &mut self,
         context: &mut Context,
         parent: Option<(Version, StateId)>,
-        stale_state: Option<StateId>,
         dataset: Option<&Arc<Dataset>>,
     ) {
-        let StepTag { position, attempt } = self.scope.tag;
-        let Some(plan) = context.ledger.get_plan(position.step) else { return };
+        let Some(plan) = context.ledger.get_plan(self.scope.tag.position.step) else { return };
         let has_new_parent = self.scope.parent.is_none() && parent.is_some();
         let has_new_dataset = self.scope.dataset.is_none() && dataset.is_some();
         (self.scope.parent, self.scope.dataset) = (parent, dataset.cloned());
-        let has_new_stale_state = self.scope.stale_state.is_none() && stale_state.is_some();
-        if (has_new_parent || has_new_stale_state) && !self.pipeline.has_started() {
-            self.scope.stale_state = stale_state;
-        }
-        if self.start_time.is_none() && self.scope.get_pass_state().is_some() {
-            self.start_time = Some(context.now);
-            if context.stage_index == 0 {
-                context.emit_event(Event::StepStarted { position, attempt });
-            }
-        }
-        if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_stale_state || has_new_dataset) {
+        if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_dataset) {
             return;
         }
-        if has_new_parent || has_new_stale_state {
-            self.pipeline.prepare_weights(context, &self.scope);
+        if let Some((_, state)) = self.scope.parent.clone().filter(|_| has_new_parent && self.prediction.is_none()) {
+            self.set_pass_state(context, state);
         }
         self.pipeline.advance_all(context, &self.scope);
         let stage_plan = &plan.stages[context.stage_index];
@@ -171,18 +155,24 @@ impl StepWork {
         self.contribute_finished_sum(context);
     }
 
+    fn set_pass_state(&mut self, context: &mut Context, state: StateId) {
+        let StepTag { position, attempt } = self.scope.tag;
+        if self.scope.pass_state.replace(state).is_none() && context.stage_index == 0 {
+            context.emit_event(Event::StepStarted { position, attempt });
+        }
+        self.pipeline.prepare_weights(context, &self.scope);
+    }
+
     /// Frees the sum. Microbatches stay, because a neighboring stage may need a repair.
     fn mark_update_known(&mut self) {
         self.is_update_known = true;
         self.pipeline.release_sum();
     }
 
-    /// Called once the chain has the step's version, from which peers can fetch the whole update. The first call
-    /// returns the step's start time.
-    pub fn release_reduction(&mut self, context: &mut Context) -> Option<Instant> {
+    /// Called once the chain has the step's version, from which peers can fetch the whole update.
+    pub fn release_reduction(&mut self, context: &mut Context) {
         self.mark_update_known();
-        context.free_buffers(self.reduction.take()?);
-        self.start_time
+        self.reduction.take().into_iter().for_each(|reduction| context.free_buffers(reduction));
     }
 
     pub fn handle_message(&mut self, context: &mut Context, message: CheckedMessage) {
@@ -231,6 +221,14 @@ impl StepWork {
             StepJobOutput::Pipeline(output) => {
                 self.pipeline.handle_job_output(context, &self.scope, output);
                 self.contribute_finished_sum(context);
+            }
+            StepJobOutput::Predicted(Ok(state)) => {
+                self.set_pass_state(context, state);
+                self.pipeline.advance_all(context, &self.scope);
+            }
+            StepJobOutput::Predicted(Err(error)) => {
+                context.reject_message(context.member_id, error);
+                self.prediction = Some(Prediction::default());
             }
             StepJobOutput::Prepared => {}
             StepJobOutput::Verified(shard) => self.accept_shard(context, shard),
@@ -284,13 +282,16 @@ impl StepWork {
     }
 
     fn retry_missing_parts(&mut self, context: &mut Context) {
-        if context.now - self.progress_time < RETRY_INTERVAL || self.scope.parent.is_none() {
+        let has_weights = self.scope.parent.is_some() || self.scope.pass_state.is_some();
+        if context.now - self.progress_time < RETRY_INTERVAL || !has_weights {
             return;
         }
         self.progress_time = context.now;
         self.pipeline.request_missing_tensors(context, &self.scope);
         self.contribute_finished_sum(context);
-        if let Some(reduction) = self.reduction.as_ref().filter(|_| !self.is_update_known) {
+        if let Some(reduction) =
+            self.reduction.as_ref().filter(|_| !self.is_update_known && self.scope.parent.is_some())
+        {
             reduction.request_missing_parts(context, &self.scope);
         }
     }

@@ -1,7 +1,6 @@
 //! The steps that a replica has open, and the messages that are ahead of its ledger.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::iter::successors;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,9 +10,10 @@ use shapeshift_data::Dataset;
 use super::chain::Chain;
 use super::checked_message::{Verdict, check_message};
 use super::pipeline::PipelineJobOutput;
+use super::prediction::Prediction;
 use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
 use crate::context::Context;
-use crate::ledger::{MemberId, Transition};
+use crate::ledger::MemberId;
 use crate::message::{StepMessage, StepTag};
 use crate::planning::{PassKind, SpeedEstimate};
 use crate::version::{Position, Version};
@@ -31,8 +31,6 @@ pub(super) struct Trainer {
     deferred_messages: VecDeque<(Instant, MemberId, StepMessage)>,
     deferred_byte_count: usize,
     successor_waiters: Vec<(MemberId, Version)>,
-    /// The time from the last finished step's start to its update.
-    step_latency: Option<Duration>,
     pub speed: SpeedEstimate,
 }
 
@@ -58,18 +56,19 @@ impl Trainer {
                 return chain.get_tip_version().is_some_and(|tip| tip.position.step < *step && *step + 1 >= saved_step);
             }
             let has_parent = work.scope.parent.as_ref().is_none_or(|(parent, _)| chain.find(*parent).is_some());
-            has_parent && attempt == ledger.attempt && ledger.get_step_epoch(*step) == Some(position.epoch)
+            let is_contradicted = work.prediction.as_ref().is_some_and(|prediction| prediction.is_contradicted(chain));
+            has_parent
+                && !is_contradicted
+                && attempt == ledger.attempt
+                && ledger.get_step_epoch(*step) == Some(position.epoch)
         };
         self.steps.extract_if(.., |step, work| !is_open(step, work)).for_each(|closed| context.free_buffers(closed));
-        if chain.is_anchored(context) {
-            for held in chain.iter() {
-                // A fold ends the sequence, so no step runs on the weights of another epoch.
-                let get_next = |position: &Position| match ledger.get_transition(Some(*position)) {
-                    Some(Transition::Update(next)) if next.step <= max_step => Some(next),
-                    _ => None,
-                };
-                let step_count = 1 + usize::from(ledger.get_config().training.overlap_steps);
-                for position in successors(Some(held.version.position), get_next).skip(1).take(step_count) {
+        if let Some(tip) = chain.get_tip_version().filter(|_| chain.is_anchored(context)) {
+            for step in saved_step + 1..=max_step {
+                let staleness = u64::from(context.stage_index < ledger.get_stale_stage_count(step));
+                let get_position = |step| ledger.get_step_epoch(step).map(|epoch| Position { step, epoch });
+                let has_weights = get_position(step - staleness).map(get_parent_position) <= Some(tip.position);
+                if let Some(position) = get_position(step).filter(|_| has_weights) {
                     self.open_step(StepTag { position, attempt: ledger.attempt }, context);
                 }
             }
@@ -86,32 +85,33 @@ impl Trainer {
         })
     }
 
-    /// Whether `step` may run on stale weights. Stage 0 staggers the steps, so that the later half of the
-    /// stages already has the update.
-    fn may_overlap(&self, context: &Context, step: u64) -> bool {
-        let previous_start_time = self.steps.get(&(step - 1)).and_then(|previous| previous.start_time);
-        let is_halfway = |(time, latency): (Instant, Duration)| context.now - time >= latency / 2;
-        context.ledger.get_config().training.overlap_steps
-            && step >= 2
-            && (context.stage_index > 0 || previous_start_time.zip(self.step_latency).is_some_and(is_halfway))
+    /// Whether this replica can do its part of the next step. One that has restored or downloaded the saved version
+    /// lacks the source of that step's prediction, and reports that, so that the other replicas get its microbatches.
+    pub fn has_step_inputs(&self, context: &Context, chain: &Chain) -> bool {
+        let next_work = self.steps.get(&(context.ledger.get_saved_step() + 1)).filter(|_| chain.is_anchored(context));
+        let lacks_prediction = next_work.is_some_and(|work| {
+            let is_impossible = |prediction: &Prediction| prediction.lacks_saved_inputs(context);
+            !work.scope.routes.owned_indices.is_empty() && work.prediction.as_ref().is_some_and(is_impossible)
+        });
+        !lacks_prediction && (context.stage_index > 0 || self.dataset.is_some() || !context.ledger.is_training())
     }
 
     fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
-        let may_overlap = self.may_overlap(context, step);
         let Some(work) = self.steps.get_mut(&step) else { return };
         let position = work.scope.tag.position;
         let find_held = |position| chain.iter().find(|held| held.version.position == position);
         let parent = find_held(get_parent_position(position)).filter(|_| chain.is_anchored(context));
         let parent = parent.map(|held| (held.version, held.state.clone()));
         if let Some((version, _)) = parent.as_ref().filter(|_| find_held(position).is_some()) {
-            self.step_latency = work.release_reduction(context).map(|time| context.now - time).or(self.step_latency);
+            work.release_reduction(context);
             let waiters = std::mem::take(&mut work.successor_waiters).into_iter();
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
         if step > context.ledger.get_saved_step() {
-            let is_stale = may_overlap && parent.is_none() && chain.is_anchored(context);
-            let stale = is_stale.then(|| find_held(get_parent_position(get_parent_position(position)))).flatten();
-            work.follow_ledger(context, parent, stale.map(|held| held.state.clone()), self.dataset.as_ref());
+            if let Some(prediction) = work.prediction.as_mut().filter(|_| chain.is_anchored(context)) {
+                prediction.start_job(context, &work.scope, chain);
+            }
+            work.follow_ledger(context, parent, self.dataset.as_ref());
         }
         work.apply_finished_update(context, chain);
     }

@@ -51,6 +51,7 @@ impl World {
                 is_only_stage(sender) && is_only_stage(recipient) && recipient_stage == Some(sender_stage)
             }
             Message::Seed(SeedMessage::Seed { epoch, boundary_index, seed }) => {
+                self.checkers.fold_seeds.seeds.insert(seed.get_commitment(), seed.clone());
                 if !exposure.recent_seeds.contains(seed.as_bytes()) {
                     exposure.recent_seeds.push_front(*seed.as_bytes());
                     exposure.recent_seeds.truncate(RECENT_SEED_COUNT);

@@ -3,9 +3,11 @@
 //! A tensor from another epoch, a lost or repeated microbatch, or a boundary that only one side folded changes the
 //! result by far more than rounding does.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shapeshift_model::{CodecConfig, ReferenceTrainer, StageState, compute_log_probabilities};
+use shapeshift_model::{CodecConfig, ReferenceTrainer, Seed, StageState, compute_log_probabilities};
+use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::version::Position;
 
 use super::Promise;
@@ -19,6 +21,36 @@ const QUANTIZED_UPDATE_TOLERANCE: f64 = 0.8;
 /// The probe tolerance across epochs.
 pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 
+/// What a ledger prescribes for the step after its saved one.
+#[derive(Clone, Copy)]
+pub(crate) struct StepSchedule {
+    total_steps: u64,
+    stale_stage_count: usize,
+}
+
+impl StepSchedule {
+    pub fn new(ledger: &Ledger) -> Self {
+        Self {
+            total_steps: ledger.total_steps,
+            stale_stage_count: ledger.get_stale_stage_count(ledger.get_saved_step() + 1),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FoldSeeds {
+    /// By epoch and boundary.
+    pub commitments: BTreeMap<(u64, usize), [u8; 32]>,
+    /// Every seed that was sent, by its commitment.
+    pub seeds: BTreeMap<[u8; 32], Seed>,
+}
+
+impl FoldSeeds {
+    fn find_seed(&self, epoch: u64, boundary_index: usize) -> Option<&Seed> {
+        self.seeds.get(self.commitments.get(&(epoch, boundary_index))?)
+    }
+}
+
 fn compute_distance(first: &StageState, second: &StageState) -> f64 {
     let pairs = first.get_weights().as_slice().iter().zip(second.get_weights().as_slice());
     pairs.map(|(first, second)| f64::from(first - second).powi(2)).sum::<f64>().sqrt()
@@ -29,11 +61,14 @@ pub(super) fn compute_max_difference(first: &[f32], second: &[f32]) -> f32 {
 }
 
 impl World {
-    pub(super) fn check_consistency(&mut self, position: Position, total_steps: u64, stages: &[Arc<StageState>]) {
+    pub(super) fn check_consistency(&mut self, position: Position, schedule: StepSchedule, stages: &[Arc<StageState>]) {
         let Some((parent_position, parents)) = self.checkers.saved_models.last_key_value() else { return };
         let result = if (position.step, position.epoch) == (parent_position.step + 1, parent_position.epoch) {
             self.statistics.saved_step_count += 1;
-            self.check_update(position.step, total_steps, parents, stages)
+            let follows_fold =
+                self.checkers.saved_models.keys().nth_back(1).is_some_and(|old| old.epoch < position.epoch);
+            self.statistics.folded_prediction_count += u64::from(follows_fold && schedule.stale_stage_count > 0);
+            self.check_update(position, schedule, parents, stages)
         } else if position.step == parent_position.step && position.epoch > parent_position.epoch {
             self.statistics.rotation_count += 1;
             self.check_fold(parents, stages)
@@ -45,10 +80,25 @@ impl World {
         }
     }
 
+    /// Returns the weights on which the stale stage `stage_index` must have run the step that produces `position`.
+    fn predict_parent(&self, position: Position, total_steps: u64, stage_index: usize) -> Result<StageState, String> {
+        let mut earlier_models = self.checkers.saved_models.range(..Position { step: position.step - 1, epoch: 0 });
+        let (source_position, sources) = earlier_models.next_back().ok_or("the first step has a stale stage")?;
+        let optimizer = &self.scenario.genesis.config.optimizer;
+        let rate_scale = optimizer.get_learning_rate_scale(position.step - 1, total_steps);
+        let state = sources[stage_index].predict_update(optimizer, rate_scale).map_err(|error| error.to_string())?;
+        if source_position.epoch == position.epoch {
+            return Ok(state);
+        }
+        let [incoming, outgoing] =
+            [stage_index, stage_index + 1].map(|index| self.checkers.fold_seeds.find_seed(position.epoch, index));
+        Ok(state.fold(incoming.ok_or("an agreed seed was never sent")?, outgoing, false))
+    }
+
     fn check_update(
         &self,
-        step: u64,
-        total_steps: u64,
+        position @ Position { step, .. }: Position,
+        StepSchedule { total_steps, stale_stage_count }: StepSchedule,
         parents: &[Arc<StageState>],
         stages: &[Arc<StageState>],
     ) -> Result<(), String> {
@@ -57,8 +107,11 @@ impl World {
         let (data_seed, sequences) = (parents[0].get_data_seed(), (step - 1) * step_size..step * step_size);
         let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
         let batch = batch.map_err(|error| error.to_string())?;
+        let predictions =
+            (0..stale_stage_count).map(|index| self.predict_parent(position, total_steps, index).map(Arc::new));
         let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
-            .map_err(|error| error.to_string())?;
+            .map_err(|error| error.to_string())?
+            .with_predictions(predictions.collect::<Result<_, _>>()?);
         reference.train_step(&batch.inputs, &batch.targets).map_err(|error| error.to_string())?;
         let tolerance =
             if config.codec == CodecConfig::UNCOMPRESSED { UPDATE_TOLERANCE } else { QUANTIZED_UPDATE_TOLERANCE };

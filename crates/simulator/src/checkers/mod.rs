@@ -15,6 +15,8 @@ use shapeshift_protocol::ledger::{Command, Refusal};
 use shapeshift_protocol::version::Position;
 
 use self::confinement::Exposure;
+use self::consistency::FoldSeeds;
+pub(crate) use self::consistency::StepSchedule;
 use self::inference::Clients;
 use self::progress::LivenessGoal;
 use crate::machine::MachineIndex;
@@ -48,6 +50,7 @@ pub(crate) struct Checkers {
     pub is_liveness_shown: bool,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
+    fold_seeds: FoldSeeds,
     exposure: Exposure,
     clients: Clients,
     liveness_goal: Option<LivenessGoal>,
@@ -74,16 +77,19 @@ impl World {
         }
     }
 
-    /// Called at the moment an entry commits, before any node knows of it. `total_steps` is the value before the
+    /// Called at the moment an entry commits, before any node knows of it. `schedule` is the one before the
     /// entry, under which a step that it saves was computed; a later command of the entry may extend the run.
-    pub(crate) fn check_entry(&mut self, results: &[(Command, Result<(), Refusal>)], total_steps: u64) {
+    pub(crate) fn check_entry(&mut self, results: &[(Command, Result<(), Refusal>)], schedule: StepSchedule) {
         for (command, result) in results {
             self.trace(0, format_args!("COMMIT {} {command:?}: {result:?}", self.consensus.ledger.index));
             match command {
                 Command::Abort { .. } if result.is_ok() => self.statistics.abort_count += 1,
+                Command::CommitSeed { epoch, boundary_index, commitment } if result.is_ok() => {
+                    self.checkers.fold_seeds.commitments.insert((*epoch, *boundary_index), commitment.0);
+                }
                 Command::Save(save) if result.is_ok() => {
                     if let Some(stages) = self.check_durability(save) {
-                        self.check_consistency(save.position, total_steps, &stages);
+                        self.check_consistency(save.position, schedule, &stages);
                         self.checkers.saved_models.insert(save.position, stages);
                     }
                 }

@@ -1,0 +1,50 @@
+//! Overlapped steps: the losses follow from the settings and the seed, whatever the timing.
+
+use shapeshift_data::Dataset;
+use shapeshift_model::{ClusterEmulation, ReferenceTrainer};
+use shapeshift_protocol::RunConfig;
+
+use crate::harness::Workspace;
+
+const SEED: u64 = 7;
+/// Training amplifies rounding to about 1%, so the passes and codecs use f32, and the bf16 momentum has no effect.
+const CONFIG: &str = r#"
+model = { stage_count = 3, width = 16, ffn_width = 32, head_count = 2, sequence_length = 16, training_precision = "f32" }
+training = { batch_tokens = 256, microbatch_sequences = 2, overlap_steps = true }
+optimizer = { muon_momentum = 0.0, adam_beta1 = 0.0, muon_learning_rate = 0.02, head_learning_rate = 1.0 }
+codec = { activation_bits = 32, gradient_bits = 32, reduction_bits = 32 }
+"#;
+
+/// Returns the largest relative difference between the cluster's losses and those of one process.
+fn compare_with_emulation(workspace: &Workspace, stale_stage_count: usize) -> f64 {
+    let config: RunConfig =
+        serde_json::from_value(workspace.read_json("cluster/genesis.json")["config"].take()).unwrap();
+    let dataset = Dataset::open(&workspace.get_path("cluster/dataset")).unwrap();
+    let trainer = ReferenceTrainer::new(&config.model, &config.optimizer, SEED, config.training.steps).unwrap();
+    let mut trainer = trainer.with_emulation(ClusterEmulation { stale_stage_count, ..Default::default() }).unwrap();
+    let losses: Vec<f64> = serde_json::from_value(workspace.read_json("report.json")["loss_curve"].take()).unwrap();
+    assert_eq!(losses.len() as u64, config.training.steps);
+    let (sequence_count, length) = (config.get_sequences_per_step() as u64, config.model.sequence_length);
+    let differences = (0..).zip(losses).map(|(index, loss)| {
+        let sequences = index * sequence_count..(index + 1) * sequence_count;
+        let batch = dataset.read_training_sequences(&trainer.get_data_seed(), sequences, length).unwrap();
+        (loss / trainer.train_step(&batch.inputs, &batch.targets).unwrap() - 1.0).abs()
+    });
+    differences.fold(0.0, f64::max)
+}
+
+#[test]
+fn overlapped_steps_match_one_process_across_rotations_and_a_crash() {
+    let workspace = Workspace::new();
+    workspace.write_file("config.toml", CONFIG);
+    let options = format!("--seed {SEED} --steps 60 --rotation-interval 500ms --link 100mbit,40ms");
+    let mut local = workspace.spawn_local(&options);
+    local.wait_for_step(10);
+    workspace.read_stage_nodes(1)[0].kill_process();
+    local.wait_for_success();
+    workspace.check_history();
+    let rotation_count = workspace.read_json("report.json")["rotation_count"].as_u64().unwrap();
+    assert!(rotation_count >= 2, "only {rotation_count} rotations");
+    let [stale, synchronous] = [2, 0].map(|stale_stage_count| compare_with_emulation(&workspace, stale_stage_count));
+    assert!(stale < 0.001 && synchronous > 0.02, "differences: {stale} with stale stages, {synchronous} without");
+}
