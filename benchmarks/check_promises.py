@@ -1,7 +1,7 @@
 """Check the promises of docs/guarantees.md from outside.
 
-Clients query, probe, export and generate while random faults hit a training cluster. Everything that they send and
-receive goes to record.jsonl, which promise_verdicts.py then checks. An existing --output-directory is only checked.
+Clients query, probe, export, generate and deposit while random faults hit a training cluster. Everything that they send
+and receive goes to record.jsonl, which promise_verdicts.py then checks. An existing --output-directory is only checked.
 """
 
 import asyncio
@@ -20,17 +20,25 @@ from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
-from completion_client import create_session, request_answer
+from completion_client import Answer, create_session, request_answer, request_whole_answer
 from promise_faults import FaultInjector, Recorder
+from promise_outages import OutageInjector
 from promise_profiles import PROFILES, Profile
-from promise_verdicts import QUOTA_TOKENS, Verdicts
+from promise_verdicts import DEPOSITOR, INITIAL_DEPOSIT, QUOTA_TOKENS, Verdicts
 from running_cluster import BINARY, Record, RunningCluster, create_parser, query_status, run_command
 from safetensors import safe_open
 
 PROMPTS = ["The ", "One morning, ", "She said that", "a"]
 # A member whose name starts with "retry" repeats each request with one Idempotency-Key until it finishes.
-MEMBERS = {"retry-a": 2, "retry-b": 2, "single-a": 1, "single-b": 1, "single-c": 1, "quota": 3}
+# "quota-reuse" sends one request with one key for ever, also after its quota is spent.
+MEMBERS = {"retry-a": 2, "retry-b": 2, "single-a": 1, "single-b": 1, "single-c": 1, "quota": 3, "quota-reuse": 1}
+TIMEOUT_MEMBER = "timeout"
 PROBE_TIMEOUT_SECONDS = 30
+
+
+def create_request() -> Record:
+    request: Record = {"prompt": random.choice(PROMPTS), "max_tokens": random.choice([3, 12, 40])}
+    return request | {"temperature": random.choice([0, 1]), "seed": 7}
 
 
 class Clients:
@@ -83,26 +91,63 @@ class Clients:
             path.replace(path.with_name(digest))
             self.recorder.add_record("export", identity=node.identity, digest=digest, **fields)
 
+    def run_cluster_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        command = [BINARY, *map(str, arguments), "--data-dir", str(self.cluster_directory)]
+        return subprocess.run(command, capture_output=True, check=False, text=True)
+
+    def record_accounts(self) -> None:
+        start_time = time.time()
+        if (result := self.run_cluster_command("usage", "--json")).returncode == 0:
+            self.recorder.add_record("accounts", start_time=start_time, usage=json.loads(result.stdout))
+
+    def record_deposit(self) -> None:
+        """Make a deposit that equals the previous one, and repeat the command until it reports a commit."""
+        amount = 1000
+        while not self.is_abandoned:
+            result = self.run_cluster_command("propose", "account", DEPOSITOR, "--deposit", amount)
+            is_committed = result.returncode == 0 or "already executed" in result.stderr
+            self.recorder.add_record("deposit", amount=amount, is_committed=is_committed, error=result.stderr)
+            time.sleep(0.5)
+            if is_committed:
+                return
+
+    def read_api_key(self, member: str) -> str:
+        return (self.output_directory / f"{member}.key").read_text().strip()
+
+    def select_gateway(self) -> str:
+        return f"http://{random.choice([node.http_address for node in self.injector.nodes if node.http_address])}"
+
+    def record_answer(self, answer: Answer, **fields: object) -> None:
+        fields |= asdict(answer) | {"versions": sorted(answer.versions), "token_times": None}
+        self.recorder.add_record("answer", end_time=time.monotonic(), **fields)
+
+    def record_timeouts(self) -> None:
+        """Make up to three attempts with a short timeout and no idempotency key, as the `openai` client does."""
+        request, timeout_seconds = create_request(), random.choice([0.1, 0.5, 3])
+        for _ in range(3):
+            url = self.select_gateway()
+            answer = request_whole_answer(url, self.read_api_key(TIMEOUT_MEMBER), request, timeout_seconds)
+            request_id = f"{TIMEOUT_MEMBER}-{answer.start_time}"
+            self.record_answer(answer, member=TIMEOUT_MEMBER, request_id=request_id, url=url, has_idempotency_key=False)
+            if not answer.has_timed_out:
+                return
+
     async def record_answers(self, member: str, client_index: int) -> None:
-        api_key = (self.output_directory / f"{member}.key").read_text().strip()
-        is_retrying = member.startswith("retry")
+        api_key = self.read_api_key(member)
+        is_retrying, is_reusing = member.startswith("retry"), member.endswith("reuse")
+        reused_request = create_request() | {"max_tokens": 40}
         for request_index in itertools.count():
             if self.is_stopping.is_set():
                 return
-            request_id = f"{member}-{client_index}-{request_index}"
-            request: Record = {"prompt": random.choice(PROMPTS), "max_tokens": random.choice([3, 12, 40])}
-            request |= {"temperature": random.choice([0, 1]), "seed": 7}
+            request_id = f"{member}-{client_index}-{0 if is_reusing else request_index}"
+            request = reused_request if is_reusing else create_request()
+            key = request_id if is_retrying or is_reusing else None
             while not self.is_abandoned:
-                gateways = [node.http_address for node in self.injector.nodes if node.http_address]
-                url = f"http://{random.choice(gateways)}"
+                url = self.select_gateway()
                 async with create_session() as session:
-                    answer = await request_answer(session, url, api_key, request, request_id if is_retrying else None)
-                is_broken = answer.error is not None and answer.error["code"] == "connection"
-                is_broken = is_broken and "ClientConnectorError" not in str(answer.error)
-                fields = asdict(answer) | {"versions": sorted(answer.versions), "token_times": None, "url": url}
-                fields["end_time"] = time.monotonic()
-                self.recorder.add_record("answer", member=member, request_id=request_id, is_broken=is_broken, **fields)
-                await asyncio.sleep(0.05 if answer.finish_reason else 0.5)
+                    answer = await request_answer(session, url, api_key, request, key)
+                self.record_answer(answer, member=member, request_id=request_id, url=url, has_idempotency_key=bool(key))
+                await asyncio.sleep(0.05 if answer.finish_reason and not is_reusing else 0.5)
                 if answer.finish_reason or not is_retrying:
                     break
 
@@ -113,6 +158,7 @@ class Clients:
         observers: list[Callable[[], None]] = [partial(self.record_status, flag) for flag in (True, False)]
         observers += [partial(self.record_probe, flag) for flag in (True, False, False)]
         observers += [partial(self.record_export, index) for index in range(self.injector.stage_count)]
+        observers += [self.record_accounts, self.record_deposit, self.record_timeouts]
         tasks: list[Callable[[], None]] = [partial(self.repeat_call, observer) for observer in observers]
         return tasks + [partial(self.run_completions, m, i) for m, count in MEMBERS.items() for i in range(count)]
 
@@ -145,10 +191,18 @@ def record_usage(injector: FaultInjector) -> None:
         "reservations are released", lambda: not any(member["reserved_tokens"] for member in read_usage()["members"])
     )
     injector.recorder.add_record("usage", members=read_usage()["members"])
+    for node in injector.nodes:
+        for outage in node.outages:
+            injector.recorder.add_record("gateway_outage", **outage)
 
 
 def record_run(
-    output_directory: Path, profile: Profile, seed: int, duration_seconds: float, eviction_timeout: str
+    output_directory: Path,
+    profile: Profile,
+    seed: int,
+    duration_seconds: float,
+    eviction_timeout: str,
+    fault_names: list[str],
 ) -> None:
     config_path, scenario_path = (Path(f"{output_directory}{suffix}") for suffix in (".toml", "-scenario.toml"))
     output_directory.parent.mkdir(parents=True, exist_ok=True)
@@ -162,18 +216,18 @@ def record_run(
         recorder.add_record("config", model=model, loss_tolerance=profile.inexact_loss_tolerance)
         cluster.wait_until(lambda: (cluster.directory / "nodes.json").exists() and cluster.read_steps())
         (output_directory / "exports").mkdir()
-        for member in MEMBERS:
-            limits = ["--deposit", 10**9] + (["--quota", QUOTA_TOKENS] if member == "quota" else [])
+        for member in [*MEMBERS, TIMEOUT_MEMBER]:
+            limits = ["--deposit", INITIAL_DEPOSIT] + (["--quota", QUOTA_TOKENS] if member.startswith("quota") else [])
             key_options = ["--api-key-file", output_directory / f"{member}.key"]
             run_command("propose", "account", member, *key_options, *limits, "--data-dir", cluster.directory)
-        injector = FaultInjector(cluster, options, recorder, seed)
+        injector = OutageInjector(cluster, options, recorder, seed)
         injector.restart_gateways()
         clients = Clients(injector)
         tasks = clients.list_tasks()
         with ThreadPoolExecutor(len(tasks)) as executor:
             futures = [executor.submit(task) for task in tasks]
             try:
-                injector.inject_faults(duration_seconds)
+                injector.inject_faults(duration_seconds, fault_names)
             except BaseException:
                 clients.is_abandoned = True
                 stack.close()
@@ -194,7 +248,8 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--profile", choices=PROFILES, default="uniform", help="see promise_profiles.py")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults, and 3 + seed %% 3 replicas a stage")
-    parser.add_argument("--seconds", type=float, default=240, help="how long faults are injected")
+    parser.add_argument("--seconds", type=float, default=240, help="no cycle of faults begins after this time")
+    parser.add_argument("--fault", action="append", default=[], help="inject only these methods of OutageInjector")
     parser.add_argument("--eviction-timeout", default="60s")
     arguments = parser.parse_args()
     if not arguments.output_directory.exists():
@@ -205,6 +260,7 @@ def main() -> None:
                 arguments.seed,
                 arguments.seconds,
                 arguments.eviction_timeout,
+                arguments.fault,
             )
         except TimeoutError as error:
             print(f"the run ended early: {error}")

@@ -1,11 +1,18 @@
-"""A streaming client of /v1/completions that records everything it receives."""
+"""Clients of /v1/completions that record everything they receive."""
 
+import http.client
 import json
+import select
+import socket
 import time
+from contextlib import closing
 from dataclasses import dataclass, field
 from typing import Any
 
 import aiohttp
+
+# How long after a client's FIN a response counts as written before the server could see that FIN.
+DISCONNECT_RACE_SECONDS = 0.25
 
 
 @dataclass
@@ -23,6 +30,7 @@ class Answer:
     usage: dict[str, int] | None = None
     error: dict[str, Any] | None = None
     has_retry_after: bool = False
+    has_timed_out: bool = False
 
     def add_event(self, event: dict[str, Any]) -> None:
         if "error" in event:
@@ -60,5 +68,24 @@ async def request_answer(
                 if line.startswith(b"data: {"):
                     answer.add_event(json.loads(line.removeprefix(b"data: ")))
     except aiohttp.ClientError as error:
+        answer.error = {"code": "connection", "message": repr(error)}
+    return answer
+
+
+def request_whole_answer(url: str, api_key: str, request: dict[str, Any], timeout_seconds: float) -> Answer:
+    """Requests one completion without `stream`, and disconnects after `timeout_seconds`."""
+    answer = Answer(request, time.monotonic())
+    headers = {"Authorization": f"Bearer {api_key}"}
+    try:
+        with closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=180)) as connection:
+            connection.request("POST", "/v1/completions", json.dumps(request | {"logprobs": 0}), headers)
+            if not select.select([connection.sock], [], [], timeout_seconds)[0]:
+                answer.has_timed_out = True
+                connection.sock.shutdown(socket.SHUT_WR)
+                connection.sock.settimeout(DISCONNECT_RACE_SECONDS)
+            response = connection.getresponse()
+            answer.add_event(json.load(response))
+            answer.status, answer.has_retry_after = response.status, "Retry-After" in response.headers
+    except (OSError, http.client.HTTPException) as error:
         answer.error = {"code": "connection", "message": repr(error)}
     return answer

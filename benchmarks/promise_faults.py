@@ -1,6 +1,7 @@
 """The random faults of check_promises.py."""
 
 import json
+import math
 import os
 import random
 import shutil
@@ -12,7 +13,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from running_cluster import Record, RunningCluster, query_status, run_command
@@ -41,6 +42,22 @@ class Node:
     stage_index: int
     pid: int
     http_address: str | None = None
+    is_vetted: bool = True
+    # The monotonic intervals in which the node's gateway was paused, partitioned or stopped.
+    outages: list[Record] = field(default_factory=list)
+
+    def begin_outage(self, cause: str) -> None:
+        if self.http_address:
+            url = f"http://{self.http_address}"
+            self.outages.append({"url": url, "cause": cause, "start_time": time.monotonic(), "end_time": math.inf})
+
+    def end_outage(self, cause: str) -> None:
+        for outage in self.outages:
+            if outage["cause"] == cause:
+                outage["end_time"] = min(outage["end_time"], time.monotonic())
+
+    def list_state_directories(self) -> list[Path]:
+        return [path for name in ("state", "consensus") if (path := self.directory / name).exists()]
 
     def is_running(self) -> bool:
         try:
@@ -52,6 +69,10 @@ class Node:
         if self.is_running():
             with suppress(ProcessLookupError):
                 os.kill(self.pid, number)
+            if number == signal.SIGCONT:
+                self.end_outage(signal.SIGSTOP.name)
+            else:
+                self.begin_outage(number.name)
 
     def read_link(self) -> Record | None:
         """Return the conditions of the node's emulated link, if it has one."""
@@ -69,6 +90,10 @@ class Node:
             connection.sendall(struct.pack(">BI", 1, len(request)) + request)
             if b"Ok" not in (reply := connection.recv(4096)):
                 raise RuntimeError(f"{self.directory} refused partition {partition}: {reply!r}")
+        if partition == 0:
+            self.end_outage("partition")
+        else:
+            self.begin_outage("partition")
 
 
 def allocate_http_address() -> str:
@@ -90,6 +115,7 @@ class FaultInjector:
         self.status: Record = {}
         self.has_emulated_links = self.nodes[0].read_link() is not None
         self.copy_count = 0
+        self.joiner_count = 0
 
     def list_faults(self) -> list[Callable[[], None]]:
         return [self.partition_minorities] * self.has_emulated_links + [
@@ -152,11 +178,13 @@ class FaultInjector:
 
         self.expect_condition("every node catches up", is_recovered)
 
-    def start_node(self, node: Node) -> None:
+    def start_node(self, node: Node) -> subprocess.Popen[bytes]:
         """Start `node` from its directory. Every node of stage 0 becomes a gateway."""
         node.http_address = allocate_http_address() if node.stage_index == 0 else None
         options = ["--http", node.http_address] if node.http_address else []
-        node.pid = self.cluster.spawn_process("node", "--data-dir", node.directory, *options).pid
+        process = self.cluster.spawn_process("node", "--data-dir", node.directory, *options)
+        node.pid = process.pid
+        return process
 
     def stop_nodes(self, nodes: list[Node], number: signal.Signals = signal.SIGKILL) -> None:
         self.recorder.add_record("signal", name=number.name, nodes=[node.directory.name for node in nodes])
@@ -165,12 +193,12 @@ class FaultInjector:
         self.expect_condition(f"exit on {number.name}", lambda: not any(node.is_running() for node in nodes))
         time.sleep(0.3)  # The other threads of a zombie can still hold the directory's lock.
 
-    def start_nodes(self, nodes: list[Node]) -> None:
-        for node in nodes:
-            self.start_node(node)
+    def start_nodes(self, nodes: list[Node]) -> list[subprocess.Popen[bytes]]:
+        processes = [self.start_node(node) for node in nodes]
         self.expect_condition(
             "a started node answers", lambda: all(query_status(node.directory).get("is_running") for node in nodes)
         )
+        return processes
 
     def restart_gateways(self) -> None:
         for node in self.list_stage_nodes(0):
@@ -180,14 +208,18 @@ class FaultInjector:
     def list_stage_nodes(self, stage_index: int) -> list[Node]:
         return [node for node in self.nodes if node.stage_index == stage_index]
 
+    def list_vetted_nodes(self, stage_index: int) -> list[Node]:
+        return [node for node in self.list_stage_nodes(stage_index) if node.is_vetted]
+
     def select_minorities(self, candidates: list[Node]) -> list[Node]:
-        """Return the largest minority of every stage. It includes the coordinator in two of three calls."""
+        """Return the open nodes and every stage's largest vetted minority, with the coordinator in two of three calls."""
         coordinator = self.status["coordinator"] if self.random.random() < 2 / 3 else None
-        selected = []
+        selected = [node for node in candidates if not node.is_vetted]
         for stage_index in range(self.stage_count):
-            nodes = [node for node in candidates if node.stage_index == stage_index]
+            vetted_nodes = self.list_vetted_nodes(stage_index)
+            nodes = [node for node in vetted_nodes if node in candidates]
             nodes.sort(key=lambda node: (node.identity != coordinator, self.random.random()))
-            selected += nodes[: (len(self.list_stage_nodes(stage_index)) - 1) // 2]
+            selected += nodes[: (len(vetted_nodes) - 1) // 2]
         self.recorder.add_record("minorities", nodes=[node.directory.name for node in selected])
         return selected
 
@@ -231,7 +263,7 @@ class FaultInjector:
         for node, backup in zip(nodes, backups, strict=True):
             damage = self.random.choice(["empty", "old", "corrupt"])
             self.recorder.add_record("damage", node=node.directory.name, damage=damage)
-            for directory in filter(Path.exists, [node.directory / "state", node.directory / "consensus"]):
+            for directory in node.list_state_directories():
                 if damage == "corrupt":
                     for path in directory.iterdir():
                         if content := bytearray(path.read_bytes()):
@@ -289,24 +321,30 @@ class FaultInjector:
         node = self.random.choice(self.random.choice([coordinators, self.nodes]) or self.nodes)
         options = ["--data-dir", self.copy_node(node), "--listen", "127.0.0.1:0", "--http", allocate_http_address()]
         self.recorder.add_record("clone", node=node.directory.name, is_coordinator=node in coordinators)
+        node.begin_outage("clone")
         clone = self.cluster.spawn_process("node", *options)
         self.expect_condition("a clone fences the original", lambda: not node.is_running())
         self.expect_progress("progress with a clone", [node])
         self.start_nodes([node])
         self.expect_condition("the original fences its clone", lambda: clone.poll() is not None)
 
-    def join_node(self) -> None:
-        """Add an open or a vetted identity. A vetted one can draw stage 0 and become a voter."""
-        directory = self.cluster.output_directory / f"joiner-{len(self.nodes)}"
-        self.cluster.prepare_joiner(directory, is_vetted=self.random.random() < 0.5)
+    def start_joiner(self, is_vetted: bool) -> Node:
+        """Start a new identity, and wait until it holds its stage."""
+        self.joiner_count += 1
+        directory = self.cluster.output_directory / f"joiner-{self.joiner_count}"
+        self.cluster.prepare_joiner(directory, is_vetted)
         options = ["--data-dir", directory, "--listen", "127.0.0.1:0"]
         pid = self.cluster.spawn_process("node", *options).pid
         self.expect_condition("a joiner gets a stage", lambda: query_status(directory).get("stage_index") is not None)
         self.expect_condition("a joiner receives its stage", lambda: query_status(directory).get("held_position"))
         status = query_status(directory)
-        node = Node(directory, status["identity"], status["stage_index"], pid)
+        node = Node(directory, status["identity"], status["stage_index"], pid, is_vetted=is_vetted)
         self.recorder.add_record("joiner", node=directory.name, stage_index=node.stage_index)
-        self.nodes.append(node)
+        return node
+
+    def join_node(self) -> None:
+        """Add an open or a vetted identity. A vetted one can draw stage 0 and become a voter."""
+        self.nodes.append(self.start_joiner(is_vetted=self.random.random() < 0.5))
 
     def join_without_minorities(self) -> None:
         """With a minority of the voters down, the joiner's certificate can need witnesses from the other stages."""
@@ -349,13 +387,14 @@ class FaultInjector:
 
         self.expect_condition("a founders' proposal commits", submit_proposal)
 
-    def inject_faults(self, duration_seconds: float) -> None:
-        """Run the faults in shuffled cycles, a third of them while training is paused."""
+    def inject_faults(self, duration_seconds: float, fault_names: list[str]) -> None:
+        """Run `fault_names`, or else all faults, in whole shuffled cycles, a third of them while training is paused."""
         deadline = time.time() + duration_seconds
+        cycle = [getattr(self, name) for name in fault_names] or self.list_faults()
         faults: list[Callable[[], None]] = []
         self.expect_recovery()
-        while time.time() < deadline:
-            faults = faults or self.random.sample(self.list_faults(), len(self.list_faults()))
+        while faults or time.time() < deadline:
+            faults = faults or self.random.sample(cycle, len(cycle))
             fault, is_paused = faults.pop(), self.random.random() < 1 / 3
             self.set_paused(is_paused)
             self.sleep_randomly(2)

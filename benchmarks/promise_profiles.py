@@ -11,6 +11,10 @@ CONFIG_PATH = ROOT / "benchmarks/configs/promises.toml"
 STRIPES = {"reduction_stripe_bytes": 8192}
 # A cluster that saves few steps needs a shorter warm-up, or one wrong gradient would not move its loss.
 SHORT_WARM_UP = {"steps": 600_000}
+DEFAULT_CODECS_AND_MOMENTUM: dict[str, Record] = {
+    "codec": {"activation_bits": 8, "gradient_bits": 8, "reduction_bits": 8},
+    "optimizer": {"muon_momentum": 0.8, "adam_beta1": 0.9},
+}
 
 
 @dataclass(frozen=True)
@@ -44,6 +48,16 @@ def describe_links(round_trip: str, uplinks: list[str], loss: float = 0, remote_
 
 
 PROFILES = {
+    # Three stages with the default precision, codecs and placement.
+    "defaults": Profile(
+        describe_links("20ms", ["100mbit"]),
+        {
+            "model": {"stage_count": 3, "training_precision": "bf16"},
+            **DEFAULT_CODECS_AND_MOMENTUM,
+            "placement": {"unguarded_stages": [1]},
+        },
+        inexact_loss_tolerance=0.004,
+    ),
     "uniform": Profile(describe_links("30ms", ["100mbit"])),
     # Plain QUIC. A tensor of 32 KiB fills the largest datagram.
     "loopback": Profile("", {"training": STRIPES | {"batch_tokens": 2048, "microbatch_sequences": 4}}),
@@ -65,8 +79,7 @@ PROFILES = {
         describe_links("20ms", ["100mbit"], 0.005),
         {
             "model": {"stage_count": 8, "width": 64, "training_precision": "bf16"},
-            "codec": {"activation_bits": 8, "gradient_bits": 8, "reduction_bits": 8},
-            "optimizer": {"muon_momentum": 0.8, "adam_beta1": 0.9},
+            **DEFAULT_CODECS_AND_MOMENTUM,
             "training": STRIPES | {"batch_tokens": 1024},
         },
         inexact_loss_tolerance=0.004,

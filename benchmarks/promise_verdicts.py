@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
+from promise_billing import count_received_tokens, list_due_answers
 from running_cluster import Record, read_lines
 from safetensors import deserialize
 
@@ -14,7 +15,8 @@ TOLERANCE = 1e-3
 LOSS_TOLERANCE = 0.002
 CONTROL_LOSS_TOLERANCE = 1e-5
 QUOTA_TOKENS = 600
-MIN_LEASE_SECONDS = 15
+INITIAL_DEPOSIT = 10**9
+DEPOSITOR = "single-a"
 REQUIRED_PROMISES = [
     "P1: a probe is at least as new as every earlier report",
     "P1: replicas export the same bytes",
@@ -22,6 +24,7 @@ REQUIRED_PROMISES = [
     "P3: an identity has one stage",
     "P4: an answer equals NumPy on the exported step",
     "a charge follows the prices",
+    "charges, deposits and revenue never go back",
 ]
 Array = NDArray[np.float64]
 
@@ -69,16 +72,6 @@ def evaluate_model(model: Record, stages: list[dict[str, Array]], tokens: list[i
         rows = rows + (gate / (1 + np.exp(-gate)) * up) @ stage["down"]
         rows = rows @ stage["exit"] if "exit" in stage else rows
     return compute_log_softmax(normalize_rows(model, rows) @ stages[-1]["head"].T)
-
-
-def count_received_tokens(answers: list[Record], member: str) -> int:
-    """Return the sum, over the requests and steps of `member`, of the prompt and the longest received completion."""
-    counts: Counter[tuple[str, int]] = Counter()
-    for answer in answers:
-        if answer["member"] == member and answer["tokens"]:
-            key = answer["request_id"], answer["versions"][0][0]
-            counts[key] = max(counts[key], len(answer["request"]["prompt"]) + len(answer["tokens"]))
-    return counts.total()
 
 
 class Verdicts:
@@ -194,7 +187,7 @@ class Verdicts:
                 self.require_condition("an unfinished stream ends in an error", answer["error"], answer)
             elif answer["status"]:
                 is_met = (answer["status"], answer["error"]["code"]) == (429, "insufficient_quota")
-                is_met = is_met and answer["member"] == "quota"
+                is_met = is_met and answer["member"].startswith("quota")
                 is_met |= answer["status"] in (429, 503) and answer["has_retry_after"]
                 self.require_condition("a refusal is a documented one", is_met, answer)
             if not tokens:
@@ -214,30 +207,43 @@ class Verdicts:
                 if request["temperature"] == 0:
                     self.require_close("P4: a greedy token is the best", rows.max(-1) - expected, TOLERANCE, answer)
 
-    def is_charge_due(self, answer_index: int) -> bool:
-        """Whether the answer finished, and its gateway's process granted a later reservation within the same lease."""
-        answer = self.records["answer"][answer_index]
-        for later in itertools.islice(self.records["answer"], answer_index + 1, None):
-            if not answer["finish_reason"] or later["end_time"] > answer["start_time"] + MIN_LEASE_SECONDS:
-                break
-            if later["url"] != answer["url"]:
-                continue
-            if later["error"] and later["error"]["code"] == "connection":
-                break
-            # A retry may get a stored answer, which needs no reservation.
-            if later["start_time"] > answer["end_time"] and later["tokens"] and not later["member"].startswith("retry"):
-                return True
-        return False
+    def check_accounts(self) -> None:
+        """Every total that `usage` has shown bounds the reports that start later. One client makes them in order."""
+        highest_totals: dict[tuple[str, str], int] = {}
+        for record in self.records["accounts"]:
+            members, volunteers = record["usage"]["members"], record["usage"]["volunteers"]
+            totals = {("charges", row["member"]): row["charged_amount"] for row in members}
+            totals |= {("deposits", row["member"]): row["balance"] + row["charged_amount"] for row in members}
+            totals |= {("revenue", row["identity"]): row["revenue"] for row in volunteers}
+            decreases = {key: (n, totals.get(key)) for key, n in highest_totals.items() if totals.get(key, 0) < n}
+            self.require_condition(
+                "charges, deposits and revenue never go back", not decreases, (record["time"], decreases)
+            )
+            highest_totals |= {key: total for key, total in totals.items() if key not in decreases}
+            revenue = sum(row["revenue"] for row in volunteers) + record["usage"]["unallocated_revenue"]
+            is_met = revenue == sum(row["charged_amount"] for row in members)
+            self.require_condition("the volunteers' revenue equals the charges", is_met, record)
+
+    def check_privacy(self) -> None:
+        for record in self.records["open_usage"]:
+            identities = {row["identity"] for row in record["usage"]["volunteers"]}
+            is_met = not record["usage"].get("members") and identities <= {record["identity"]}
+            self.require_condition("an open member sees only its own credit", is_met, record)
+            for path in filter(Path.is_file, (self.directory / record["node"]).rglob("*")):
+                is_met = DEPOSITOR.encode() not in path.read_bytes()
+                self.require_condition("an open member stores no account name", is_met, path)
+
+    def check_terminations(self) -> None:
+        """A replica may exit with 0 only while a quorum, which is at least two others, holds the saved version."""
+        for record in self.records["termination"]:
+            is_met = record["exit_codes"].count(1) >= 2 and set(record["exit_codes"]) <= {0, 1}
+            self.require_condition("the last two holders exit with 1 on SIGTERM", is_met, record)
 
     def check_usage(self) -> None:
-        """A request may be charged once for each step whose answer finished or lost its connection, and for no other.
-
-        A finished answer is charged unless its gateway was lost before the settlement.
-        """
-        due_answers = [answer for index, answer in enumerate(self.records["answer"]) if self.is_charge_due(index)]
-        written_answers = [
-            answer for answer in self.records["answer"] if answer["finish_reason"] or answer["is_broken"]
-        ]
+        """A request pays once for each step whose whole answer reached the client, unless its gateway was lost."""
+        due_answers = list_due_answers(self.records["answer"], self.records["gateway_outage"])
+        written_answers = [a for a in self.records["answer"] if len(a["tokens"]) == a["request"]["max_tokens"]]
+        print(f"whole answers: {len(written_answers)}, of which {len(due_answers)} must be charged")
         for usage in self.records["usage"]:
             for account in usage["members"]:
                 bounds = [
@@ -249,7 +255,11 @@ class Verdicts:
                 amount = account["prompt_tokens"] + 4 * account["completion_tokens"]
                 self.require_condition("a charge follows the prices", account["charged_amount"] == amount, account)
                 self.require_condition("no reservation remains", account["reserved_tokens"] == 0, account)
-                if account["member"] == "quota":
+                deposits = self.records["deposit"] if account["member"] == DEPOSITOR else []
+                expected = INITIAL_DEPOSIT + sum(deposit["amount"] for deposit in deposits if deposit["is_committed"])
+                is_met = account["balance"] + account["charged_amount"] == expected
+                self.require_condition("every deposit counts once", is_met, (expected, account))
+                if account["member"].startswith("quota"):
                     self.require_condition("a quota is never exceeded", token_count <= QUOTA_TOKENS, account)
 
     def check_completeness(self) -> None:
@@ -268,6 +278,9 @@ class Verdicts:
         self.check_confinement()
         self.check_answers(self.check_exports())
         self.check_usage()
+        self.check_accounts()
+        self.check_privacy()
+        self.check_terminations()
         self.check_completeness()
         for record in self.records["expectation"]:
             self.require_condition(record["expectation"], record["is_met"], record)
