@@ -128,7 +128,7 @@ class Clients:
             url = self.select_gateway()
             answer = request_whole_answer(url, self.read_api_key(TIMEOUT_MEMBER), request, timeout_seconds)
             request_id = f"{TIMEOUT_MEMBER}-{answer.start_time}"
-            self.record_answer(answer, member=TIMEOUT_MEMBER, request_id=request_id, url=url, has_idempotency_key=False)
+            self.record_answer(answer, member=TIMEOUT_MEMBER, request_id=request_id, has_idempotency_key=False)
             if not answer.has_timed_out:
                 return
 
@@ -146,7 +146,7 @@ class Clients:
                 url = self.select_gateway()
                 async with create_session() as session:
                     answer = await request_answer(session, url, api_key, request, key)
-                self.record_answer(answer, member=member, request_id=request_id, url=url, has_idempotency_key=bool(key))
+                self.record_answer(answer, member=member, request_id=request_id, has_idempotency_key=bool(key))
                 await asyncio.sleep(0.05 if answer.finish_reason and not is_reusing else 0.5)
                 if answer.finish_reason or not is_retrying:
                     break

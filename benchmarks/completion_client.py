@@ -21,6 +21,7 @@ class Answer:
 
     request: dict[str, Any]
     start_time: float
+    url: str = ""
     status: int = 0
     tokens: list[int] = field(default_factory=list)
     log_probabilities: list[float] = field(default_factory=list)
@@ -55,7 +56,7 @@ async def request_answer(
     session: aiohttp.ClientSession, url: str, api_key: str, request: dict[str, Any], idempotency_key: str | None = None
 ) -> Answer:
     """Streams one completion. A broken connection ends the answer where it is."""
-    answer = Answer(request, time.monotonic())
+    answer = Answer(request, time.monotonic(), url)
     headers = {"Authorization": f"Bearer {api_key}"} | ({"Idempotency-Key": idempotency_key} if idempotency_key else {})
     body = request | {"model": "shapeshift", "stream": True, "logprobs": 0, "stream_options": {"include_usage": True}}
     try:
@@ -74,7 +75,7 @@ async def request_answer(
 
 def request_whole_answer(url: str, api_key: str, request: dict[str, Any], timeout_seconds: float) -> Answer:
     """Requests one completion without `stream`, and disconnects after `timeout_seconds`."""
-    answer = Answer(request, time.monotonic())
+    answer = Answer(request, time.monotonic(), url)
     headers = {"Authorization": f"Bearer {api_key}"}
     try:
         with closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=180)) as connection:

@@ -389,10 +389,10 @@ class FaultInjector:
 
     def inject_faults(self, duration_seconds: float, fault_names: list[str]) -> None:
         """Run `fault_names`, or else all faults, in whole shuffled cycles, a third of them while training is paused."""
-        deadline = time.time() + duration_seconds
         cycle = [getattr(self, name) for name in fault_names] or self.list_faults()
         faults: list[Callable[[], None]] = []
         self.expect_recovery()
+        deadline = time.time() + duration_seconds
         while faults or time.time() < deadline:
             faults = faults or self.random.sample(cycle, len(cycle))
             fault, is_paused = faults.pop(), self.random.random() < 1 / 3

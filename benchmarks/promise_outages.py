@@ -5,12 +5,19 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from promise_faults import FaultInjector, Node
 from running_cluster import run_command
 
 HOLDER_DELAY_SECONDS = 25
 VETTED_PAUSE_SECONDS = 4
+
+
+def restore_disk(node: Node, backup: Path) -> None:
+    for directory in node.list_state_directories():
+        shutil.rmtree(directory)
+        (backup / directory.name).rename(directory)
 
 
 class OutageInjector(FaultInjector):
@@ -25,32 +32,32 @@ class OutageInjector(FaultInjector):
             self.terminate_stage,
         ]
 
+    def back_up_disk(self, node: Node) -> Path:
+        """Pause `node` during the copy, because it would detect an inconsistent one as corrupt."""
+        node.send_signal(signal.SIGSTOP)
+        backup = self.copy_node(node)
+        node.send_signal(signal.SIGCONT)
+        return backup
+
     def crash_with_old_disks(self, lagging_nodes: list[Node]) -> list[Node]:
         """Run without `lagging_nodes`, kill all nodes, and return one node a stage whose disk has been rolled back."""
         self.stop_nodes(lagging_nodes)
         backups = {}
         for stage_index in range(self.stage_count):
             node = self.random.choice([n for n in self.list_vetted_nodes(stage_index) if n not in lagging_nodes])
-            # A copy of a running node can be inconsistent, which the node would detect as corruption.
-            node.send_signal(signal.SIGSTOP)
-            backups[node] = self.copy_node(node)
-            node.send_signal(signal.SIGCONT)
+            backups[node] = self.back_up_disk(node)
         self.expect_progress("P5 with killed minorities", lagging_nodes)
         self.sleep_randomly(4)
         self.stop_nodes(self.nodes)
         for node, backup in backups.items():
-            for directory in node.list_state_directories():
-                shutil.rmtree(directory)
-                (backup / directory.name).rename(directory)
+            restore_disk(node, backup)
         return list(backups)
 
     def restart_holders_last(self) -> None:
         """The nodes that return first have all missed or forgotten the last saves. In an odd stage, they are a majority."""
         lagging_nodes = self.select_minorities(self.nodes)
         stale_nodes = lagging_nodes + self.crash_with_old_disks(lagging_nodes)
-        self.start_nodes(stale_nodes)
-        time.sleep(HOLDER_DELAY_SECONDS)
-        self.start_nodes([node for node in self.nodes if node not in stale_nodes])
+        self.start_all_nodes(delayed_nodes=[node for node in self.nodes if node not in stale_nodes])
 
     def restart_in_random_order(self) -> None:
         """Start the nodes one by one. A voter with a current disk comes last, after the inquiry timeout."""
@@ -63,6 +70,27 @@ class OutageInjector(FaultInjector):
                 self.sleep_randomly(12 / len(self.nodes))
         time.sleep(self.random.uniform(8, 12))
         self.start_nodes([last_voter])
+
+    def restart_after_unwitnessed_commits(self) -> None:
+        """A bare majority of stage 0 runs alone. One of its disks is rolled back, and the others return last.
+
+        A failure forks the ledger and ends the run, so this fault is not in `list_faults` and gets a run of its own.
+        """
+        lagging_nodes = self.select_minorities(self.nodes)
+        restored_node, *holders = [node for node in self.list_stage_nodes(0) if node not in lagging_nodes]
+        self.stop_nodes([node for node in self.nodes if node.stage_index > 0])
+        time.sleep(1)
+        self.stop_nodes(lagging_nodes)
+        backup = self.back_up_disk(restored_node)
+        time.sleep(8)
+        self.stop_nodes(self.nodes)
+        restore_disk(restored_node, backup)
+        self.start_all_nodes(delayed_nodes=holders)
+
+    def start_all_nodes(self, delayed_nodes: list[Node]) -> None:
+        self.start_nodes([node for node in self.nodes if node not in delayed_nodes])
+        time.sleep(HOLDER_DELAY_SECONDS)
+        self.start_nodes(delayed_nodes)
 
     def remove_open_majority(self) -> None:
         """Open joiners outnumber a stage's vetted replicas, run while those are paused, and leave for good."""
@@ -92,7 +120,11 @@ class OutageInjector(FaultInjector):
         self.stop_nodes(nodes)
         processes = self.start_nodes(nodes)
         self.expect_recovery()
-        self.stop_nodes(nodes, signal.SIGTERM)
+        max_delay_seconds = self.random.choice([0, 4, 4])
+        for node in nodes:
+            node.send_signal(signal.SIGTERM)
+            self.sleep_randomly(max_delay_seconds)
+        self.expect_condition("exit on SIGTERM", lambda: not any(node.is_running() for node in nodes))
         exit_codes = [process.wait() for process in processes]
         self.recorder.add_record("termination", stage_index=nodes[0].stage_index, exit_codes=exit_codes)
         for node, exit_code in zip(nodes, exit_codes, strict=True):
