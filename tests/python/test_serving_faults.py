@@ -29,6 +29,8 @@ TOLERANCE = 1e-3
 # Each member's share of the requests.
 MEMBER_WEIGHTS = {"busy": 10, "limited": 4, "quiet": 1}
 TOKEN_QUOTA = 1500
+# A charge waits for the ledger entry in flight and then for its own.
+SETTLEMENT_SECONDS = 1
 Stages = list[dict[str, torch.Tensor]]
 
 
@@ -42,8 +44,9 @@ class History:
     stages_by_step: dict[int, Stages] = field(default_factory=dict)
     other_epoch_stages: Stages = field(default_factory=list)
     usage_reports: list[Any] = field(default_factory=list)
-    # The interval in which a complete answer may have lost its charge to the crash of its gateway.
-    unsettled_interval: tuple[float, float] = (0, 0)
+    # The URL of each gateway by its identity, and the time of its crash by its URL.
+    gateway_urls: dict[str, str] = field(default_factory=dict)
+    crash_times: dict[str, float] = field(default_factory=dict)
     # The saved epoch over time.
     epochs: list[tuple[float, int]] = field(default_factory=list)
 
@@ -71,6 +74,8 @@ class FaultInjector:
     def kill_nodes(self, nodes: list[Any]) -> None:
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)
+            if url := self.history.gateway_urls.get(node["identity"]):
+                self.history.crash_times[url] = time.monotonic()
 
     def restart_nodes(self, nodes: list[Any]) -> None:
         self.cluster.restart_nodes(nodes)
@@ -156,7 +161,6 @@ class FaultInjector:
         coordinator = self.fetch_status()["coordinator"]
         coordinators = [node for node in self.nodes[0] if node["identity"] == coordinator]
         self.kill_nodes(coordinators)
-        self.history.unsettled_interval = (time.monotonic() - 1, time.monotonic() + 0.5)
         self.wait_for_completions()
         self.restart_nodes(coordinators)
         self.advance_step()
@@ -220,7 +224,11 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
             api_keys[member] = (directory / member).read_text().strip()
         injector.restart_nodes([second_gateway])
 
-        asyncio.run(send_load(injector, [cluster.url, f"http://{second_address}"], api_keys))
+        history.gateway_urls = {
+            injector.nodes[0][0]["identity"]: cluster.url,
+            second_gateway["identity"]: f"http://{second_address}",
+        }
+        asyncio.run(send_load(injector, list(history.gateway_urls.values()), api_keys))
 
         def is_idle() -> bool:
             history.usage_reports.append(cluster.run_json_command("usage", "--json"))
@@ -322,10 +330,15 @@ def compute_usage(attempts: list[Answer]) -> dict[str, int]:
 
 def test_usage_equals_client_records_within_quota(history: History) -> None:
     final_rows = {row["member"]: row for row in history.usage_reports[-1]["members"]}
-    start_time, end_time = history.unsettled_interval
+
+    def is_charge_due(answer: Answer) -> bool:
+        """Only an answer that its own gateway completed just before crashing may be free."""
+        crash_time = history.crash_times.get(answer.url)
+        return not (crash_time and answer.start_time < crash_time < answer.token_times[-1] + SETTLEMENT_SECONDS)
+
     for member, attempts in history.attempts.items():
         complete = [answer for answer in attempts if answer.finish_reason]
-        settled = [answer for answer in complete if not start_time < answer.token_times[-1] < end_time]
+        settled = list(filter(is_charge_due, complete))
         minimum, maximum, row = compute_usage(settled), compute_usage(complete), final_rows[member]
         assert all(minimum[name] <= row[name] <= maximum[name] for name in maximum), (minimum, row, maximum)
         assert row["charged_amount"] == row["prompt_tokens"] + 4 * row["completion_tokens"]

@@ -99,18 +99,18 @@ fn revoked_spent_and_removed_identities_are_refused_and_recorded() {
     let tokens = workspace.run_successfully("invite --data-dir cluster --count 2");
     let (revoked, token) = tokens.split_once('\n').unwrap();
     workspace.run_successfully(&format!("propose revoke {revoked} --data-dir cluster"));
-    workspace.assert_failure(&format!("node --data-dir revoked --invite {revoked}"), "was revoked");
+    workspace.assert_exit_code(&format!("node --data-dir revoked --invite {revoked}"), &[12], "was revoked");
     workspace.assert_failure(&format!("node --data-dir truncated --invite {}", &token[..100]), "truncated");
 
     let identity = generate_key(&workspace, "volunteer");
     let mut node = workspace.spawn_process(&format!("node --data-dir volunteer --key volunteer.key --invite {token}"));
     workspace.wait_for_status("cluster", |status| status["stages"][1]["available_replica_count"] == 4);
-    workspace.assert_failure(&format!("node --data-dir second --invite {token}"), "already used");
+    workspace.assert_exit_code(&format!("node --data-dir second --invite {token}"), &[12], "already used");
 
     workspace.run_successfully(&format!("propose remove {identity} --data-dir cluster"));
     assert!(!node.wait_for_exit().success());
     assert!(node.read_output().contains("removed from the run"));
-    workspace.assert_failure("node --data-dir volunteer", "removed from the run");
+    workspace.assert_exit_code("node --data-dir volunteer", &[11], "removed from the run");
     let record = workspace.query_json(&format!("exposure --identity {identity}"), "cluster").unwrap();
     assert_eq!((&record[0]["stage_index"], &record[0]["standing"]), (&1.into(), &"removed".into()));
     assert_eq!(workspace.run_successfully("exposure --data-dir cluster").lines().count(), 1 + 10);

@@ -178,12 +178,15 @@ impl Workspace {
     /// Asserts that a command fails with an error that contains `expected_text`.
     #[track_caller]
     pub fn assert_failure(&self, arguments: &str, expected_text: &str) {
+        self.assert_exit_code(arguments, &[1, 2], expected_text);
+    }
+
+    #[track_caller]
+    pub fn assert_exit_code(&self, arguments: &str, expected_codes: &[i32], expected_text: &str) {
         let mut process = self.spawn_process(arguments);
         let (exit_status, output) = (process.wait_for_exit(), process.read_output());
-        assert!(
-            matches!(exit_status.code(), Some(1 | 2 | 10..=13)),
-            "`{arguments}` ended with {exit_status}: {output}"
-        );
+        let is_expected = exit_status.code().is_some_and(|code| expected_codes.contains(&code));
+        assert!(is_expected, "`{arguments}` ended with {exit_status}, expected one of {expected_codes:?}: {output}");
         assert!(output.contains(expected_text), "`{arguments}` does not mention {expected_text:?}: {output}");
     }
 

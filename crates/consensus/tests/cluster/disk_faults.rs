@@ -5,7 +5,7 @@ use std::time::Duration;
 use shapeshift_consensus::{Consensus, ConsensusError, Generation, Role, read_stored_state};
 use shapeshift_storage::{FileSystem, MemoryFileSystem};
 
-use crate::harness::{Cluster, HashChain, get_peer_id};
+use crate::harness::{Cluster, HashChain, Witnesses, get_peer_id};
 
 async fn assert_no_leader(cluster: &mut Cluster) {
     let (index, leader_count) = (cluster.get_last_index(), cluster.lock_world().checker.leaders.len());
@@ -29,7 +29,7 @@ async fn commit_without_node_2(seed: u64) -> (Cluster, MemoryFileSystem) {
 #[tokio::test(start_paused = true)]
 async fn restart_with_bare_majority_and_witnesses() {
     let mut cluster = Cluster::new(5, 5, 0).start_cluster().await;
-    cluster.lock_world().has_witnesses = true;
+    cluster.lock_world().witnesses.fill(Witnesses::Uninformed);
     cluster.crash_nodes(0..5);
     cluster.start_nodes(2..5);
     let duration = cluster.wait_for_commit(2..5).await;
@@ -111,6 +111,7 @@ async fn keep_commit_after_power_loss_and_one_wiped_disk() {
 #[tokio::test(start_paused = true)]
 async fn withhold_vote_of_wiped_disk() {
     let (mut cluster, _) = commit_without_node_2(0).await;
+    cluster.lock_world().witnesses.fill(Witnesses::Uninformed);
     cluster.disks[0] = MemoryFileSystem::new();
     cluster.start_nodes([0, 2]);
     assert_no_leader(&mut cluster).await;
@@ -121,10 +122,9 @@ async fn withhold_vote_of_wiped_disk() {
 #[tokio::test(start_paused = true)]
 async fn withhold_vote_of_corrupt_disk() {
     let (mut cluster, _) = commit_without_node_2(0).await;
-    cluster.lock_world().has_witnesses = true;
+    cluster.lock_world().witnesses.fill(Witnesses::Uninformed);
     cluster.start_nodes([0, 1]);
     cluster.wait_for_commit([0, 1]).await;
-    cluster.lock_world().has_witnesses = false;
     cluster.run_load(Duration::from_millis(500)).await;
     // The kernel writes the sequence log back before the power fails.
     cluster.disks[0].sync_file("sequence.log").unwrap();
@@ -156,6 +156,7 @@ async fn withhold_vote_below_witnessed_index() {
         let (mut cluster, old_disk) = commit_without_node_2(0).await;
         cluster.disks[0] = old_disk;
         cluster.start_nodes([0, 2]);
+        cluster.lock_world().witnesses.fill(Witnesses::Uninformed);
         cluster.run_load(Duration::from_millis(delay_milliseconds)).await;
         cluster.get_handle(witness_node).unwrap().set_witnessed_index(cluster.get_last_index());
         assert_no_leader(&mut cluster).await;
@@ -207,6 +208,7 @@ async fn assert_deposed_leader_cannot_commit(cluster: &mut Cluster, restored_nod
 #[tokio::test(start_paused = true)]
 async fn refuse_deposed_leader_after_report_of_higher_term() {
     let (mut cluster, restored_node, other_node) = forget_new_term().await;
+    cluster.lock_world().witnesses[other_node] = Witnesses::Uninformed;
     cluster.start_nodes([restored_node, other_node]);
     assert_deposed_leader_cannot_commit(&mut cluster, restored_node).await;
 }
@@ -217,6 +219,7 @@ async fn refuse_deposed_leader_below_witnessed_term() {
     let term = *cluster.lock_world().checker.leaders.keys().last().unwrap();
     cluster.start_nodes([restored_node, other_node]);
     cluster.get_handle(restored_node).unwrap().set_witnessed_term(term);
+    cluster.lock_world().witnesses.fill(Witnesses::Uninformed);
     assert_deposed_leader_cannot_commit(&mut cluster, restored_node).await;
 }
 

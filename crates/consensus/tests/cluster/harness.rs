@@ -119,23 +119,34 @@ pub struct World {
     /// While this is `Some`, it collects every message with its link.
     pub recorded_messages: Option<Vec<((usize, usize), Bytes)>>,
     pub sent_byte_counts: Vec<usize>,
-    /// Whether a quorum of witnesses, which knows every commit, answers the members that require one.
-    pub has_witnesses: bool,
+    /// How each member's request for a quorum of witnesses is answered.
+    pub witnesses: Vec<Witnesses>,
     pub rng: StdRng,
     process_numbers: Vec<u64>,
     handles: Vec<Option<Arc<Consensus>>>,
     links: BTreeMap<(usize, usize), mpsc::UnboundedSender<(Instant, Bytes)>>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Witnesses {
+    Absent,
+    /// They confirm any log, so only the voters' own evidence protects the history.
+    Uninformed,
+    /// They know every commit and every term.
+    Informed,
+}
+
 impl World {
     fn answer_witness_requests(&mut self) {
-        for (handle, observation) in self.handles.iter().zip(&mut self.observations) {
+        for ((handle, observation), witnesses) in self.handles.iter().zip(&mut self.observations).zip(&self.witnesses) {
             if let Some(handle) = handle
-                && self.has_witnesses
+                && *witnesses != Witnesses::Absent
                 && std::mem::take(&mut observation.requires_witnesses)
             {
-                handle.set_witnessed_index(self.checker.get_last_index());
-                handle.set_witnessed_term(self.checker.leaders.keys().last().copied().unwrap_or(0));
+                if *witnesses == Witnesses::Informed {
+                    handle.set_witnessed_index(self.checker.get_last_index());
+                    handle.set_witnessed_term(self.checker.leaders.keys().last().copied().unwrap_or(0));
+                }
                 handle.confirm_witness_quorum();
             }
         }
@@ -188,7 +199,7 @@ impl Cluster {
             extra_delay: Duration::ZERO,
             recorded_messages: None,
             sent_byte_counts: vec![0; node_count],
-            has_witnesses: false,
+            witnesses: vec![Witnesses::Absent; node_count],
             rng: StdRng::seed_from_u64(seed),
             process_numbers: vec![0; node_count],
             handles: vec![None; node_count],

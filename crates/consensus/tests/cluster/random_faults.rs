@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use shapeshift_storage::MemoryFileSystem;
 
-use crate::harness::{Cluster, get_peer_id};
+use crate::harness::{Cluster, Witnesses, get_peer_id};
 
 const CLUSTER_SIZE: usize = 7;
 const FAULT_COUNT: usize = 60;
@@ -73,6 +73,8 @@ impl FaultSchedule {
             1 => drop(cluster.disks[node].corrupt_random_file(&mut self.rng)),
             _ => cluster.disks[node] = self.backups[node].choose(&mut self.rng).unwrap().duplicate_disk(),
         }
+        // Uninformed witnesses cannot detect an old disk, and informed ones would do the work of the inquiry.
+        cluster.lock_world().witnesses[node] = Witnesses::Absent;
         self.damaged_node = Some((node, cluster.get_last_index()));
         self.data_loss_count += 1;
         if self.rng.random() {
@@ -97,7 +99,7 @@ impl FaultSchedule {
     }
 }
 
-async fn run_schedule(seed: u64) -> usize {
+async fn run_schedule(seed: u64, witnesses: Witnesses) -> usize {
     let voter_count = 3 + seed as usize % 3;
     let mut schedule = FaultSchedule {
         cluster: Cluster::new(CLUSTER_SIZE, voter_count, seed),
@@ -112,12 +114,18 @@ async fn run_schedule(seed: u64) -> usize {
         let max_milliseconds = *[200, 3000, 10_000].choose(&mut schedule.rng).unwrap();
         schedule.cluster.run_load(Duration::from_millis(schedule.rng.random_range(0..max_milliseconds))).await;
         schedule.damaged_node.take_if(|(node, index)| schedule.cluster.is_current_voter(*node, *index + 8));
-        schedule.cluster.lock_world().has_witnesses = schedule.damaged_node.is_none();
+        let select_witnesses = |node| match schedule.damaged_node {
+            Some((damaged_node, _)) if node == damaged_node || witnesses == Witnesses::Informed => Witnesses::Absent,
+            _ => witnesses,
+        };
+        schedule.cluster.lock_world().witnesses = (0..CLUSTER_SIZE).map(select_witnesses).collect();
         schedule.apply_random_fault();
     }
     // Every desired voter must extend the one history, which proves that no committed entry was lost.
     schedule.repair_faults();
-    schedule.cluster.lock_world().has_witnesses = true;
+    if witnesses == Witnesses::Informed {
+        schedule.cluster.lock_world().witnesses.fill(witnesses);
+    }
     schedule.cluster.wait_for_commit(schedule.voters.clone()).await;
     schedule.data_loss_count
 }
@@ -131,10 +139,10 @@ fn get_seeds() -> Range<u64> {
 #[test]
 fn keep_one_history_under_random_faults() {
     let mut data_loss_count = 0;
-    for seed in get_seeds() {
-        println!("seed {seed}");
+    for (seed, witnesses) in get_seeds().flat_map(|seed| [(seed, Witnesses::Uninformed), (seed, Witnesses::Informed)]) {
+        println!("seed {seed}, {witnesses:?} witnesses");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        data_loss_count += runtime.block_on(run_schedule(seed));
+        data_loss_count += runtime.block_on(run_schedule(seed, witnesses));
     }
     println!("{data_loss_count} disks lost data");
     assert!(data_loss_count > 0 || get_seeds().count() == 1, "no schedule exercised a disk fault");

@@ -15,6 +15,11 @@ fn formation_gives_each_stage_its_configured_size_without_rejections() {
     assert_eq!(cluster.ledger.replicas.iter().map(BTreeSet::len).collect::<Vec<_>>(), [5, 2, 6, 3, 4]);
     cluster.wait_until(|cluster| cluster.ledger.admission.get_voters().len() == 5);
     assert!(cluster.nodes.iter().all(|node| node.rejections.is_empty()));
+    let open_member = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(open_member));
+    let exposures = cluster.ledger.get_exposure_record();
+    let open_stages = exposures.iter().filter(|exposure| !exposure.is_vetted).map(|exposure| exposure.stage_index);
+    assert!(matches!(open_stages.collect::<Vec<_>>()[..], [2 | 3]));
 }
 
 #[test]
