@@ -217,9 +217,15 @@ impl RunConfig {
         )
     }
 
-    /// The number of stale stages in an overlapped step.
+    /// The number of stale stages in an overlapped step, or 0 without `overlap_steps`.
     pub fn get_stale_stage_count(&self) -> usize {
-        (self.training.stale_stage_fraction * self.model.stage_count as f32).ceil() as usize
+        let count = (self.training.stale_stage_fraction * self.model.stage_count as f32).ceil() as usize;
+        if self.training.overlap_steps { count } else { 0 }
+    }
+
+    /// The factor on the peak rates of stage `stage_index` at `step`.
+    pub fn get_stage_rate_scale(&self, stage_index: usize, step: u64, total_steps: u64) -> f32 {
+        self.optimizer.get_stage_rate_scale(step, total_steps, stage_index < self.get_stale_stage_count())
     }
 
     fn get_microbatch_tokens(&self) -> usize {

@@ -11,8 +11,8 @@ impl Ledger {
         self.get_config().training.overlap_steps && self.is_active(Feature::PlannedOverlap)
     }
 
-    /// The number of leading stages that run the passes of the unsaved `step` on a prediction of its parent. They
-    /// compute it from the parent of the previous step. The other stages wait for the parent.
+    /// The number of leading stages that run the passes of the unsaved `step` on the parent of the previous step.
+    /// The other stages wait for the parent of `step`.
     pub fn get_stale_stage_count(&self, step: u64) -> usize {
         let is_overlapped = self.overlaps_steps() && step.saturating_sub(1) > self.restart_step;
         if is_overlapped { self.get_config().get_stale_stage_count() } else { 0 }

@@ -29,7 +29,7 @@ pub struct ClusterEmulation {
     pub replica_count: usize,
     /// The number of steps between rotations; 0 disables them.
     pub rotation_step_count: u64,
-    /// The number of leading stages that run their passes on a prediction of the previous step's result.
+    /// The number of leading stages that run their passes on the parent of the previous step.
     pub stale_stage_count: usize,
 }
 
@@ -43,7 +43,7 @@ impl Default for ClusterEmulation {
 pub struct ReferenceTrainer {
     stages: Vec<Arc<StageState>>,
     /// What the stale stages use instead of `stages` in the next step's passes.
-    predictions: Vec<Arc<StageState>>,
+    stale_stages: Vec<Arc<StageState>>,
     optimizer: OptimizerConfig,
     emulation: ClusterEmulation,
     step: u64,
@@ -77,7 +77,7 @@ impl ReferenceTrainer {
         ModelError::check_length("stages", stages.len(), stage_count)?;
         Ok(Self {
             stages,
-            predictions: Vec::new(),
+            stale_stages: Vec::new(),
             optimizer: optimizer.clone(),
             emulation: ClusterEmulation::default(),
             step,
@@ -92,9 +92,9 @@ impl ReferenceTrainer {
         Ok(Self { emulation, ..self })
     }
 
-    /// Runs the next step's passes of the leading stages on `predictions`.
-    pub fn with_predictions(self, predictions: Vec<Arc<StageState>>) -> Self {
-        Self { predictions, ..self }
+    /// Runs the next step's passes of the leading stages on `stale_stages`.
+    pub fn with_stale_stages(self, stale_stages: Vec<Arc<StageState>>) -> Self {
+        Self { stale_stages, ..self }
     }
 
     /// Returns the current pipeline, for [`crate::compute_mean_loss`] and [`crate::compute_log_probabilities`].
@@ -122,7 +122,6 @@ impl ReferenceTrainer {
         ModelError::check_config(!inputs.is_empty(), "batch_tokens", 0, "must be positive")?;
         ModelError::check_length("targets", targets.len(), inputs.len())?;
         let (loss, contributions) = self.compute_contributions(device, inputs, targets)?;
-        let learning_rate_scale = self.optimizer.get_learning_rate_scale(self.step + 1, self.total_steps);
         let stages = self.get_stages().par_iter().zip(contributions).map(|(stage, mut contributions)| {
             let gradient = if contributions.len() == 1 {
                 contributions.remove(0)
@@ -130,19 +129,19 @@ impl ReferenceTrainer {
                 let codec = self.create_codec(stage.get_weights());
                 codec.reduce(&Vec::from_iter(contributions.iter().map(Vec::as_slice)), 0..codec.get_block_count())?
             };
+            let is_stale = stage.get_weights().get_stage_index() < self.emulation.stale_stage_count;
+            let learning_rate_scale = self.optimizer.get_stage_rate_scale(self.step + 1, self.total_steps, is_stale);
             let update = PartialUpdate::new(stage, &self.optimizer, &self.emulation.codec, learning_rate_scale)?;
             device.finish_update(update, &gradient).map(Arc::new)
         });
         let stages = stages.collect::<Result<_, _>>()?;
-        let stale_stages = self.stages.par_iter().take(self.emulation.stale_stage_count);
-        let predictions =
-            stale_stages.map(|stage| stage.predict_update(&self.optimizer, learning_rate_scale).map(Arc::new));
-        (self.predictions, self.stages) = (predictions.collect::<Result<_, _>>()?, stages);
+        self.stale_stages = std::mem::replace(&mut self.stages, stages);
+        self.stale_stages.truncate(self.emulation.stale_stage_count);
         self.step += 1;
         if self.step.is_multiple_of(self.emulation.rotation_step_count) {
             let seed = Seed::derive_stage_seed(self.step, usize::MAX);
-            [self.stages, self.predictions] =
-                [&self.stages, &self.predictions].map(|stages| rotate_stages(stages, &seed, false));
+            [self.stages, self.stale_stages] =
+                [&self.stages, &self.stale_stages].map(|stages| rotate_stages(stages, &seed, false));
         }
         Ok(loss / inputs.len() as f64)
     }
@@ -153,7 +152,7 @@ impl ReferenceTrainer {
 
     /// Returns the weights with which each stage computes this step's gradient.
     fn select_weights(&self) -> Vec<&Arc<StageState>> {
-        self.predictions.iter().chain(self.stages.iter().skip(self.predictions.len())).collect()
+        self.stale_stages.iter().chain(self.stages.iter().skip(self.stale_stages.len())).collect()
     }
 
     /// Returns the summed loss and the contributions of each stage.

@@ -8,8 +8,8 @@ use crate::numeric::{Element, get_min_task_length, split_buffer};
 use crate::optimizer::OptimizerState;
 use crate::transform::Transform;
 use crate::{
-    Basis, CodecConfig, GradientCodec, Layout, MatrixLayout, ModelConfig, ModelError, OptimizerConfig, PartialUpdate,
-    Seed, StageWeights,
+    Basis, CodecConfig, Layout, MatrixLayout, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, Seed,
+    StageWeights,
 };
 
 /// One immutable version of a stage: weights and optimizer state.
@@ -89,19 +89,6 @@ impl StageState {
         encoded_gradient: &[u8],
     ) -> Result<Self, ModelError> {
         PartialUpdate::new(self, optimizer_config, codec_config, learning_rate_scale)?.finish(encoded_gradient)
-    }
-
-    /// Returns an estimate of the state after the next update, whose gradient is not known yet.
-    pub fn predict_update(&self, config: &OptimizerConfig, learning_rate_scale: f32) -> Result<Self, ModelError> {
-        let (config, gradient) = (config.create_prediction_config(), self.create_zero_gradient());
-        self.apply_update(&config, &CodecConfig::UNCOMPRESSED, learning_rate_scale, &gradient)
-    }
-
-    /// Returns a zero gradient in the encoding of [`CodecConfig::UNCOMPRESSED`].
-    pub(crate) fn create_zero_gradient(&self) -> Vec<u8> {
-        let codec =
-            GradientCodec::new(self.weights.get_config(), self.weights.get_stage_index(), &CodecConfig::UNCOMPRESSED);
-        vec![0; codec.get_byte_count(0..codec.get_block_count())]
     }
 
     /// Returns the same function in new bases. `incoming` is the seed shared with the previous stage, or stage 0's

@@ -57,8 +57,8 @@ pub struct Options {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
     pub saved_step_count: u64,
-    /// Saved steps whose stale stages used a prediction that was folded into a new epoch.
-    pub folded_prediction_count: u64,
+    /// Saved steps whose stale stages used weights that were folded into a new epoch.
+    pub overlapped_rotation_count: u64,
     pub rotation_count: u64,
     pub abort_count: u64,
     pub fault_count: u64,
@@ -77,7 +77,7 @@ pub struct Statistics {
 impl Statistics {
     fn add(&mut self, other: Self) {
         self.saved_step_count += other.saved_step_count;
-        self.folded_prediction_count += other.folded_prediction_count;
+        self.overlapped_rotation_count += other.overlapped_rotation_count;
         self.rotation_count += other.rotation_count;
         self.abort_count += other.abort_count;
         self.fault_count += other.fault_count;

@@ -27,7 +27,7 @@ fn keep_every_promise_with_overlapped_steps() {
     let options = Options { overlaps_steps: true, ..Options::default() };
     let (totals, failures) = simulate_seeds(0..300, options);
     assert_eq!(failures, [], "replay with the example `simulate --overlap-steps --trace --first-seed N`");
-    assert!(totals.folded_prediction_count > 500 && totals.catch_up_count > 300, "too little happened: {totals:?}");
+    assert!(totals.overlapped_rotation_count > 500 && totals.catch_up_count > 300, "too little happened: {totals:?}");
     let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(PlantedBug::AcceptOldEpoch), ..options });
     let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Consistency).count();
     assert!(caught_count >= 3, "an activation of an old epoch was caught in {caught_count} of 10 seeds: {failures:?}");

@@ -11,8 +11,15 @@ const SEED: u64 = 7;
 const CONFIG: &str = r#"
 model = { stage_count = 3, width = 16, ffn_width = 32, head_count = 2, sequence_length = 16, training_precision = "f32" }
 training = { batch_tokens = 256, microbatch_sequences = 2, overlap_steps = true }
-optimizer = { muon_momentum = 0.0, adam_beta1 = 0.0, muon_learning_rate = 0.02, head_learning_rate = 1.0 }
 codec = { activation_bits = 32, gradient_bits = 32, reduction_bits = 32 }
+
+[optimizer]
+muon_momentum = 0.0
+adam_beta1 = 0.0
+muon_learning_rate = 0.02
+head_learning_rate = 1.0
+stale_rate_factor = 1.0
+stale_warmup_steps = 0
 "#;
 
 /// Returns the largest relative difference between the cluster's losses and those of one process.

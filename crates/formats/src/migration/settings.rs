@@ -8,7 +8,7 @@ fn get_later_settings() -> Value {
     json!({
         "config": {
             "model": {},
-            "optimizer": { "prediction_factor": 0.0 },
+            "optimizer": { "stale_rate_factor": 1.0, "stale_warmup_steps": 0 },
             "codec": {},
             "training": { "stale_stage_fraction": 0.5 },
             "rotation": {},

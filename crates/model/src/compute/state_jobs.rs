@@ -26,12 +26,6 @@ pub enum DeriveJob {
         outgoing: Option<Seed>,
         keep_master_copy: bool,
     },
-    /// [`StageState::predict_update`], followed by a fold if `seeds` has the incoming and the outgoing boundary's seeds.
-    Predict {
-        source: StateId,
-        learning_rate_scale: f32,
-        seeds: Vec<Seed>,
-    },
 }
 
 /// The output of a [`DeriveJob`].

@@ -77,9 +77,9 @@ pub(crate) struct Derived {
 #[derive(Default)]
 pub(super) struct Chain {
     versions: VecDeque<HeldVersion>,
-    /// The parent of the update of the base's step. Its state is kept until a prediction could use it.
+    /// The parent of the update of the base's step. Its state is kept until an overlapped step could take it.
     retired_parent: Option<(Version, Option<StateId>)>,
-    /// The seeds of folds by the position that they produce, until a prediction could use them.
+    /// The seeds of folds by the position that they produce, until an overlapped step could take them.
     fold_seeds: BTreeMap<Position, Vec<Seed>>,
     is_deriving: bool,
 }
@@ -120,8 +120,8 @@ impl Chain {
         self.fold_seeds.insert(position, seeds);
     }
 
-    /// Called after the open steps have taken the inputs of their predictions, which they do from an anchored chain.
-    pub fn release_prediction_inputs(&mut self, context: &Context) {
+    /// Called after the open steps have taken the inputs of their stale weights, which they do from an anchored chain.
+    pub fn release_stale_inputs(&mut self, context: &Context) {
         if context.ledger.overlaps_steps() && !self.is_anchored(context) {
             return;
         }

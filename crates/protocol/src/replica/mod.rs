@@ -13,10 +13,10 @@ mod disk_format;
 mod partners;
 mod persistence;
 mod pipeline;
-mod prediction;
 mod reduction;
 mod routes;
 mod seeds;
+mod stale_weights;
 mod step;
 mod trainer;
 mod transfer;
@@ -237,7 +237,7 @@ impl Replica {
             }
             self.catch_up.fetch_missing_versions(context, &mut self.chain, self.trainer.get_last_shard_time());
         }
-        self.chain.release_prediction_inputs(context);
+        self.chain.release_stale_inputs(context);
         let has_data = self.trainer.has_step_inputs(context, &self.chain);
         let follows_ledger =
             self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context.now));

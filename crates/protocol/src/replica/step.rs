@@ -11,9 +11,9 @@ use super::ReplicaJobResult;
 use super::chain::{Chain, Derivation};
 use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
-use super::prediction::Prediction;
 use super::reduction::{Reduction, ReductionJobOutput, VerifiedShard};
 use super::routes::Routes;
+use super::stale_weights::StaleWeights;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobOutput, JobPriority};
@@ -31,7 +31,7 @@ pub(crate) enum StepJobOutput {
     /// With the plan revision.
     Reduction(u64, ReductionJobOutput),
     Verified(VerifiedShard),
-    Predicted(Result<StateId, JobError>),
+    StaleWeightsFolded(Result<StateId, JobError>),
     /// The job has done work in advance. If it has failed, a later job repeats the work or reports the error.
     Prepared,
 }
@@ -48,7 +48,7 @@ pub(super) struct StepScope {
     pub tag: StepTag,
     /// The version that the step updates.
     pub parent: Option<(Version, StateId)>,
-    /// The parent or, in a stale stage, its prediction. Tensors that arrive before it wait.
+    /// The parent, or the stale weights. Tensors that arrive before it wait.
     pass_state: Option<StateId>,
     pub dataset: Option<Arc<Dataset>>,
     pub routes: Routes,
@@ -98,7 +98,7 @@ pub(super) struct StepWork {
     progress_time: Instant,
     pub last_shard_time: Option<Instant>,
     /// Present if this stage is stale in the step.
-    pub prediction: Option<Prediction>,
+    pub stale_weights: Option<StaleWeights>,
 }
 
 impl StepWork {
@@ -112,7 +112,7 @@ impl StepWork {
             successor_waiters: BTreeSet::new(),
             progress_time: context.now,
             last_shard_time: None,
-            prediction: is_stale.then(Prediction::default),
+            stale_weights: is_stale.then(StaleWeights::default),
         }
     }
 
@@ -130,8 +130,12 @@ impl StepWork {
         if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_dataset) {
             return;
         }
-        if let Some((_, state)) = self.scope.parent.clone().filter(|_| has_new_parent && self.prediction.is_none()) {
-            self.set_pass_state(context, state);
+        if let Some((_, state)) = self.scope.parent.clone().filter(|_| has_new_parent) {
+            if self.stale_weights.is_none() {
+                self.set_pass_state(context, state);
+            }
+            // In a stale stage, the update that gave the parent has freed the packed copies of the stale weights.
+            self.pipeline.prepare_weights(context, &self.scope);
         }
         self.pipeline.advance_all(context, &self.scope);
         let stage_plan = &plan.stages[context.stage_index];
@@ -160,7 +164,12 @@ impl StepWork {
         if self.scope.pass_state.replace(state).is_none() && context.stage_index == 0 {
             context.emit_event(Event::StepStarted { position, attempt });
         }
+    }
+
+    pub fn start_stale_passes(&mut self, context: &mut Context, state: StateId) {
+        self.set_pass_state(context, state);
         self.pipeline.prepare_weights(context, &self.scope);
+        self.pipeline.advance_all(context, &self.scope);
     }
 
     /// Frees the sum. Microbatches stay, because a neighboring stage may need a repair.
@@ -222,13 +231,10 @@ impl StepWork {
                 self.pipeline.handle_job_output(context, &self.scope, output);
                 self.contribute_finished_sum(context);
             }
-            StepJobOutput::Predicted(Ok(state)) => {
-                self.set_pass_state(context, state);
-                self.pipeline.advance_all(context, &self.scope);
-            }
-            StepJobOutput::Predicted(Err(error)) => {
+            StepJobOutput::StaleWeightsFolded(Ok(state)) => self.start_stale_passes(context, state),
+            StepJobOutput::StaleWeightsFolded(Err(error)) => {
                 context.reject_message(context.member_id, error);
-                self.prediction = Some(Prediction::default());
+                self.stale_weights = Some(StaleWeights::default());
             }
             StepJobOutput::Prepared => {}
             StepJobOutput::Verified(shard) => self.accept_shard(context, shard),

@@ -10,7 +10,7 @@ use shapeshift_data::Dataset;
 use super::chain::Chain;
 use super::checked_message::{Verdict, check_message};
 use super::pipeline::PipelineJobOutput;
-use super::prediction::Prediction;
+use super::stale_weights::StaleWeights;
 use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
 use crate::context::Context;
 use crate::ledger::MemberId;
@@ -56,7 +56,7 @@ impl Trainer {
                 return chain.get_tip_version().is_some_and(|tip| tip.position.step < *step && *step + 1 >= saved_step);
             }
             let has_parent = work.scope.parent.as_ref().is_none_or(|(parent, _)| chain.find(*parent).is_some());
-            let is_contradicted = work.prediction.as_ref().is_some_and(|prediction| prediction.is_contradicted(chain));
+            let is_contradicted = work.stale_weights.as_ref().is_some_and(|weights| weights.is_contradicted(chain));
             has_parent
                 && !is_contradicted
                 && attempt == ledger.attempt
@@ -86,14 +86,14 @@ impl Trainer {
     }
 
     /// Whether this replica can do its part of the next step. One that has restored or downloaded the saved version
-    /// lacks the source of that step's prediction, and reports that, so that the other replicas get its microbatches.
+    /// lacks the source of that step's stale weights, and reports that, so that the other replicas get its microbatches.
     pub fn has_step_inputs(&self, context: &Context, chain: &Chain) -> bool {
         let next_work = self.steps.get(&(context.ledger.get_saved_step() + 1)).filter(|_| chain.is_anchored(context));
-        let lacks_prediction = next_work.is_some_and(|work| {
-            let is_impossible = |prediction: &Prediction| prediction.lacks_saved_inputs(context);
-            !work.scope.routes.owned_indices.is_empty() && work.prediction.as_ref().is_some_and(is_impossible)
+        let lacks_stale_weights = next_work.is_some_and(|work| {
+            let is_impossible = |weights: &StaleWeights| weights.lacks_saved_inputs(context);
+            !work.scope.routes.owned_indices.is_empty() && work.stale_weights.as_ref().is_some_and(is_impossible)
         });
-        !lacks_prediction && (context.stage_index > 0 || self.dataset.is_some() || !context.ledger.is_training())
+        !lacks_stale_weights && (context.stage_index > 0 || self.dataset.is_some() || !context.ledger.is_training())
     }
 
     fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
@@ -108,10 +108,12 @@ impl Trainer {
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
         if step > context.ledger.get_saved_step() {
-            if let Some(prediction) = work.prediction.as_mut().filter(|_| chain.is_anchored(context)) {
-                prediction.start_job(context, &work.scope, chain);
-            }
             work.follow_ledger(context, parent, self.dataset.as_ref());
+            if let Some(weights) = work.stale_weights.as_mut().filter(|_| chain.is_anchored(context))
+                && let Some(state) = weights.acquire_state(context, &work.scope, chain)
+            {
+                work.start_stale_passes(context, state);
+            }
         }
         work.apply_finished_update(context, chain);
     }

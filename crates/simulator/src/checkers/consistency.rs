@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use shapeshift_model::{CodecConfig, ReferenceTrainer, Seed, StageState, compute_log_probabilities};
+use shapeshift_model::{ClusterEmulation, CodecConfig, ReferenceTrainer, Seed, StageState, compute_log_probabilities};
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::version::Position;
 
@@ -67,7 +67,7 @@ impl World {
             self.statistics.saved_step_count += 1;
             let follows_fold =
                 self.checkers.saved_models.keys().nth_back(1).is_some_and(|old| old.epoch < position.epoch);
-            self.statistics.folded_prediction_count += u64::from(follows_fold && schedule.stale_stage_count > 0);
+            self.statistics.overlapped_rotation_count += u64::from(follows_fold && schedule.stale_stage_count > 0);
             self.check_update(position, schedule, parents, stages)
         } else if position.step == parent_position.step && position.epoch > parent_position.epoch {
             self.statistics.rotation_count += 1;
@@ -81,18 +81,16 @@ impl World {
     }
 
     /// Returns the weights on which the stale stage `stage_index` must have run the step that produces `position`.
-    fn predict_parent(&self, position: Position, total_steps: u64, stage_index: usize) -> Result<StageState, String> {
+    fn get_stale_state(&self, position: Position, stage_index: usize) -> Result<Arc<StageState>, String> {
         let mut earlier_models = self.checkers.saved_models.range(..Position { step: position.step - 1, epoch: 0 });
         let (source_position, sources) = earlier_models.next_back().ok_or("the first step has a stale stage")?;
-        let optimizer = &self.scenario.genesis.config.optimizer;
-        let rate_scale = optimizer.get_learning_rate_scale(position.step - 1, total_steps);
-        let state = sources[stage_index].predict_update(optimizer, rate_scale).map_err(|error| error.to_string())?;
+        let state = sources[stage_index].clone();
         if source_position.epoch == position.epoch {
             return Ok(state);
         }
         let [incoming, outgoing] =
             [stage_index, stage_index + 1].map(|index| self.checkers.fold_seeds.find_seed(position.epoch, index));
-        Ok(state.fold(incoming.ok_or("an agreed seed was never sent")?, outgoing, false))
+        Ok(Arc::new(state.fold(incoming.ok_or("an agreed seed was never sent")?, outgoing, false)))
     }
 
     fn check_update(
@@ -107,11 +105,12 @@ impl World {
         let (data_seed, sequences) = (parents[0].get_data_seed(), (step - 1) * step_size..step * step_size);
         let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
         let batch = batch.map_err(|error| error.to_string())?;
-        let predictions =
-            (0..stale_stage_count).map(|index| self.predict_parent(position, total_steps, index).map(Arc::new));
+        let stale_stages = (0..stale_stage_count).map(|index| self.get_stale_state(position, index));
+        let emulation = ClusterEmulation { stale_stage_count: config.get_stale_stage_count(), ..Default::default() };
         let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
+            .and_then(|reference| reference.with_emulation(emulation))
             .map_err(|error| error.to_string())?
-            .with_predictions(predictions.collect::<Result<_, _>>()?);
+            .with_stale_stages(stale_stages.collect::<Result<_, _>>()?);
         reference.train_step(&batch.inputs, &batch.targets).map_err(|error| error.to_string())?;
         let tolerance =
             if config.codec == CodecConfig::UNCOMPRESSED { UPDATE_TOLERANCE } else { QUANTIZED_UPDATE_TOLERANCE };

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Executor;
 use crate::compute::{DeriveJob, DerivedState, Device, JobError, PartialUpdateJob, StageConfig, UpdateInputs};
-use crate::{CodecConfig, ModelError, Seed, StageState};
+use crate::{ModelError, StageState};
 
 struct UpdateProgress<Update> {
     update: Option<Update>,
@@ -40,38 +40,13 @@ impl<D: Device> Executor<D> {
                 })?
             }
             DeriveJob::Fold { parent, incoming, outgoing, keep_master_copy } => {
-                self.fold_state(&self.get_state(&parent)?, &incoming, outgoing.as_ref(), keep_master_copy)?
-            }
-            DeriveJob::Predict { source, learning_rate_scale, seeds } => {
-                let state = self.predict_state(config, &self.get_state(&source)?, learning_rate_scale)?;
-                match seeds.first() {
-                    Some(incoming) => self.fold_state(&state, incoming, seeds.get(1), false)?,
-                    None => state,
-                }
+                let (parent, outgoing) = (self.get_state(&parent)?, outgoing.as_ref());
+                let result = device.fold_state(&parent, &incoming, outgoing, keep_master_copy);
+                self.retry_on_host(result, &parent, |parent| Ok(parent.fold(&incoming, outgoing, keep_master_copy)))?
             }
         };
         let digest = D::get_host_state(&state).get_digest();
         Ok(DerivedState { state: self.resources.insert_state(state), digest, gradient })
-    }
-
-    fn fold_state(
-        &self,
-        parent: &D::State,
-        incoming: &Seed,
-        outgoing: Option<&Seed>,
-        keep_master_copy: bool,
-    ) -> Result<D::State, JobError> {
-        let result = self.device.fold_state(parent, incoming, outgoing, keep_master_copy);
-        self.retry_on_host(result, parent, |parent| Ok(parent.fold(incoming, outgoing, keep_master_copy)))
-    }
-
-    fn predict_state(&self, config: StageConfig, source: &D::State, rate_scale: f32) -> Result<D::State, JobError> {
-        let optimizer = &config.optimizer.create_prediction_config();
-        let prediction_config = StageConfig { optimizer, codec: &CodecConfig::UNCOMPRESSED, ..config };
-        let gradient = D::get_host_state(source).create_zero_gradient();
-        let update = self.device.start_update(prediction_config, source, rate_scale);
-        let result = update.and_then(|update| self.device.finish_update(update, &gradient));
-        self.retry_on_host(result, source, |source| source.predict_update(config.optimizer, rate_scale))
     }
 
     /// Returns `result`, or the same state from `derive_on_host` if the device has failed.
