@@ -21,6 +21,7 @@ BASE_CONFIG: dict[str, Any] = {
     "vocabulary_size": 256,
     "rope_theta": 10_000.0,
     "norm_epsilon": 1e-5,
+    "boundary_kind": "skip",
 }
 SHAPES: dict[str, dict[str, Any]] = {
     "default": {},
@@ -41,8 +42,17 @@ SHAPES: dict[str, dict[str, Any]] = {
         "key_value_head_count": 2,
         "ffn_width": 96,
     },
-    "fused_wide_heads": {"width": 192, "head_count": 2, "sequence_length": 96, "boundary_width": 40},
-    "narrow_boundary": {"boundary_width": 21, "sequence_length": 48},
+    "fused_wide_heads": {
+        "width": 192,
+        "head_count": 2,
+        "sequence_length": 96,
+        "boundary_width": 40,
+        "boundary_kind": "trained",
+    },
+    "trained_boundary": {"boundary_width": 21, "sequence_length": 48, "boundary_kind": "trained"},
+    "skip_boundary": {"stage_count": 4, "block_count": 6, "boundary_width": 21, "sequence_length": 64},
+    "skip_boundary_without_blocks": {"stage_count": 5, "block_count": 2, "boundary_width": 21, "sequence_length": 8},
+    "token_features": {"block_count": 4, "boundary_width": 21, "boundary_kind": "token_features"},
     "stages_without_blocks": {"stage_count": 5, "block_count": 2, "width": 8, "head_count": 2, "sequence_length": 4},
     "single_stage": {"stage_count": 1, "width": 96, "head_count": 1, "ffn_width": 1100, "sequence_length": 70},
 }
@@ -60,7 +70,7 @@ def rotate_heads(heads: Tensor, theta: float) -> Tensor:
 
 
 def normalize_rows(rows: Tensor, config: dict[str, Any]) -> Tensor:
-    return functional.rms_norm(rows, [config["width"]], eps=config["norm_epsilon"])
+    return functional.rms_norm(rows, rows.shape[-1:], eps=config["norm_epsilon"])
 
 
 def apply_block(residual: Tensor, weights: dict[str, Tensor], prefix: str, config: dict[str, Any]) -> Tensor:
@@ -72,20 +82,28 @@ def apply_block(residual: Tensor, weights: dict[str, Tensor], prefix: str, confi
     )
     queries, keys = rotate_heads(queries, config["rope_theta"]), rotate_heads(keys, config["rope_theta"])
     attention = functional.scaled_dot_product_attention(queries, keys, values, is_causal=True, enable_gqa=True)
+    if residual.shape[-1] < config["width"]:
+        residual = residual @ weights["entry"]
     residual = residual + attention.transpose(1, 2).flatten(2) @ weights[prefix + "attention_output"]
     normalized = normalize_rows(residual, config)
     hidden = functional.silu(normalized @ weights[prefix + "gate"]) * (normalized @ weights[prefix + "up"])
+    if weights[prefix + "down"].shape[1] < config["width"]:
+        residual = residual @ weights["exit"]
     return residual + hidden @ weights[prefix + "down"]
 
 
-def compute_logits(tokens: Tensor, stages: list[dict[str, Tensor]], config: dict[str, Any]) -> Tensor:
-    residual = stages[0]["embedding"][tokens.view(-1, config["sequence_length"])]
+def compute_logits(results: dict[str, Any], stages: list[dict[str, Tensor]], config: dict[str, Any]) -> Tensor:
+    residual = stages[0]["embedding"][torch.tensor(results["tokens"]).view(-1, config["sequence_length"])]
     for weights in stages:
-        if "entry" in weights:
+        if "entry" in weights and config["boundary_kind"] != "skip":
             residual = residual @ weights["entry"]
-        for block_index in sorted({int(name.split(".")[1]) for name in weights if name.startswith("blocks.")}):
+        if "token_entry" in weights:
+            features = torch.tensor(results["token_features"]).double().view(*residual.shape[:2], -1)
+            residual = residual + features @ weights["token_entry"]
+        block_indices = sorted({int(name.split(".")[1]) for name in weights if name.startswith("blocks.")})
+        for block_index in block_indices:
             residual = apply_block(residual, weights, f"blocks.{block_index}.", config)
-        if "exit" in weights:
+        if "exit" in weights and (not block_indices or residual.shape[-1] == config["width"]):
             residual = residual @ weights["exit"]
     return (normalize_rows(residual, config) @ stages[-1]["head"].T).flatten(0, 1)
 
@@ -108,14 +126,15 @@ def test_logits_and_gradients_match_pytorch(shape: str, precision: str, tmp_path
     results = json.loads((tmp_path / "results.json").read_text())
     stages = [load_stage(tmp_path / f"stage_{index}.safetensors") for index in range(config["stage_count"])]
 
-    logits = compute_logits(torch.tensor(results["tokens"]), stages, config)
+    logits = compute_logits(results, stages, config)
     loss = functional.cross_entropy(logits, torch.tensor(results["targets"]))
     # Logits come from `evaluate`, which is f32 in either training precision.
     assert compute_relative_error(results["logits"], logits.detach()) < TOLERANCES["f32"]
     assert results["loss"] == pytest.approx(loss.item(), rel=TOLERANCES[precision] / 100, abs=1e-6)
     torch.autograd.backward(loss)
+    frozen_names = set() if config["boundary_kind"] == "trained" else {"entry", "token_entry", "exit"}
     for weights, gradients in zip(stages, results["gradients"], strict=True):
-        assert set(gradients) == set(weights) - (set() if "boundary_width" in config else {"exit"})
+        assert set(gradients) == set(weights) - frozen_names
         for name, gradient in gradients.items():
             expected = weights[name].grad
             assert expected is not None

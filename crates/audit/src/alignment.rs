@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::Serialize;
-use shapeshift_model::{MatrixRole, ModelError, Seed, StageState, create_boundary_transform};
+use shapeshift_model::{ModelError, Seed, StageState, create_boundary_transform};
 
 use crate::Pipeline;
 use crate::holdings::{Holdings, PromptActivations, Selection};
-use crate::matrix::{Matrix, Side, convert_to_matrix, project_weights, solve_procrustes, update_matrix};
+use crate::matrix::{Matrix, Side, convert_to_matrix, multiply_output, project_weights, solve_procrustes};
 
 /// The source of the transform between two epochs of a boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -108,7 +108,7 @@ pub fn stitch_stages(holdings: &Holdings, selection: &Selection, alignment: Alig
                 config.get_boundary_width(),
             )
         });
-        transform.map_or(Ok(stage.clone()), |transform| update_matrix(stage, MatrixRole::Exit, |exit| exit * transform))
+        transform.map_or(Ok(stage.clone()), |transform| multiply_output(stage, &transform))
     };
     (0..config.stage_count).map(create_stage).collect()
 }

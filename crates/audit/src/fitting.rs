@@ -12,13 +12,13 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shapeshift_data::Sequences;
 use shapeshift_model::{
-    CodecConfig, GradientCodec, GradientSum, MatrixRole, ModelError, StageInput, StageState, WeightTape,
+    Buffer, CodecConfig, GradientCodec, GradientSum, MatrixRole, ModelError, StageInput, StageState, WeightTape,
 };
 
 use crate::benchmark::DataOrder;
 use crate::matrix::{
-    Matrix, Side, convert_to_matrix, convert_to_values, project_weights, solve_least_squares, solve_procrustes,
-    update_matrix,
+    Matrix, Side, convert_to_matrix, convert_to_values, multiply_output, project_weights, solve_least_squares,
+    solve_procrustes, update_matrix,
 };
 use crate::{AuditError, Benchmark, Pipeline};
 
@@ -69,7 +69,7 @@ impl<'a> GapFitter<'a> {
             match (outgoing, incoming) {
                 (Some(outgoing), Some(incoming)) => {
                     let transform = outgoing.tr_mul(&incoming);
-                    copy[index - 1] = update_matrix(&copy[index - 1], MatrixRole::Exit, |exit| exit * transform)?;
+                    copy[index - 1] = multiply_output(&copy[index - 1], &transform)?;
                 }
                 (outgoing, incoming) => bases.extend(outgoing.or(incoming).map(|basis| (index, basis))),
             }
@@ -146,8 +146,7 @@ impl<'a> GapFitter<'a> {
     fn observe_boundaries(&self, tokens: &[u32]) -> Result<Observations, ModelError> {
         let (mut observations, mut values) = (Observations::new(), Vec::new());
         for index in 0..self.bases.last_key_value().map_or(0, |(index, _)| *index) {
-            let input = if index == 0 { StageInput::Tokens(tokens) } else { StageInput::Activations(&values) };
-            values = self.served[index].get_weights().evaluate(input)?;
+            values = evaluate_channels(&self.served[index], tokens, &values)?;
             if let Some(basis) = self.bases.get(&(index + 1)) {
                 observations.insert(index + 1, convert_to_values(&(convert_to_matrix(&values, basis.nrows()) * basis)));
             }
@@ -171,8 +170,7 @@ impl<'a> GapFitter<'a> {
             }
             let mut values = observations.get(&gap.start).cloned().unwrap_or_default();
             for index in gap.clone() {
-                let input = if index == 0 { StageInput::Tokens(&tokens) } else { StageInput::Activations(&values) };
-                values = copy[index].get_weights().evaluate(input)?;
+                values = evaluate_channels(&copy[index], &tokens, &values)?;
             }
             // An embedding can take any basis, and an unconstrained map would make the gap ill-conditioned.
             let outputs = convert_to_matrix(&values, width);
@@ -180,7 +178,7 @@ impl<'a> GapFitter<'a> {
                 0 => Matrix::identity(width, width) * (outputs.dot(&targets) / outputs.norm_squared()),
                 _ => solve_least_squares(&outputs, &targets),
             };
-            copy[gap.end - 1] = update_matrix(&copy[gap.end - 1], MatrixRole::Exit, |exit| exit * map)?;
+            copy[gap.end - 1] = multiply_output(&copy[gap.end - 1], &map)?;
         }
         let mut initial_copy = copy.clone();
         unscaled_stage.into_iter().for_each(|(index, stage)| initial_copy[index] = stage);
@@ -204,14 +202,15 @@ impl<'a> GapFitter<'a> {
             let (mut gradient, mut tapes) = (Vec::new(), Vec::new());
             for index in segment.clone() {
                 let weights = copy[index].get_weights();
-                let input = if index == 0 { StageInput::Tokens(tokens) } else { StageInput::Activations(&values) };
+                let activations = create_activations(&copy[index], tokens, &values);
+                let input = activations.as_deref().map_or(StageInput::Tokens(tokens), StageInput::Activations);
                 if weights.is_last_stage() {
                     let (_, input_gradient, tape) = weights.compute_loss(input, next_tokens, token_weight)?;
                     gradient = input_gradient.to_vec();
                     weight_tapes.push((index, tape));
                 } else {
                     let (output, tape) = weights.forward(input)?;
-                    values = output.to_vec();
+                    values = weights.get_config().remove_token_column(&output);
                     let error_gradient = observations.get(&(index + 1)).map(|targets| {
                         compute_error_gradient(&values, targets, activation_weight * token_weight * tokens.len() as f32)
                     });
@@ -230,6 +229,21 @@ impl<'a> GapFitter<'a> {
         }
         Ok(weight_tapes)
     }
+}
+
+/// Returns the input of a stage after stage 0, from the `channels` of its incoming boundary.
+fn create_activations(stage: &StageState, tokens: &[u32], channels: &[f32]) -> Option<Buffer> {
+    let weights = stage.get_weights();
+    (weights.get_stage_index() > 0)
+        .then(|| weights.get_config().append_token_column(Buffer::copy_from(channels), tokens))
+}
+
+/// Maps the channels of a stage's incoming boundary to those of its outgoing one.
+fn evaluate_channels(stage: &StageState, tokens: &[u32], channels: &[f32]) -> Result<Vec<f32>, ModelError> {
+    let (weights, activations) = (stage.get_weights(), create_activations(stage, tokens, channels));
+    let output =
+        weights.evaluate(activations.as_deref().map_or(StageInput::Tokens(tokens), StageInput::Activations))?;
+    Ok(weights.get_config().remove_token_column(&output))
 }
 
 /// Returns the gradient of `weight * |values - targets|² / (2 |targets|²)`.

@@ -63,12 +63,15 @@ impl Holdings {
         match message {
             Message::Seed(SeedMessage::Seed { seed, .. }) => drop(self.seeds.insert(seed.get_commitment(), seed)),
             Message::Serving(ServingMessage::Batch(batch)) if boundary_index > 0 => {
-                let width = self.config.get_boundary_width();
+                let width = self.config.get_activation_width();
                 for chunk in batch.chunks.iter().filter(|it| it.index == 0 && it.output != OutputKind::Scores) {
                     let row_count = chunk.token_count as usize;
                     let values =
                         decode_rows(&chunk.payload, row_count + chunk.draft_parents.len(), width, u32::BITS as u8)?;
-                    let rows = convert_to_matrix(&values[..row_count * width], width);
+                    let rows = convert_to_matrix(
+                        &self.config.remove_token_column(&values[..row_count * width]),
+                        self.config.get_boundary_width(),
+                    );
                     let prompts = self.prompts.entry((boundary_index, batch.position.epoch)).or_default();
                     prompts.insert((chunk.capacity, chunk.token_count), rows);
                 }

@@ -45,26 +45,31 @@ fn find_matrix(weights: &StageWeights, role: MatrixRole) -> Option<&MatrixLayout
     weights.get_layout().get_matrices().iter().find(|layout| layout.role == role)
 }
 
+/// Concatenates the weight vectors in `basis` of all matrices whose other dimension is never transformed.
+fn collect_vectors(weights: &StageWeights, basis: Basis) -> Vec<f32> {
+    let mut values = Vec::new();
+    for layout in weights.get_layout().get_matrices() {
+        if (layout.row_basis, layout.column_basis) == (Basis::Fixed, basis) {
+            values.extend(&weights.as_slice()[layout.get_range()]);
+        } else if (layout.row_basis, layout.column_basis) == (basis, Basis::Fixed) {
+            values.extend(convert_to_values(&read_matrix(weights, layout).transpose()));
+        }
+    }
+    values
+}
+
 /// Returns the stage's weights as rows in the basis of the boundary at `side`. A rotation of that boundary multiplies
 /// them by its transform, and no other rotation changes them.
 pub(crate) fn project_weights(weights: &StageWeights, side: Side) -> Matrix {
-    let mut values = Vec::new();
-    for layout in weights.get_layout().get_matrices() {
-        match (layout.row_basis, layout.column_basis) {
-            (Basis::Fixed, Basis::Residual) => values.extend(&weights.as_slice()[layout.get_range()]),
-            (Basis::Residual, Basis::Fixed) => {
-                values.extend(convert_to_values(&read_matrix(weights, layout).transpose()));
-            }
-            _ => {}
-        }
-    }
-    let rows = convert_to_matrix(&values, weights.get_config().width);
+    let rows = convert_to_matrix(&collect_vectors(weights, Basis::Residual), weights.get_config().width);
     let read_role = |role| find_matrix(weights, role).map(|layout| read_matrix(weights, layout));
-    let projection = match side {
-        Side::Incoming => read_role(MatrixRole::Entry).map(|entry| entry.transpose()),
-        Side::Outgoing => read_role(MatrixRole::Exit),
+    let (basis, projection) = match side {
+        Side::Incoming => (Basis::Incoming, read_role(MatrixRole::Entry).map(|entry| entry.transpose())),
+        Side::Outgoing => (Basis::Outgoing, read_role(MatrixRole::Exit)),
     };
-    projection.map(|projection| &rows * projection).unwrap_or(rows)
+    let rows = projection.map(|projection| &rows * projection).unwrap_or(rows);
+    let values = [convert_to_values(&rows), collect_vectors(weights, basis)].concat();
+    convert_to_matrix(&values, weights.get_config().get_boundary_width())
 }
 
 /// Returns a stage with an empty optimizer state. The audit never uses a stage's data seed.
@@ -76,11 +81,24 @@ pub(crate) fn create_stage(weights: StageWeights) -> Arc<StageState> {
 pub(crate) fn update_matrix(
     stage: &StageState,
     role: MatrixRole,
-    update: impl FnOnce(Matrix) -> Matrix,
+    update: impl Fn(Matrix) -> Matrix,
+) -> Result<Arc<StageState>, ModelError> {
+    update_matrices(stage, |layout| layout.role == role, update)
+}
+
+/// Returns a stage whose output is that of `stage` times `map`.
+pub(crate) fn multiply_output(stage: &StageState, map: &Matrix) -> Result<Arc<StageState>, ModelError> {
+    update_matrices(stage, |layout| layout.column_basis == Basis::Outgoing, |matrix| matrix * map)
+}
+
+fn update_matrices(
+    stage: &StageState,
+    is_selected: impl Fn(&MatrixLayout) -> bool,
+    update: impl Fn(Matrix) -> Matrix,
 ) -> Result<Arc<StageState>, ModelError> {
     let weights = stage.get_weights();
     let mut values = weights.as_slice().to_vec();
-    if let Some(layout) = find_matrix(weights, role) {
+    for layout in weights.get_layout().get_matrices().iter().filter(|layout| is_selected(layout)) {
         values[layout.get_range()].copy_from_slice(&convert_to_values(&update(read_matrix(weights, layout))));
     }
     StageWeights::new(weights.get_config(), weights.get_stage_index(), values).map(create_stage)

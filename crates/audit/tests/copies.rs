@@ -2,15 +2,20 @@
 
 use shapeshift_audit::{Alignment, Benchmark, GapFitter, Holdings, Pipeline, measure_copy_cost, stitch_stages};
 use shapeshift_data::Dataset;
-use shapeshift_model::{ModelConfig, Seed, rotate_stages};
+use shapeshift_model::{BoundaryKind, ModelConfig, Seed, rotate_stages};
 use shapeshift_node::Record;
 use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::version::Position;
 
-fn train_model(boundary_width: Option<usize>) -> (ModelConfig, Benchmark, Pipeline) {
+const BOUNDARY_KINDS: [Option<BoundaryKind>; 4] =
+    [None, Some(BoundaryKind::Trained), Some(BoundaryKind::Skip), Some(BoundaryKind::TokenFeatures)];
+
+fn train_model(boundary_kind: Option<BoundaryKind>) -> (ModelConfig, Benchmark, Pipeline) {
     let (stage_count, width, ffn_width, head_count, sequence_length) = (5, 16, 32, 2, 16);
     let shape = ModelConfig { stage_count, width, ffn_width, head_count, sequence_length, ..ModelConfig::default() };
-    let mut config = RunConfig { model: ModelConfig { boundary_width, ..shape }, ..RunConfig::default() };
+    let (boundary_width, boundary_kind) = (boundary_kind.map(|_| 12), boundary_kind.unwrap_or_default());
+    let mut config =
+        RunConfig { model: ModelConfig { boundary_width, boundary_kind, ..shape }, ..RunConfig::default() };
     (config.training.steps, config.training.batch_tokens) = (60, 256);
     let text = b"the quick brown fox jumps over the lazy dog, and then the dog jumps over the fox. ";
     let repeat_text = |token_count| text.iter().copied().map(u32::from).cycle().take(token_count).collect();
@@ -37,8 +42,8 @@ fn record_stages(config: &ModelConfig, served: &Pipeline, stage_indices: &[usize
 
 #[test]
 fn two_versions_align_stages_that_no_other_recording_connects() {
-    for boundary_width in [None, Some(12)] {
-        let (config, benchmark, served) = train_model(boundary_width);
+    for boundary_kind in BOUNDARY_KINDS {
+        let (config, benchmark, served) = train_model(boundary_kind);
         let holdings = record_stages(&config, &served, &[0, 1, 2, 3, 4]);
         assert_eq!(holdings.count_epoch_stages(), 2);
         let served_loss = benchmark.compute_loss(&served).unwrap();
@@ -53,8 +58,8 @@ fn two_versions_align_stages_that_no_other_recording_connects() {
 
 #[test]
 fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
-    for boundary_width in [None, Some(12)] {
-        let (config, benchmark, served) = train_model(boundary_width);
+    for boundary_kind in BOUNDARY_KINDS {
+        let (config, benchmark, served) = train_model(boundary_kind);
         for held_stages in [[2, 3, 4], [0, 3, 4], [0, 1, 2]] {
             let holdings = record_stages(&config, &served, &held_stages);
             let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::Direct).unwrap();

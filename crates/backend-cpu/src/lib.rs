@@ -63,7 +63,7 @@ impl Device for CpuDevice {
     fn warm_up_passes(&self, state: &Self::State, job: &WarmUpJob) -> Result<(), JobError> {
         let (weights, &WarmUpJob { token_count, microbatch_count, tape_byte_limit, .. }) = (state.get_weights(), job);
         let (tokens, values) =
-            (vec![0; token_count], vec![1.0; token_count * weights.get_config().get_boundary_width()]);
+            (vec![0; token_count], vec![1.0; token_count * weights.get_config().get_activation_width()]);
         let input =
             if weights.get_stage_index() == 0 { StageInput::Tokens(&tokens) } else { StageInput::Activations(&values) };
         let mut copy_count = 0;
@@ -75,7 +75,7 @@ impl Device for CpuDevice {
                 copy_count = microbatch_count.min(tape_byte_limit / tape.get_byte_count().max(1)).saturating_sub(1);
             }
             drop(vec![tape.clone(); copy_count]);
-            weights.backward(tape, &values)?.1
+            weights.backward(tape, &values[..token_count * weights.get_config().get_boundary_width()])?.1
         };
         drop(vec![weight_tape.clone(); copy_count]);
         weights.accumulate_gradient(weight_tape, &mut GradientSum::new(weights));

@@ -25,6 +25,8 @@ pub enum Feature {
     Lineage,
     /// With `training.overlap_steps`, the ledger names the stages that run a step before they have its parent.
     PlannedOverlap,
+    /// A genesis may set `model.boundary_kind` and `codec.row_coding`.
+    BoundarySettings,
 }
 
 impl Feature {

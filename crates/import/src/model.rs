@@ -88,7 +88,7 @@ impl ImportedModel {
                 weight_name: if self.has_tied_embeddings { EMBEDDING_NAME } else { HEAD_NAME }.into(),
                 gain_name: Some("model.norm.weight".into()),
             },
-            MatrixRole::Entry | MatrixRole::Exit => return None,
+            MatrixRole::Entry | MatrixRole::TokenEntry | MatrixRole::Exit => return None,
         })
     }
 

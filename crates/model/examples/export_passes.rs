@@ -75,7 +75,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             matrices.map(|matrix| (&matrix.name, sum.as_slice()[matrix.get_range()].to_vec())),
         ));
     }
-    let results =
-        json!({ "tokens": tokens, "targets": targets, "logits": logits, "loss": loss, "gradients": gradients });
+    let token_features = config.has_token_features().then(|| config.compute_token_features(tokens).to_vec());
+    let results = json!({
+        "tokens": tokens, "token_features": token_features, "targets": targets,
+        "logits": logits, "loss": loss, "gradients": gradients,
+    });
     Ok(std::fs::write(output_directory.join("results.json"), results.to_string())?)
 }

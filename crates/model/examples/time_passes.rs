@@ -54,6 +54,7 @@ fn time_training(
     seconds: f64,
 ) -> Result<[[f64; 3]; 3], ModelError> {
     let mut sums: Vec<_> = copies.iter().map(|weights| GradientSum::new(weights)).collect();
+    let gradient = copies[0].get_config().remove_token_column(rows);
     let stages: Vec<_> = copies.iter().cycle().take(in_flight_count).collect();
     measure_rounds(seconds, || {
         let (mut times, mut tapes) = ([0.0; 3], Vec::new());
@@ -62,7 +63,7 @@ fn time_training(
         }
         let mut weight_tapes = Vec::new();
         for (weights, tape) in stages.iter().zip(tapes) {
-            weight_tapes.push(add_elapsed_seconds(&mut times[1], || weights.backward(tape, rows))?.1);
+            weight_tapes.push(add_elapsed_seconds(&mut times[1], || weights.backward(tape, &gradient))?.1);
         }
         for (index, (weights, weight_tape)) in stages.iter().zip(weight_tapes).enumerate() {
             let sum = &mut sums[index % copies.len()];
@@ -77,7 +78,7 @@ fn time_decoding(weights: &StageWeights, rows: &[f32], seconds: f64) -> Result<[
     let config = weights.get_config();
     measure_rounds(seconds, || {
         let (mut cache, start) = (KeyValueCache::new(weights), Instant::now());
-        for row in rows.chunks(config.get_boundary_width()).take(config.sequence_length) {
+        for row in rows.chunks(config.get_activation_width()).take(config.sequence_length) {
             let input = StageInput::Activations(row);
             weights.infer(&mut [InferenceRequest { cache: &mut cache, input, parents: None, first_output_row: 0 }])?;
         }
@@ -103,7 +104,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let seed = Seed::derive_stage_seed(1, STAGE_INDEX);
         let states: Vec<_> = (0..copy_count).map(|_| StageState::initialize(&config, STAGE_INDEX, &seed)).collect();
         let stages: Vec<_> = states.iter().map(StageState::get_weights).collect();
-        let rows: Vec<f32> = (0..token_count * config.get_boundary_width()).map(|index| (index as f32).sin()).collect();
+        let rows: Vec<f32> =
+            (0..token_count * config.get_activation_width()).map(|index| (index as f32).sin()).collect();
         let [best_times, median_times, mean_times] = time_training(&stages, in_flight_count, &rows, seconds)?;
         let [_, [decode_seconds], _] = time_decoding(stages[0], &rows, seconds / 10.0)?;
         let [best_seconds, median_seconds, mean_seconds]: [f64; 3] =

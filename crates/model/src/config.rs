@@ -22,6 +22,22 @@ pub enum TrainingPrecision {
     Bf16,
 }
 
+/// How the residual stream passes through a narrow boundary. `journal/narrow-boundary.md` compares the variants.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BoundaryKind {
+    /// The entry and the exit are an untrained skip path. A stage's first attention reads the incoming boundary, and
+    /// its last feed-forward network writes the outgoing one, so no parameter serves a dropped channel.
+    #[default]
+    Skip,
+    /// Like [`Self::Skip`], but fixed features of the token fill the dropped channels. That lowers the loss of short
+    /// runs with large vocabularies. It is off because every stage then receives the token IDs, of prompts too; turn
+    /// it on only if all text is public (`journal/narrow-boundary.md`).
+    TokenFeatures,
+    /// A trained entry and exit around full-width blocks, as in runs that version 0.1.0 created.
+    Trained,
+}
+
 /// The shape of a Llama-style decoder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -46,8 +62,10 @@ pub struct ModelConfig {
     pub rope_theta: f32,
     /// The constant that RMSNorm adds to the mean square.
     pub norm_epsilon: f32,
-    /// The width of a narrow boundary, with trainable exit and entry matrices. `None` means a frozen square exit.
+    /// The width of a narrow boundary. `None` means a frozen square exit.
     pub boundary_width: Option<usize>,
+    /// Has no effect without `boundary_width`.
+    pub boundary_kind: BoundaryKind,
     /// The largest width that gets a Haar-distributed transform. Wider bases get randomized Hadamard rounds, whose
     /// cost per weight grows with the logarithm of the width. Raise it to use Haar transforms everywhere, if slower
     /// rotations are acceptable (`journal/transforms.md`).
@@ -70,6 +88,7 @@ impl Default for ModelConfig {
             rope_theta: 10_000.0,
             norm_epsilon: 1e-5,
             boundary_width: None,
+            boundary_kind: BoundaryKind::default(),
             max_haar_width: 256,
             training_precision: TrainingPrecision::default(),
         }
@@ -106,6 +125,12 @@ impl ModelConfig {
             key_value_head_count,
             format!("must divide head_count {}", self.head_count),
         )?;
+        ModelError::check_config(
+            self.boundary_kind != BoundaryKind::TokenFeatures || self.get_boundary_width() < self.width,
+            "model.boundary_width",
+            self.get_boundary_width(),
+            format!("must be below width {} with boundary_kind \"token_features\"", self.width),
+        )?;
         for (parameter, value) in [("model.rope_theta", self.rope_theta), ("model.norm_epsilon", self.norm_epsilon)] {
             ModelError::check_config(
                 value.is_normal() && value > 0.0,
@@ -115,6 +140,14 @@ impl ModelConfig {
             )?;
         }
         Ok(())
+    }
+
+    pub(crate) fn check_tokens(&self, tokens: &[u32]) -> Result<(), ModelError> {
+        let vocabulary_size = self.vocabulary_size;
+        match tokens.iter().find(|&&token| token as usize >= vocabulary_size) {
+            Some(&token) => Err(ModelError::TokenOutOfRange { token, vocabulary_size }),
+            None => Ok(()),
+        }
     }
 
     /// Returns the total number of blocks.
@@ -143,8 +176,23 @@ impl ModelConfig {
         self.get_key_value_head_count() * self.get_head_width()
     }
 
-    /// Returns the number of values per token that cross a boundary.
+    /// Returns the number of channels of a boundary, which is the width of a row of activation gradients.
     pub fn get_boundary_width(&self) -> usize {
         self.boundary_width.unwrap_or(self.width)
+    }
+
+    /// Returns the kind of the boundaries, if they are narrow.
+    pub fn get_boundary_kind(&self) -> Option<BoundaryKind> {
+        self.boundary_width.map(|_| self.boundary_kind)
+    }
+
+    /// Returns whether token IDs cross the boundaries.
+    pub fn has_token_features(&self) -> bool {
+        self.get_boundary_kind() == Some(BoundaryKind::TokenFeatures)
+    }
+
+    /// Returns the width of a row of activations: the boundary's channels and, with token features, the token ID.
+    pub fn get_activation_width(&self) -> usize {
+        self.get_boundary_width() + usize::from(self.has_token_features())
     }
 }

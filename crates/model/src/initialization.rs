@@ -22,8 +22,12 @@ pub(crate) fn create_initial_weights(config: &ModelConfig, layout: &Layout, seed
                 write_identity(matrix, values);
                 continue;
             }
+            MatrixRole::TokenEntry => {
+                write_identity(matrix, &mut values[config.get_boundary_width()..]);
+                continue;
+            }
             MatrixRole::Embedding => 1.0,
-            MatrixRole::Head => 1.0 / config.width as f64,
+            MatrixRole::Head => 1.0 / matrix.column_count as f64,
             MatrixRole::AttentionOutput | MatrixRole::Down => {
                 OUTPUT_SCALE / ((2 * config.get_block_count() * matrix.row_count) as f64).sqrt()
             }

@@ -7,15 +7,18 @@ use std::ops::Range;
 
 use shapeshift_kernels::{MatrixView, MatrixViewMut};
 
-use crate::ModelConfig;
+use crate::{BoundaryKind, ModelConfig};
 
-/// The function of a matrix. The variants are in buffer order.
+/// The function of a matrix. A block's variants are in buffer order. A matrix that reads or writes a narrow boundary
+/// directly has `boundary_width` instead of `width` on that side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MatrixRole {
     /// `vocabulary_size x width`, at stage 0.
     Embedding,
     /// `boundary_width x width`, after a narrow boundary.
     Entry,
+    /// `(width - boundary_width) x width` and frozen: maps the token features to the residual stream.
+    TokenEntry,
     /// `width x width`.
     Query,
     /// `width x key_value_width`.
@@ -32,7 +35,7 @@ pub enum MatrixRole {
     Down,
     /// `vocabulary_size x width`, at the last stage.
     Head,
-    /// `width x boundary_width`, at every stage but the last. Trainable only before a narrow boundary.
+    /// `width x boundary_width`, at every stage but the last.
     Exit,
 }
 
@@ -62,11 +65,13 @@ pub struct MatrixLayout {
     pub block_index: Option<usize>,
     pub row_count: usize,
     pub column_count: usize,
+    /// The value that `column_count` has without a narrow outgoing boundary.
+    pub full_column_count: usize,
     /// The index of the first element in the flat buffer.
     pub offset: usize,
     pub row_basis: Basis,
     pub column_basis: Basis,
-    /// False only for the square exit matrix.
+    /// False for entries and exits, except with [`BoundaryKind::Trained`].
     pub is_trainable: bool,
 }
 
@@ -97,8 +102,12 @@ impl Layout {
     /// Lists the matrices of one stage.
     pub fn new(config: &ModelConfig, stage_index: usize) -> Self {
         let fixed = |size| (size, Basis::Fixed);
-        let residual = (config.width, Basis::Residual);
-        let is_narrow = config.boundary_width.is_some();
+        let [incoming, outgoing] = [Basis::Incoming, Basis::Outgoing].map(|basis| (config.get_boundary_width(), basis));
+        let (blocks, is_last_stage) = (config.get_stage_blocks(stage_index), stage_index + 1 == config.stage_count);
+        let is_trained = config.get_boundary_kind() == Some(BoundaryKind::Trained);
+        let has_skip_path = config.boundary_width.is_some() && !is_trained;
+        // Only blocks use more channels than the boundary has.
+        let residual = if has_skip_path && blocks.is_empty() { incoming } else { (config.width, Basis::Residual) };
         let mut matrices: Vec<MatrixLayout> = Vec::new();
         let mut add_matrix = |name: &str, role, block_index: Option<usize>, rows, columns| {
             let ((row_count, row_basis), (column_count, column_basis)) = (rows, columns);
@@ -108,30 +117,45 @@ impl Layout {
                 block_index,
                 row_count,
                 column_count,
+                full_column_count: if column_basis == Basis::Outgoing { config.width } else { column_count },
                 offset: matrices.last().map_or(0, |matrix| matrix.get_range().end),
                 row_basis,
                 column_basis,
-                is_trainable: role != MatrixRole::Exit || is_narrow,
+                is_trainable: is_trained
+                    || !matches!(role, MatrixRole::Entry | MatrixRole::TokenEntry | MatrixRole::Exit),
             });
         };
         if stage_index == 0 {
             add_matrix("embedding", MatrixRole::Embedding, None, fixed(config.vocabulary_size), residual);
-        } else if is_narrow {
-            add_matrix("entry", MatrixRole::Entry, None, (config.get_boundary_width(), Basis::Incoming), residual);
+        } else if is_trained {
+            add_matrix("entry", MatrixRole::Entry, None, incoming, residual);
         }
-        for block_index in config.get_stage_blocks(stage_index).map(Some) {
-            add_matrix("query", MatrixRole::Query, block_index, residual, fixed(config.width));
-            add_matrix("key", MatrixRole::Key, block_index, residual, fixed(config.get_key_value_width()));
-            add_matrix("value", MatrixRole::Value, block_index, residual, fixed(config.get_key_value_width()));
+        let has_skip_entry = has_skip_path && stage_index > 0 && !blocks.is_empty();
+        for index in blocks.clone() {
+            let reads_boundary = has_skip_entry && !config.has_token_features() && index == blocks.start;
+            let writes_boundary = has_skip_path && !is_last_stage && index + 1 == blocks.end;
+            let input = if reads_boundary { incoming } else { residual };
+            let output = if writes_boundary { outgoing } else { residual };
+            let block_index = Some(index);
+            add_matrix("query", MatrixRole::Query, block_index, input, fixed(config.width));
+            add_matrix("key", MatrixRole::Key, block_index, input, fixed(config.get_key_value_width()));
+            add_matrix("value", MatrixRole::Value, block_index, input, fixed(config.get_key_value_width()));
             add_matrix("attention_output", MatrixRole::AttentionOutput, block_index, fixed(config.width), residual);
             add_matrix("gate", MatrixRole::Gate, block_index, residual, fixed(config.ffn_width));
             add_matrix("up", MatrixRole::Up, block_index, residual, fixed(config.ffn_width));
-            add_matrix("down", MatrixRole::Down, block_index, fixed(config.ffn_width), residual);
+            add_matrix("down", MatrixRole::Down, block_index, fixed(config.ffn_width), output);
         }
-        if stage_index + 1 == config.stage_count {
+        if is_last_stage {
             add_matrix("head", MatrixRole::Head, None, fixed(config.vocabulary_size), residual);
-        } else {
-            add_matrix("exit", MatrixRole::Exit, None, residual, (config.get_boundary_width(), Basis::Outgoing));
+        }
+        if has_skip_entry {
+            add_matrix("entry", MatrixRole::Entry, None, incoming, residual);
+            if config.has_token_features() {
+                add_matrix("token_entry", MatrixRole::TokenEntry, None, fixed(config.width - incoming.0), residual);
+            }
+        }
+        if !is_last_stage {
+            add_matrix("exit", MatrixRole::Exit, None, residual, outgoing);
         }
         Self { matrices }
     }
@@ -139,6 +163,11 @@ impl Layout {
     /// Returns the matrices in buffer order.
     pub fn get_matrices(&self) -> &[MatrixLayout] {
         &self.matrices
+    }
+
+    /// Returns the index of the first matrix with `role`.
+    pub fn find_matrix(&self, role: MatrixRole) -> Option<usize> {
+        self.matrices.iter().position(|matrix| matrix.role == role)
     }
 
     /// Returns the trainable matrices in buffer order.

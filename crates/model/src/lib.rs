@@ -21,16 +21,18 @@ mod transform;
 mod update;
 mod weights;
 
-pub use codec::{CodecConfig, GradientCodec, decode_rows, decode_rows_with, encode_rows, get_encoded_byte_count};
-pub use config::{ModelConfig, TrainingPrecision};
+pub use codec::{
+    CodecConfig, GradientCodec, RowCodec, decode_rows, decode_rows_with, encode_rows, get_encoded_byte_count,
+};
+pub use config::{BoundaryKind, ModelConfig, TrainingPrecision};
 pub use error::ModelError;
 pub use evaluation::{compute_log_probabilities, compute_mean_loss};
 pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use numeric::compute_squared_norm;
 pub use optimizer::{MatrixRegion, MatrixUpdate, MuonKernels, OptimizerConfig};
 pub use passes::{
-    BlockCache, BlockIndices, BlockKernels, BlockTape, GradientAccumulator, InferenceRequest, KeyValueCache,
-    NormalizedRows, ProductRecord, StageInput, Tape, WeightTape,
+    BlockCache, BlockIndices, BlockKernels, BlockTape, BoundaryRows, GradientAccumulator, InferenceRequest,
+    KeyValueCache, NormalizedRows, ProductRecord, StageInput, Tape, WeightTape,
 };
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_stages_repeatedly};
 pub use reference_device::ReferenceDevice;

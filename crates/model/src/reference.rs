@@ -7,8 +7,8 @@ use serde::Deserialize;
 
 use crate::reference_device::HostDevice;
 use crate::{
-    CodecConfig, GradientCodec, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, ReferenceDevice, Seed,
-    StageInput, StageState, StageWeights, decode_rows, encode_rows,
+    Buffer, CodecConfig, GradientCodec, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, ReferenceDevice,
+    RowCodec, Seed, StageInput, StageState, StageWeights,
 };
 
 /// The approximate number of tokens in a microbatch.
@@ -211,15 +211,14 @@ fn run_microbatch<D: ReferenceDevice>(
     token_weight: f32,
 ) -> Result<(f64, Vec<D::WeightTape>), D::Error> {
     let (last_stage, earlier_stages) = stages.split_last().expect("a trainer has at least one stage");
-    let width = last_stage.get_weights().get_config().get_boundary_width();
-    let transmit_rows =
-        |values: &[f32], bits| decode_rows(&encode_rows(values, width, bits), inputs.len(), width, bits);
-    let (mut activations, mut input) = (Vec::new(), StageInput::Tokens(inputs));
+    let model = last_stage.get_weights().get_config();
+    let transmit_rows = |values: &[f32], codec: RowCodec| codec.decode(&codec.encode(values), inputs.len());
+    let (mut activations, mut input) = (Buffer::allocate(0), StageInput::Tokens(inputs));
     let mut tapes = Vec::new();
     for stage in earlier_stages {
         let (output, tape) = device.forward(stage, input)?;
         tapes.push(tape);
-        activations = transmit_rows(&output, codec.activation_bits)?;
+        activations = transmit_rows(&output, RowCodec::for_activations(model, codec))?;
         input = StageInput::Activations(&activations);
     }
     let (loss, mut gradient, last_tape) = device.compute_loss(last_stage, input, targets, token_weight)?;
@@ -227,7 +226,7 @@ fn run_microbatch<D: ReferenceDevice>(
     let mut weight_tapes = vec![last_tape];
     for (stage, tape) in earlier_stages.iter().zip(tapes).rev() {
         let (input_gradient, weight_tape) =
-            device.backward(stage, tape, &transmit_rows(&gradient, codec.gradient_bits)?)?;
+            device.backward(stage, tape, &transmit_rows(&gradient, RowCodec::for_gradients(model, codec))?)?;
         gradient = input_gradient;
         weight_tapes.push(weight_tape);
     }

@@ -2,8 +2,8 @@
 
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
 use shapeshift_model::{
-    GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights,
-    TrainingPrecision, compute_squared_norm,
+    BoundaryKind, GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState,
+    StageWeights, TrainingPrecision, compute_squared_norm,
 };
 
 /// A ragged shape with grouped-query attention, two blocks in the first stage and one in the second.
@@ -139,8 +139,10 @@ fn evaluation_has_the_bits_of_decoding_in_either_training_precision() {
 
 #[test]
 fn logits_do_not_depend_on_batching_or_chunking() {
-    for (width, boundary_width) in [(72, None), (128, Some(24))] {
-        let model = TwoStageModel::new(&ModelConfig { width, boundary_width, ..create_config() });
+    let narrow_shapes =
+        [BoundaryKind::Trained, BoundaryKind::Skip, BoundaryKind::TokenFeatures].map(|kind| (128, Some(24), kind));
+    for (width, boundary_width, boundary_kind) in narrow_shapes.into_iter().chain([(72, None, BoundaryKind::Skip)]) {
+        let model = TwoStageModel::new(&ModelConfig { width, boundary_width, boundary_kind, ..create_config() });
         // Three calls each, so that two of the contexts exceed sequence_length.
         let prompts = [3, 51, 600].map(|length| generate_tokens(length, length));
         let mut caches = [(); 3].map(|()| model.create_caches());
@@ -263,6 +265,8 @@ fn invalid_configurations_name_the_parameter() {
     assert_error(ModelConfig { head_count: 0, ..config }.validate(), "head_count = 0");
     assert_error(ModelConfig { width: 68, ..config }.validate(), "width = 68");
     assert_error(ModelConfig { key_value_head_count: Some(3), ..config }.validate(), "key_value_head_count = 3");
+    let boundary_kind = BoundaryKind::TokenFeatures;
+    assert_error(ModelConfig { boundary_kind, ..config.clone() }.validate(), "must be below width 72");
     assert_error(ModelConfig { boundary_width: Some(73), ..config }.validate(), "boundary_width = 73");
     assert_error(ModelConfig { rope_theta: f32::NAN, ..config }.validate(), "rope_theta = NaN");
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod audit;
 mod billing;
+mod boundaries;
 mod disks;
 mod epoch_mismatch;
 mod founders;

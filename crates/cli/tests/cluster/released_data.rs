@@ -114,6 +114,11 @@ fn crashed_cluster_of_version_1_opens_whole() {
 }
 
 #[test]
+fn cluster_of_version_1_with_a_trained_boundary_opens_whole() {
+    open_fixture("v1/narrow", "extend --steps 40");
+}
+
+#[test]
 fn finished_cluster_of_version_2_opens_whole() {
     open_fixture("v2/finished", "extend --steps 40");
 }

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::harness::{Workspace, send_signal, wait_for};
 
-fn probe_cluster(workspace: &Workspace) -> Value {
+pub fn probe_cluster(workspace: &Workspace) -> Value {
     wait_for("a probe", || workspace.query_json("probe", "cluster"))
 }
 

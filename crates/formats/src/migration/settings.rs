@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 fn get_later_settings() -> Value {
     json!({
         "config": {
-            "model": {},
+            "model": { "boundary_kind": "trained" },
             "optimizer": { "stale_rate_factor": 1.0, "stale_warmup_steps": 0 },
             "codec": {},
             "training": { "stale_stage_fraction": 0.5 },

@@ -65,7 +65,7 @@ impl ServingConfig {
 
 /// Returns the size of one token's f32 activations at a boundary.
 pub fn get_row_bytes(model: &ModelConfig) -> usize {
-    model.get_boundary_width() * size_of::<f32>()
+    model.get_activation_width() * size_of::<f32>()
 }
 
 /// Returns the number of rows in one prompt chunk, which is also the target size of a batch.

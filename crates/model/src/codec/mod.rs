@@ -2,6 +2,7 @@
 
 mod gradient;
 mod quantize;
+mod rows;
 
 use std::ops::DerefMut;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::ModelError;
 pub use gradient::GradientCodec;
 use quantize::{UNCOMPRESSED_BITS, dequantize_rows, get_row_byte_count, is_supported, quantize_rows};
+pub use rows::RowCodec;
 
 /// Bits per value on each kind of link: 2 to 8, 16, or 32 for uncompressed f32. `journal/codecs.md` gives the cost in
 /// loss of each width.

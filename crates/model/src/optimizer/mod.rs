@@ -118,7 +118,8 @@ impl Step<'_> {
         } else {
             let learning_rate = self.config.muon_learning_rate * self.learning_rate_scale;
             kernels.scale_values(weights, 1.0 - learning_rate * self.config.weight_decay);
-            learning_rate / (row_count as f32).sqrt()
+            // Every stage writes to the same few channels of a narrow boundary (`journal/narrow-boundary.md`).
+            learning_rate / (row_count as f32).sqrt() * (column_count as f32 / matrix.full_column_count as f32)
         };
         let norm = kernels.compute_squared_norm(gradient).sqrt();
         if norm < MIN_DIRECTION_NORM {

@@ -51,10 +51,12 @@ impl BackwardPass<'_> {
         let fused_blocks = (self.projector.weights.list_blocks().rev().zip(tape.fused_blocks.into_iter().rev()))
             .map(|(block, block_tape)| self.projector.backpropagate_fused_block(block, block_tape, &mut gradient))
             .collect();
-        let (input_gradient, embedding) = match tape.entry_input {
-            Some(entry_input) => {
-                let input_gradient = self.projector.backpropagate_rows(&[(0, &gradient)]);
-                self.record_product(0, entry_input, gradient);
+        let (input_gradient, embedding) = match self.projector.weights.find_entry_before_blocks() {
+            Some(entry) => {
+                let input_gradient = self.projector.backpropagate_rows(&[(entry, &gradient)]);
+                if let Some(entry_input) = tape.entry_input {
+                    self.record_product(entry, entry_input, gradient);
+                }
                 (input_gradient, None)
             }
             None if tape.stage_index == 0 => (Buffer::allocate(0), Some((tape.tokens, gradient))),
@@ -75,7 +77,11 @@ impl StageWeights {
         ModelError::check_length("output_gradient", output_gradient.len(), expected_length)?;
         let projector = self.create_training_projector(tape.row_count);
         let mut pass = BackwardPass { projector, products: Vec::new() };
-        let gradient = projector.backpropagate_rows(&[(self.get_output_index(), output_gradient)]);
+        let gradient = if self.has_exit_in_block() {
+            projector.copy_values(output_gradient)
+        } else {
+            projector.backpropagate_rows(&[(self.get_output_index(), output_gradient)])
+        };
         if let Some(exit_input) = tape.exit_input.take() {
             pass.record_product(self.get_output_index(), exit_input, projector.copy_values(output_gradient));
         }
@@ -108,6 +114,6 @@ impl StageWeights {
         self.check_input(self.is_last_stage(), || "only the last stage takes compute_loss".into())?;
         let row_count = self.count_sequence_rows(input)?;
         ModelError::check_length("targets", targets.len(), row_count)?;
-        self.check_tokens(targets).map(|()| row_count)
+        self.get_config().check_tokens(targets).map(|()| row_count)
     }
 }

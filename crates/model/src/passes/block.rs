@@ -12,6 +12,10 @@ pub struct BlockIndices {
     pub gate: usize,
     pub up: usize,
     pub down: usize,
+    /// The frozen matrix on the skip path around the attention, if the block's input is a narrow boundary.
+    pub entry: Option<usize>,
+    /// The frozen matrix on the skip path around the feed-forward network, if the block's output is a narrow boundary.
+    pub exit: Option<usize>,
 }
 
 /// The output of an RMSNorm, and the factor that it applied to each row.
@@ -53,6 +57,7 @@ pub trait BlockKernels {
     type Rows;
     type RopeTable;
 
+    /// `input` is as wide as the residual stream or as the boundary.
     fn normalize_rows(&self, input: &Self::Rows) -> NormalizedRows<Self::Rows>;
 
     fn apply_matrix(&self, index: usize, input: &Self::Rows) -> Self::Rows;
@@ -92,10 +97,16 @@ pub trait BlockKernels {
             [block.query, block.key, block.value].map(|index| self.apply_matrix(index, &attention_input.values));
         projections[..2].iter_mut().for_each(|rows| self.rotate_rows(rope_table, rows, false));
         let attention_output = attend(&projections);
+        if let Some(entry) = block.entry {
+            *residual = self.apply_matrix(entry, residual);
+        }
         self.add_projection(residual, block.attention_output, &attention_output);
 
         let ffn_input = self.normalize_rows(residual);
         let [gate, up] = [block.gate, block.up].map(|index| self.apply_matrix(index, &ffn_input.values));
+        if let Some(exit) = block.exit {
+            *residual = self.apply_matrix(exit, residual);
+        }
         self.add_projection(residual, block.down, &self.apply_swiglu(&gate, &up));
         BlockTape { attention_input, projections, attention_output, ffn_input, gate, up }
     }
@@ -117,7 +128,9 @@ pub trait BlockKernels {
         self.backpropagate_swiglu(&mut hidden, &mut gate, &mut up);
         let output_gradients = vec![(block.gate, gate), (block.up, up)];
         let record = ProductRecord { input: ffn_input.values, output_gradients };
-        let middle_gradient = self.backpropagate_normalized(&record, &ffn_input.scales, Some(&output_gradient));
+        let exit_gradient = block.exit.map(|exit| self.backpropagate_matrix(exit, &output_gradient));
+        let skip_gradient = exit_gradient.as_ref().unwrap_or(&output_gradient);
+        let middle_gradient = self.backpropagate_normalized(&record, &ffn_input.scales, Some(skip_gradient));
         products.extend([record, ProductRecord::new(block.down, hidden, output_gradient)]);
 
         let attention_gradient = self.backpropagate_matrix(block.attention_output, &middle_gradient);
@@ -125,7 +138,9 @@ pub trait BlockKernels {
         gradients[..2].iter_mut().for_each(|rows| self.rotate_rows(rope_table, rows, true));
         let output_gradients = [block.query, block.key, block.value].into_iter().zip(gradients).collect();
         let record = ProductRecord { input: attention_input.values, output_gradients };
-        let input_gradient = self.backpropagate_normalized(&record, &attention_input.scales, Some(&middle_gradient));
+        let entry_gradient = block.entry.map(|entry| self.backpropagate_matrix(entry, &middle_gradient));
+        let skip_gradient = entry_gradient.as_ref().unwrap_or(&middle_gradient);
+        let input_gradient = self.backpropagate_normalized(&record, &attention_input.scales, Some(skip_gradient));
         products.extend([record, ProductRecord::new(block.attention_output, attention_output, middle_gradient)]);
         input_gradient
     }

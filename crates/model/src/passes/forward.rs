@@ -3,15 +3,15 @@
 use shapeshift_kernels::{AttentionInputs, Buffer, FusedTape, Precision, StoredValues, compute_attention};
 
 use super::projection::Projector;
-use super::{BlockKernels, BlockTape, NormalizedRows};
-use crate::{ModelError, StageWeights};
+use super::{BlockKernels, BlockTape, BoundaryRows, NormalizedRows};
+use crate::{MatrixRole, ModelError, StageWeights};
 
 /// The rows that enter a stage, one per token. Training takes whole sequences.
 #[derive(Clone, Copy, Debug)]
 pub enum StageInput<'a> {
     /// The input of stage 0.
     Tokens(&'a [u32]),
-    /// The input of every other stage: row-major, `boundary_width` values per token.
+    /// The input of every other stage: row-major, [`crate::ModelConfig::get_activation_width`] values per token.
     Activations(&'a [f32]),
 }
 
@@ -48,7 +48,7 @@ impl BlockTape<StoredValues, Buffer> {
 pub struct Tape {
     pub(super) stage_index: usize,
     pub(super) row_count: usize,
-    /// Empty unless the stage has the embedding.
+    /// Empty after stage 0, unless the model has token features.
     pub(super) tokens: Vec<u32>,
     pub(super) entry_input: Option<Buffer>,
     /// At most one of the two lists is non-empty.
@@ -69,42 +69,35 @@ impl Tape {
 }
 
 impl Projector<'_> {
-    /// Returns the residual stream at the start of the stage, for validated `inputs` of `row_count` rows in total.
-    pub(super) fn read_inputs(&self, inputs: &[StageInput]) -> Buffer {
-        let config = self.weights.get_config();
-        let row_width = if self.weights.has_entry() { config.get_boundary_width() } else { config.width };
-        let mut rows = (self.allocate_buffer)(self.row_count * row_width);
-        let mut offset = 0;
-        let mut append_values = |values: &[f32]| {
-            rows[offset..][..values.len()].copy_from_slice(values);
-            offset += values.len();
+    /// Returns the input of the first block and the known token IDs, for validated `inputs` of `row_count` rows in total.
+    pub(super) fn read_inputs(&self, inputs: &[StageInput]) -> (Buffer, Vec<u32>) {
+        let (weights, layout) = (self.weights, self.weights.get_layout());
+        let BoundaryRows { channels, tokens } = weights.gather_inputs(inputs, self.row_count, self.allocate_buffer);
+        let mut residual = match weights.find_entry_before_blocks() {
+            Some(entry) => self.project_rows(entry, &channels),
+            None => channels,
         };
-        for input in inputs {
-            match *input {
-                StageInput::Activations(activations) => append_values(activations),
-                // The embedding is the first matrix of stage 0.
-                StageInput::Tokens(tokens) => tokens.iter().for_each(|&token| {
-                    append_values(&self.weights.as_slice()[token as usize * row_width..][..row_width]);
-                }),
-            }
+        if let Some(index) = layout.find_matrix(MatrixRole::TokenEntry) {
+            self.add_projection(&mut residual, index, &weights.get_config().compute_token_features(&tokens));
         }
-        if self.weights.has_entry() { self.project_rows(0, &rows) } else { rows }
+        (residual, tokens)
     }
 
     /// Returns the logits at the last stage, and the outgoing activations at the others.
-    pub(super) fn compute_output(&self, residual: &Buffer) -> Buffer {
-        let index = self.weights.get_output_index();
-        if self.weights.is_last_stage() {
-            self.project_rows(index, &self.normalize_rows(residual).values)
-        } else {
-            self.project_rows(index, residual)
+    pub(super) fn compute_output(&self, residual: &Buffer, tokens: &[u32]) -> Buffer {
+        let (weights, index) = (self.weights, self.weights.get_output_index());
+        if weights.is_last_stage() {
+            return self.project_rows(index, &self.normalize_rows(residual).values);
         }
+        let channels =
+            if weights.has_exit_in_block() { self.copy_values(residual) } else { self.project_rows(index, residual) };
+        weights.get_config().append_token_column(channels, tokens)
     }
 
     /// Runs the stage's blocks on whole sequences. Returns the residual stream and the tape.
     pub(super) fn apply_blocks(&self, input: StageInput, tape_precision: Precision) -> (Buffer, Tape) {
         let weights = self.weights;
-        let mut residual = self.read_inputs(&[input]);
+        let (mut residual, tokens) = self.read_inputs(&[input]);
         let attend = |projections: &[Buffer; 3]| {
             let mut output = (self.allocate_buffer)(projections[0].len());
             compute_attention(&mut output, weights.get_attention_inputs(projections));
@@ -121,9 +114,9 @@ impl Projector<'_> {
                 );
             }
         }
-        let (tokens, entry_input) = match input {
-            StageInput::Tokens(tokens) => (tokens.to_vec(), None),
-            StageInput::Activations(values) => (Vec::new(), weights.has_entry().then(|| self.copy_values(values))),
+        let entry_input = match input {
+            StageInput::Activations(values) if weights.has_entry() => Some(self.copy_values(values)),
+            _ => None,
         };
         let (stage_index, row_count) = (weights.get_stage_index(), self.row_count);
         (residual, Tape { stage_index, row_count, tokens, entry_input, blocks, fused_blocks, exit_input: None })
@@ -135,8 +128,8 @@ impl StageWeights {
     pub fn forward(&self, input: StageInput) -> Result<(Buffer, Tape), ModelError> {
         let projector = self.create_training_projector(self.check_forward_input(input)?);
         let (residual, mut tape) = projector.apply_blocks(input, projector.precision);
-        let output = projector.compute_output(&residual);
-        tape.exit_input = self.get_config().boundary_width.map(|_| residual);
+        let output = projector.compute_output(&residual, &tape.tokens);
+        tape.exit_input = self.get_layout().get_matrices()[self.get_output_index()].is_trainable.then_some(residual);
         Ok((output, tape))
     }
 
@@ -150,8 +143,8 @@ impl StageWeights {
     /// Returns the logits at the last stage, and the outgoing activations at the others.
     pub fn evaluate(&self, input: StageInput) -> Result<Vec<f32>, ModelError> {
         let projector = self.create_exact_projector(self.count_sequence_rows(input)?);
-        let (residual, _) = projector.apply_blocks(input, Precision::EXACT);
-        Ok(projector.compute_output(&residual).to_vec())
+        let (residual, tape) = projector.apply_blocks(input, Precision::EXACT);
+        Ok(projector.compute_output(&residual, &tape.tokens).to_vec())
     }
 
     pub(super) fn get_attention_inputs<'a>(&self, [queries, keys, values]: &'a [Buffer; 3]) -> AttentionInputs<'a> {
@@ -174,28 +167,23 @@ impl StageWeights {
         }
     }
 
-    pub(super) fn check_tokens(&self, tokens: &[u32]) -> Result<(), ModelError> {
-        let vocabulary_size = self.get_config().vocabulary_size;
-        match tokens.iter().find(|&&token| token as usize >= vocabulary_size) {
-            Some(&token) => Err(ModelError::TokenOutOfRange { token, vocabulary_size }),
-            None => Ok(()),
-        }
-    }
-
     /// Validates `input` for this stage, and returns its positive number of rows.
     pub(super) fn count_input_rows(&self, input: StageInput) -> Result<usize, ModelError> {
         let row_count = match input {
             StageInput::Tokens(tokens) => {
                 self.check_input(self.get_stage_index() == 0, || "received tokens, expected activations".into())?;
-                self.check_tokens(tokens)?;
+                self.get_config().check_tokens(tokens)?;
                 tokens.len()
             }
             StageInput::Activations(values) => {
                 self.check_input(self.get_stage_index() > 0, || "received activations, expected tokens".into())?;
-                let width = self.get_config().get_boundary_width();
+                let width = self.get_config().get_activation_width();
                 self.check_input(values.len().is_multiple_of(width), || {
                     format!("activation length {} is not a multiple of boundary_width {width}", values.len())
                 })?;
+                self.get_config().check_tokens(&Vec::from_iter(
+                    self.get_config().split_token_column(values).filter_map(|row| row.1),
+                ))?;
                 values.len() / width
             }
         };

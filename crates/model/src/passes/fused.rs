@@ -17,7 +17,8 @@ impl Projector<'_> {
             sequence_length: config.sequence_length,
             row_count: self.row_count,
         };
-        FusedBlock::new(shape, self.precision)
+        let is_full_width = self.weights.list_blocks().all(|block| block.entry.or(block.exit).is_none());
+        FusedBlock::new(shape, self.precision).filter(|_| is_full_width)
     }
 
     fn get_block_matrices(&self, block: BlockIndices, is_backward: bool) -> [Arc<PackedMatrix>; 7] {

@@ -14,7 +14,7 @@ impl BlockKernels for Projector<'_> {
     fn normalize_rows(&self, input: &Buffer) -> NormalizedRows {
         let config = self.weights.get_config();
         let (mut values, mut scales) = ((self.allocate_buffer)(input.len()), (self.allocate_buffer)(self.row_count));
-        compute_rms_norm(&mut values, &mut scales, input, config.width, config.norm_epsilon);
+        compute_rms_norm(&mut values, &mut scales, input, self.get_row_width(input), config.norm_epsilon);
         NormalizedRows { values, scales }
     }
 
@@ -27,7 +27,7 @@ impl BlockKernels for Projector<'_> {
     }
 
     fn rotate_rows(&self, table: &RopeTable, rows: &mut Buffer, is_inverse: bool) {
-        let row_width = rows.len() / self.row_count;
+        let row_width = self.get_row_width(rows);
         if is_inverse { table.unrotate_rows(rows, row_width) } else { table.rotate_rows(rows, row_width) }
     }
 
@@ -53,7 +53,7 @@ impl BlockKernels for Projector<'_> {
     ) -> Buffer {
         let terms: Vec<_> = record.output_gradients.iter().map(|(index, gradient)| (*index, &**gradient)).collect();
         let mut gradient = self.backpropagate_rows(&terms);
-        backpropagate_rms_norm(&mut gradient, &record.input, scales, self.weights.get_config().width);
+        backpropagate_rms_norm(&mut gradient, &record.input, scales, self.get_row_width(&record.input));
         if let Some(residual_gradient) = residual_gradient {
             add_values(&mut gradient, residual_gradient);
         }

@@ -159,7 +159,8 @@ impl StageWeights {
         let (config, positions) = (self.get_config(), self.start_requests(requests)?);
         let projector = self.create_exact_projector(positions.len());
         let rope_table = RopeTable::new(positions, config.get_head_width(), config.rope_theta);
-        let mut residual = projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
+        let (mut residual, tokens) =
+            projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
         for (block_index, block) in self.list_blocks().enumerate() {
             projector.apply_block(block, &mut residual, &rope_table, |[queries, keys, values]| {
                 let (mut output, mut first_row) = (Buffer::allocate(queries.len()), 0);
@@ -180,24 +181,30 @@ impl StageWeights {
                 output
             });
         }
-        Ok(self.compute_request_outputs(requests, &mut residual))
+        Ok(self.compute_request_outputs(requests, &mut residual, &tokens))
     }
 
     /// Applies the head or the exit to the rows that each request asks for.
-    fn compute_request_outputs(&self, requests: &[InferenceRequest], residual: &mut [f32]) -> Vec<Vec<f32>> {
+    fn compute_request_outputs(
+        &self,
+        requests: &[InferenceRequest],
+        residual: &mut [f32],
+        tokens: &[u32],
+    ) -> Vec<Vec<f32>> {
         let config = self.get_config();
+        let width = residual.len() / requests.iter().map(|request| request.cache.latest_row_count).sum::<usize>();
         let (mut row_end, mut output_row_count) = (0, 0);
         let mut output_rows = Vec::with_capacity(requests.len());
         for request in requests {
             let first_row = row_end + if self.is_last_stage() { request.first_output_row } else { 0 };
             row_end += request.cache.latest_row_count;
-            residual.copy_within(first_row * config.width..row_end * config.width, output_row_count * config.width);
+            residual.copy_within(first_row * width..row_end * width, output_row_count * width);
             output_rows.push(output_row_count..output_row_count + row_end - first_row);
             output_row_count += row_end - first_row;
         }
         let projector = self.create_exact_projector(output_row_count);
-        let output = projector.compute_output(&projector.copy_values(&residual[..output_row_count * config.width]));
-        let output_width = if self.is_last_stage() { config.vocabulary_size } else { config.get_boundary_width() };
+        let output = projector.compute_output(&projector.copy_values(&residual[..output_row_count * width]), tokens);
+        let output_width = if self.is_last_stage() { config.vocabulary_size } else { config.get_activation_width() };
         output_rows
             .into_iter()
             .map(|rows| output[rows.start * output_width..rows.end * output_width].to_vec())

@@ -8,6 +8,7 @@ mod fused;
 mod host_kernels;
 mod inference;
 mod projection;
+mod token_features;
 mod weight_gradient;
 
 pub use backward::WeightTape;
@@ -15,4 +16,5 @@ pub use block::{BlockIndices, BlockKernels, BlockTape, NormalizedRows, ProductRe
 pub use forward::{StageInput, Tape};
 pub use inference::{BlockCache, InferenceRequest, KeyValueCache};
 pub(crate) use projection::PassCache;
+pub use token_features::BoundaryRows;
 pub use weight_gradient::GradientAccumulator;

@@ -8,7 +8,7 @@ use shapeshift_kernels::{
 };
 
 use super::BlockIndices;
-use crate::{MatrixRole, ModelConfig, StageWeights, TrainingPrecision};
+use crate::{Basis, MatrixRole, ModelConfig, StageWeights, TrainingPrecision};
 
 /// One matrix's packed copies, indexed by `[is_bf16][is_transposed]`.
 type PackedCopies = [[Option<Arc<PackedMatrix>>; 2]; 2];
@@ -69,20 +69,35 @@ impl StageWeights {
 
     /// Returns the layout index of the head or the exit.
     pub fn get_output_index(&self) -> usize {
-        self.get_layout().get_matrices().len() - 1
+        let role = if self.is_last_stage() { MatrixRole::Head } else { MatrixRole::Exit };
+        self.get_layout().find_matrix(role).expect("every stage has a head or an exit")
     }
 
-    /// Returns whether the matrix at layout index 0 is a narrow boundary's entry.
+    /// Returns whether the matrix at layout index 0 is a trained entry, which precedes the blocks.
     pub fn has_entry(&self) -> bool {
         self.get_layout().get_matrices()[0].role == MatrixRole::Entry
     }
 
+    /// Returns the layout index of the entry, unless the first block applies it.
+    pub fn find_entry_before_blocks(&self) -> Option<usize> {
+        self.get_layout()
+            .find_matrix(MatrixRole::Entry)
+            .filter(|_| self.list_blocks().all(|block| block.entry.is_none()))
+    }
+
+    /// Returns whether the last block applies the exit, so that its output is the outgoing boundary.
+    pub fn has_exit_in_block(&self) -> bool {
+        self.list_blocks().any(|block| block.exit.is_some())
+    }
+
     /// Lists the stage's blocks in order. A block's matrices are consecutive, in the order of [`MatrixRole`].
     pub fn list_blocks(&self) -> impl DoubleEndedIterator<Item = BlockIndices> {
-        let matrices = self.get_layout().get_matrices().iter().enumerate();
-        matrices.filter(|(_, matrix)| matrix.role == MatrixRole::Query).map(|(query, _)| {
+        let (layout, matrices) = (self.get_layout(), self.get_layout().get_matrices());
+        (0..matrices.len()).filter(|&index| matrices[index].role == MatrixRole::Query).map(|query| {
             let [query, key, value, attention_output, gate, up, down] = std::array::from_fn(|offset| query + offset);
-            BlockIndices { query, key, value, attention_output, gate, up, down }
+            let entry = layout.find_matrix(MatrixRole::Entry).filter(|_| matrices[query].row_basis == Basis::Incoming);
+            let exit = layout.find_matrix(MatrixRole::Exit).filter(|_| matrices[down].column_basis == Basis::Outgoing);
+            BlockIndices { query, key, value, attention_output, gate, up, down, entry, exit }
         })
     }
 }
@@ -145,6 +160,11 @@ impl Projector<'_> {
             mode = WriteMode::Add;
         }
         output
+    }
+
+    /// Returns the width of `rows`, or 1 if there are none.
+    pub fn get_row_width(&self, rows: &[f32]) -> usize {
+        rows.len().checked_div(self.row_count).unwrap_or(1)
     }
 
     pub fn copy_values(&self, values: &[f32]) -> Buffer {

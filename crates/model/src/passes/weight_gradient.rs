@@ -26,7 +26,7 @@ impl StageWeights {
             }
         }
         if let Some((tokens, gradient)) = tape.embedding {
-            let width = self.get_config().width;
+            let width = self.get_layout().get_matrices()[0].column_count;
             for (&token, row) in tokens.iter().zip(gradient.chunks_exact(width)) {
                 add_values(&mut sums[token as usize * width..][..width], row);
             }

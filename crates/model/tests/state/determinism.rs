@@ -1,7 +1,9 @@
 //! Update and fold give the same bits on every instruction set and for every thread count.
 
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
-use shapeshift_model::{CodecConfig, GradientCodec, ModelConfig, OptimizerConfig, Seed, StageState, TrainingPrecision};
+use shapeshift_model::{
+    BoundaryKind, CodecConfig, GradientCodec, ModelConfig, OptimizerConfig, Seed, StageState, TrainingPrecision,
+};
 
 use crate::fixtures::{create_config, create_gradient, train_stages};
 
@@ -40,7 +42,9 @@ fn match_bits_with_long_inner_dimension() {
 #[test]
 fn match_bits_with_structured_transform_and_narrow_boundary() {
     let config = ModelConfig { width: 1044, boundary_width: Some(70), block_count: Some(1), ..create_config() };
-    assert_same_result(|| apply_operations(&config, 2, 5));
+    for boundary_kind in [BoundaryKind::Trained, BoundaryKind::Skip] {
+        assert_same_result(|| apply_operations(&ModelConfig { boundary_kind, ..config.clone() }, 2, 5));
+    }
 }
 
 #[test]

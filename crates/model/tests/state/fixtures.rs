@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::{
-    ClusterEmulation, GradientSum, ModelConfig, OptimizerConfig, ReferenceTrainer, StageState,
+    BoundaryKind, ClusterEmulation, GradientSum, ModelConfig, OptimizerConfig, ReferenceTrainer, StageState,
     compute_log_probabilities,
 };
 
@@ -25,12 +25,19 @@ pub fn create_config() -> ModelConfig {
     }
 }
 
-/// Covers both kinds of transform, a narrow boundary, stages without blocks, and a single stage with several blocks.
-pub fn list_configs() -> [ModelConfig; 5] {
+pub fn create_narrow_config(boundary_kind: BoundaryKind) -> ModelConfig {
+    ModelConfig { boundary_width: Some(12), boundary_kind, max_haar_width: 16, ..create_config() }
+}
+
+/// Covers both kinds of transform, each kind of boundary, stages without blocks, and a stage with several blocks.
+pub fn list_configs() -> [ModelConfig; 8] {
     [
         create_config(),
         ModelConfig { max_haar_width: 0, ..create_config() },
-        ModelConfig { boundary_width: Some(12), max_haar_width: 16, ..create_config() },
+        create_narrow_config(BoundaryKind::Trained),
+        create_narrow_config(BoundaryKind::Skip),
+        create_narrow_config(BoundaryKind::TokenFeatures),
+        ModelConfig { block_count: Some(2), ..create_narrow_config(BoundaryKind::Skip) },
         ModelConfig { block_count: Some(2), ..create_config() },
         ModelConfig { stage_count: 1, block_count: Some(2), ..create_config() },
     ]

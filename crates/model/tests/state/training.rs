@@ -1,8 +1,8 @@
 //! Convergence of the optimizer, with and without a cluster's numerical effects.
 
 use shapeshift_model::{
-    ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed, TrainingPrecision,
-    rotate_stages,
+    BoundaryKind, ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed,
+    TrainingPrecision, rotate_stages,
 };
 
 use crate::fixtures::{
@@ -12,13 +12,17 @@ use crate::fixtures::{
 #[test]
 fn follow_same_curve_with_rotation() {
     for config in list_configs() {
-        let (_, expected) = train_model(&config, ClusterEmulation::default(), 30);
-        let (_, actual) = train_model(&config, ClusterEmulation { rotation_step_count: 2, ..Default::default() }, 30);
+        // Two blocks with a narrow head need more steps to halve the loss.
+        let step_count = if config.boundary_width.and(config.block_count).is_some() { 60 } else { 30 };
+        let (_, expected) = train_model(&config, ClusterEmulation::default(), step_count);
+        let (_, actual) =
+            train_model(&config, ClusterEmulation { rotation_step_count: 2, ..Default::default() }, step_count);
         for losses in [&expected, &actual] {
-            assert!(losses[29] < 0.5 * losses[0], "loss falls from {} only to {}, {config:?}", losses[0], losses[29]);
+            let last_loss = losses[losses.len() - 1];
+            assert!(last_loss < 0.5 * losses[0], "loss falls from {} only to {}, {config:?}", losses[0], last_loss);
         }
-        // A narrow boundary amplifies the momentum's rounding to a few percent; the next two tests cover it.
-        if config.boundary_width.is_some() {
+        // A trained entry and exit amplify the momentum's rounding to a few percent; the next two tests cover them.
+        if config.boundary_kind == BoundaryKind::Trained {
             continue;
         }
         // Rounding the momentum to bf16 in another basis is the only difference.
@@ -104,7 +108,10 @@ fn follow_same_stale_curve_with_rotation() {
 
 #[test]
 fn train_every_stage() {
-    for config in [create_config(), ModelConfig { boundary_width: Some(12), ..create_config() }] {
+    let kinds = [BoundaryKind::Trained, BoundaryKind::Skip, BoundaryKind::TokenFeatures];
+    let narrow_configs =
+        kinds.map(|boundary_kind| ModelConfig { boundary_width: Some(12), boundary_kind, ..create_config() });
+    for config in narrow_configs.into_iter().chain([create_config()]) {
         let (initial, trained) = (train_stages(&config, 0), train_stages(&config, 40));
         let get_loss = |stages: &[_]| -compute_probe(stages).iter().sum::<f32>();
         for stage_index in 0..config.stage_count {

@@ -77,7 +77,7 @@ impl<D: Device> Executor<D> {
             tokens.extend(item.payload.as_chunks().0.iter().copied().map(u32::from_le_bytes));
         } else {
             activations =
-                decode_rows(&item.payload, parents.len(), config.model.get_boundary_width(), ACTIVATION_BITS)?;
+                decode_rows(&item.payload, parents.len(), config.model.get_activation_width(), ACTIVATION_BITS)?;
         }
         Ok(DecodedItem { cache, tokens, activations, parents })
     }
@@ -90,7 +90,7 @@ fn convert_output(config: StageConfig, item: &InferenceItem, values: &[f32]) -> 
         return None;
     }
     if config.stage_index + 1 < model.stage_count {
-        let activations = encode_rows(values, model.get_boundary_width(), ACTIVATION_BITS);
+        let activations = encode_rows(values, model.get_activation_width(), ACTIVATION_BITS);
         return Some(InferenceOutput::Activations(activations.into()));
     }
     let rows = values.chunks_exact(model.vocabulary_size);

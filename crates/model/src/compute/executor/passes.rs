@@ -9,7 +9,7 @@ use crate::compute::{
     BackwardJob, BackwardOutput, Device, ForwardJob, ForwardOutput, JobError, LossJob, PassInput, StageConfig,
     TensorKind,
 };
-use crate::{Buffer, StageInput, compute_squared_norm, decode_rows_with, encode_rows};
+use crate::{Buffer, RowCodec, StageInput, compute_squared_norm};
 
 /// Encodes, decodes and checks the tensors of one microbatch.
 struct TensorCodec<'a> {
@@ -22,23 +22,29 @@ impl<'a> TensorCodec<'a> {
         Self { config, token_count: (sequences.end - sequences.start) as usize * config.model.sequence_length }
     }
 
-    fn get_bits(&self, kind: TensorKind) -> u8 {
-        let codec = self.config.codec;
-        if kind == TensorKind::Activation { codec.activation_bits } else { codec.gradient_bits }
+    fn get_row_codec(&self, kind: TensorKind) -> RowCodec<'a> {
+        let create_codec =
+            if kind == TensorKind::Activation { RowCodec::for_activations } else { RowCodec::for_gradients };
+        create_codec(self.config.model, self.config.codec)
     }
 
     fn encode(&self, kind: TensorKind, values: &[f32]) -> Bytes {
-        encode_rows(values, self.config.model.get_boundary_width(), self.get_bits(kind)).into()
+        self.get_row_codec(kind).encode(values).into()
     }
 
     fn decode(&self, kind: TensorKind, bytes: &[u8]) -> Result<Buffer, JobError> {
-        let (config, row_width) = (self.config, self.config.model.get_boundary_width());
-        let values = decode_rows_with(bytes, self.token_count, row_width, self.get_bits(kind), Buffer::allocate)
+        let config = self.config;
+        let values = self
+            .get_row_codec(kind)
+            .decode(bytes, self.token_count)
             .map_err(|error| JobError::InvalidTensor(kind, error.to_string()))?;
-        let rms = (compute_squared_norm(&values) / values.len() as f64).sqrt();
+        let compute_rms = |values: &[f32]| (compute_squared_norm(values) / values.len() as f64).sqrt();
         let verdict = match kind {
-            TensorKind::Activation => config.containment.check_activation(rms),
-            _ => config.containment.check_gradient(rms, config.batch_tokens),
+            TensorKind::Activation if config.model.has_token_features() => {
+                config.containment.check_activation(compute_rms(&config.model.remove_token_column(&values)))
+            }
+            TensorKind::Activation => config.containment.check_activation(compute_rms(&values)),
+            _ => config.containment.check_gradient(compute_rms(&values), config.batch_tokens),
         };
         verdict.map(|()| values).map_err(|error| JobError::InvalidTensor(kind, error.to_string()))
     }
