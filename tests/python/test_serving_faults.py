@@ -254,7 +254,7 @@ def compute_error(answer: Answer, stages: Stages) -> float:
     prompt, request = answer.request["prompt"], answer.request
     tokens = prompt + answer.tokens[:-1]
     with torch.no_grad():
-        logits = compute_logits(torch.tensor(tokens), stages, MODEL_CONFIG | {"sequence_length": len(tokens)})
+        logits = compute_logits({"tokens": tokens}, stages, MODEL_CONFIG | {"sequence_length": len(tokens)})
     log_probabilities = logits[len(prompt) - 1 :].log_softmax(1).numpy()
     rows, columns = numpy.indices(log_probabilities.shape, dtype=numpy.uint64)
     seed_bits = mix_bits(numpy.array([request["seed"]], dtype=numpy.uint64))
