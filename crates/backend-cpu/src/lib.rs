@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use shapeshift_model::compute::{Device, Executor, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
-    Buffer, GradientAccumulator, GradientCodec, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed,
-    StageInput, StageState, Tape, WeightTape,
+    Buffer, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed, StageInput,
+    StageState, Tape, WeightTape,
 };
 
 /// The backend that every machine can run.
@@ -123,13 +123,12 @@ impl Device for CpuDevice {
         Ok(())
     }
 
-    fn encode_blocks(
+    fn complete_values<'a>(
         &self,
-        sum: &mut GradientAccumulator,
-        codec: &GradientCodec,
-        blocks: Range<usize>,
-    ) -> Result<Vec<u8>, JobError> {
-        Ok(codec.encode(sum.complete_values(codec.get_value_indices(blocks.clone())), blocks))
+        sum: &'a mut GradientAccumulator,
+        value_indices: Range<usize>,
+    ) -> Result<&'a GradientSum, JobError> {
+        Ok(sum.complete_values(value_indices))
     }
 
     fn create_cache(&self, state: &Self::State) -> KeyValueCache {

@@ -27,6 +27,8 @@ pub enum Feature {
     PlannedOverlap,
     /// A genesis may set `model.boundary_kind` and `codec.row_coding`.
     BoundarySettings,
+    /// A genesis may set `codec.whitening_threshold`.
+    WhitenedReduction,
 }
 
 impl Feature {

@@ -25,7 +25,7 @@ pub use dispatch::{InstructionSet, run_on_instruction_set, run_vectorized};
 pub use fused::{BlockShape, FusedBlock, FusedTape, FusedWeightTape, FusedWeights};
 pub use gemm::{
     PackedMatrix, Precision, Scalar, WriteMode, multiply_add_matrices, multiply_by_transpose, multiply_matrices,
-    multiply_packed, multiply_symmetric, multiply_with_precision,
+    multiply_packed, multiply_symmetric, multiply_with_precision, transpose_matrix,
 };
 pub use inverse::{get_elimination_block_size, invert_shifted};
 pub use matrix::{MatrixView, MatrixViewMut};

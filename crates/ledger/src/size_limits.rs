@@ -2,7 +2,7 @@
 //!
 //! Activations, gradients, targets and weight gradient parts travel in chunks, so they have no such limit.
 
-use shapeshift_model::{GradientCodec, Layout};
+use shapeshift_model::{Layout, ReductionCodec};
 
 use crate::config::{MAX_MICROBATCH_VALUE_COUNT, RunConfig};
 
@@ -65,9 +65,9 @@ fn check_stage_limits(config: &RunConfig, stage_index: usize) -> Result<(), Size
     let remedy = "lower placement.formation_size";
     check_limit("the estimated size of a stage's report in bytes", report_bytes, MAX_CONTROL_MESSAGE_BYTES, remedy)?;
 
-    let codec = GradientCodec::new(&config.model, stage_index, &config.codec);
+    let codec = ReductionCodec::new(&config.model, stage_index, &config.codec);
     let stripe_count =
-        codec.get_byte_count(0..codec.get_block_count()).div_ceil(config.training.reduction_stripe_bytes);
+        codec.get_max_byte_count(0..codec.get_block_count()).div_ceil(config.training.reduction_stripe_bytes);
     let remedy = "raise training.reduction_stripe_bytes";
     check_limit(
         "the number of parts of a stage's gradient",

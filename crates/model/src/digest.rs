@@ -39,5 +39,8 @@ pub(crate) fn compute_state_digest(
     let mut hasher = blake3::Hasher::new_derive_key("shapeshift v1 stage state");
     hasher.update(bytemuck::cast_slice(&[stage_index as u64, optimizer.update_count])).update(data_seed);
     hasher.update(&hash_values(&optimizer.second_moments)).update(bytemuck::cast_slice(matrix_digests));
+    for subspace in &optimizer.subspaces {
+        hasher.update(&hash_values(&subspace.directions)).update(&hash_values(&subspace.eigenvalues));
+    }
     hasher.finalize().into()
 }

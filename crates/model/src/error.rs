@@ -18,6 +18,9 @@ pub enum ModelError {
     /// A received or stored tensor has an infinite or NaN value.
     #[error("{name} has a non-finite value")]
     NonFinite { name: String },
+    /// An encoded weight gradient is malformed.
+    #[error("invalid encoded gradient: {reason}")]
+    InvalidGradient { reason: String },
     /// A stage file is malformed or belongs to another stage or model shape.
     #[error("invalid stage file: {reason}")]
     InvalidSnapshot { reason: String },

@@ -13,6 +13,7 @@ mod optimizer;
 mod passes;
 mod reference;
 mod reference_device;
+mod reference_reduction;
 pub mod sampler;
 mod seed;
 mod snapshot;
@@ -21,8 +22,10 @@ mod transform;
 mod update;
 mod weights;
 
+pub use codec::whitened::{Residual, WhitenedCodec};
 pub use codec::{
-    CodecConfig, GradientCodec, RowCodec, decode_rows, decode_rows_with, encode_rows, get_encoded_byte_count,
+    CodecConfig, GradientCodec, ReductionCodec, RowCodec, decode_rows, decode_rows_with, encode_rows,
+    get_encoded_byte_count,
 };
 pub use config::{BoundaryKind, ModelConfig, TrainingPrecision};
 pub use error::ModelError;

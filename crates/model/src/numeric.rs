@@ -116,6 +116,18 @@ pub(crate) fn scale_values(values: &mut [f32], factor: f32) {
     );
 }
 
+/// Computes `sums += factor * addends` with one rounding.
+pub(crate) fn add_multiple(sums: &mut [f32], factor: f32, addends: &[f32]) {
+    run_vectorized(
+        #[inline(always)]
+        || {
+            for (sum, addend) in sums.iter_mut().zip(addends) {
+                *sum = factor.mul_add(*addend, *sum);
+            }
+        },
+    );
+}
+
 /// Splits a flat `buffer` into consecutive slices of the given `lengths`.
 pub(crate) fn split_buffer<T>(mut buffer: &mut [T], lengths: impl Iterator<Item = usize>) -> Vec<&mut [T]> {
     lengths.map(|length| buffer.split_off_mut(..length).expect("the buffer has the layout's length")).collect()

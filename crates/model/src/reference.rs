@@ -6,9 +6,11 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::reference_device::HostDevice;
+use crate::reference_reduction::reduce_sums;
+use crate::state::StageTransforms;
 use crate::{
-    Buffer, CodecConfig, GradientCodec, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, ReferenceDevice,
-    RowCodec, Seed, StageInput, StageState, StageWeights,
+    Buffer, CodecConfig, GradientSum, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, ReferenceDevice,
+    Residual, RowCodec, Seed, StageInput, StageState,
 };
 
 /// The approximate number of tokens in a microbatch.
@@ -16,8 +18,8 @@ const MICROBATCH_TOKEN_COUNT: usize = 512;
 /// The approximate bound on the tapes of the microbatches that run at the same time.
 const MAX_TAPE_BYTE_COUNT: usize = 4 << 30;
 
-/// The encoded gradient of each replica of one stage.
-type Contributions = Vec<Vec<u8>>;
+/// The gradient of each replica of one stage.
+type Contributions = Vec<GradientSum>;
 
 /// The numerical effects of a cluster, for convergence experiments. The default has none.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -46,6 +48,8 @@ pub struct ReferenceTrainer {
     stale_stages: Vec<Arc<StageState>>,
     optimizer: OptimizerConfig,
     emulation: ClusterEmulation,
+    /// By stage, then by emulated replica.
+    residuals: Vec<Vec<Residual>>,
     step: u64,
     total_steps: u64,
 }
@@ -80,6 +84,7 @@ impl ReferenceTrainer {
             stale_stages: Vec::new(),
             optimizer: optimizer.clone(),
             emulation: ClusterEmulation::default(),
+            residuals: vec![Vec::new(); stage_count],
             step,
             total_steps,
         })
@@ -122,32 +127,37 @@ impl ReferenceTrainer {
         ModelError::check_config(!inputs.is_empty(), "batch_tokens", 0, "must be positive")?;
         ModelError::check_length("targets", targets.len(), inputs.len())?;
         let (loss, contributions) = self.compute_contributions(device, inputs, targets)?;
-        let stages = self.get_stages().par_iter().zip(contributions).map(|(stage, mut contributions)| {
-            let gradient = if contributions.len() == 1 {
-                contributions.remove(0)
-            } else {
-                let codec = self.create_codec(stage.get_weights());
-                codec.reduce(&Vec::from_iter(contributions.iter().map(Vec::as_slice)), 0..codec.get_block_count())?
-            };
+        let stages = (self.get_stages(), contributions, &self.residuals).into_par_iter();
+        let stages = stages.map(|(stage, sums, residuals)| {
+            let (gradient, residuals) = reduce_sums(stage, &self.emulation.codec, &sums, residuals)?;
+            drop(sums);
             let is_stale = stage.get_weights().get_stage_index() < self.emulation.stale_stage_count;
             let learning_rate_scale = self.optimizer.get_stage_rate_scale(self.step + 1, self.total_steps, is_stale);
             let update = PartialUpdate::new(stage, &self.optimizer, &self.emulation.codec, learning_rate_scale)?;
-            device.finish_update(update, &gradient).map(Arc::new)
+            Ok((Arc::new(device.finish_update(update, &gradient)?), residuals))
         });
-        let stages = stages.collect::<Result<_, _>>()?;
+        let (stages, residuals) = stages.collect::<Result<_, D::Error>>()?;
+        self.residuals = residuals;
         self.stale_stages = std::mem::replace(&mut self.stages, stages);
         self.stale_stages.truncate(self.emulation.stale_stage_count);
         self.step += 1;
         if self.step.is_multiple_of(self.emulation.rotation_step_count) {
             let seed = Seed::derive_stage_seed(self.step, usize::MAX);
+            self.fold_residuals(&seed);
             [self.stages, self.stale_stages] =
                 [&self.stages, &self.stale_stages].map(|stages| rotate_stages(stages, &seed, false));
         }
         Ok(loss / inputs.len() as f64)
     }
 
-    fn create_codec(&self, weights: &StageWeights) -> GradientCodec {
-        GradientCodec::new(weights.get_config(), weights.get_stage_index(), &self.emulation.codec)
+    /// Follows [`rotate_stages`] with the same `seed`.
+    fn fold_residuals(&mut self, seed: &Seed) {
+        let config = self.get_stages()[0].get_weights().get_config().clone();
+        for (index, residuals) in self.residuals.iter_mut().enumerate() {
+            let [incoming, outgoing] = [index, index + 1].map(|index| [derive_boundary_seed(seed, index)]);
+            let transforms = StageTransforms::new(&config, &incoming, &outgoing);
+            residuals.iter_mut().for_each(|residual| *residual = residual.fold(&transforms));
+        }
     }
 
     /// Returns the weights with which each stage computes this step's gradient.
@@ -193,10 +203,7 @@ impl ReferenceTrainer {
                 Ok::<_, D::Error>(())
             })?;
         }
-        let contributions = stages.par_iter().zip(sums).map(|(state, sums)| {
-            let codec = self.create_codec(state.get_weights());
-            sums.into_iter().map(|sum| Ok(codec.encode(&device.read_sum(sum)?, 0..codec.get_block_count()))).collect()
-        });
+        let contributions = sums.into_par_iter().map(|sums| sums.into_iter().map(|sum| device.read_sum(sum)).collect());
         Ok((loss, contributions.collect::<Result<_, D::Error>>()?))
     }
 }
@@ -233,6 +240,10 @@ fn run_microbatch<D: ReferenceDevice>(
     Ok((loss, weight_tapes))
 }
 
+fn derive_boundary_seed(seed: &Seed, boundary_index: usize) -> Seed {
+    seed.derive_child("boundary", boundary_index as u64)
+}
+
 /// Rotates every boundary of a whole pipeline with seeds derived from `seed`, for tests and experiments. A cluster
 /// draws each boundary's seed independently.
 pub fn rotate_stages(stages: &[Arc<StageState>], seed: &Seed, keep_master_copy: bool) -> Vec<Arc<StageState>> {
@@ -247,8 +258,7 @@ pub fn rotate_stages_repeatedly(
     epoch_seeds: &[Seed],
     keep_master_copy: bool,
 ) -> Vec<Arc<StageState>> {
-    let derive_seeds =
-        |index: usize| Vec::from_iter(epoch_seeds.iter().map(|seed| seed.derive_child("boundary", index as u64)));
+    let derive_seeds = |index: usize| Vec::from_iter(epoch_seeds.iter().map(|seed| derive_boundary_seed(seed, index)));
     let rotate_stage = |(index, stage): (usize, &Arc<StageState>)| {
         let outgoing = if stage.get_weights().is_last_stage() { Vec::new() } else { derive_seeds(index + 1) };
         Arc::new(stage.fold_sequence(&derive_seeds(index), &outgoing, keep_master_copy))

@@ -1,11 +1,13 @@
 //! A stage state as a safetensors file.
 //!
 //! Each weight matrix is stored under its layout name, in F32, or in F64 if the state has a master copy. After the
-//! first update the file also has `optimizer.momentum` (BF16, in buffer order) and `optimizer.second_moments`.
+//! first update the file also has `optimizer.momentum` (BF16, in buffer order) and `optimizer.second_moments`, and with
+//! the whitened codec `whitening.directions` and `whitening.eigenvalues`.
 
 use safetensors::{Dtype, SafeTensors};
 use serde_json::{Map, json};
 
+use crate::codec::whitened::{Subspace, UnitMatrix};
 use crate::numeric::{Element, are_all_finite};
 use crate::optimizer::{OptimizerState, get_second_moment_count};
 use crate::state::convert_values;
@@ -14,12 +16,15 @@ use crate::{Layout, ModelConfig, ModelError, StageState, StageWeights};
 const FORMAT_VERSION: u64 = 1;
 const MOMENTUM_NAME: &str = "optimizer.momentum";
 const SECOND_MOMENTS_NAME: &str = "optimizer.second_moments";
+const DIRECTIONS_NAME: &str = "whitening.directions";
+const EIGENVALUES_NAME: &str = "whitening.eigenvalues";
 const DATA_SEED_NAME: &str = "data_seed";
 
 impl StageState {
     /// Serializes the state with `step` and `epoch` as metadata. Equal states give equal bytes.
     pub fn to_safetensors(&self, step: u64, epoch: u64) -> Vec<u8> {
         let (weights, optimizer, data_seed) = (self.get_weights(), &self.optimizer, self.get_data_seed());
+        let [directions, eigenvalues] = Subspace::concatenate_all(&optimizer.subspaces);
         let mut tensors: Vec<(&str, Dtype, Vec<usize>, &[u8])> = Vec::new();
         for matrix in weights.get_layout().get_matrices() {
             let (dtype, bytes) = match &self.master_copy {
@@ -30,6 +35,8 @@ impl StageState {
         }
         for (name, dtype, bytes) in [
             (SECOND_MOMENTS_NAME, Dtype::F32, bytemuck::cast_slice(&optimizer.second_moments)),
+            (DIRECTIONS_NAME, Dtype::F32, bytemuck::cast_slice(&directions)),
+            (EIGENVALUES_NAME, Dtype::F32, bytemuck::cast_slice(&eigenvalues)),
             (MOMENTUM_NAME, Dtype::BF16, bytemuck::cast_slice(&optimizer.momentum)),
             (DATA_SEED_NAME, Dtype::U8, &data_seed[..]),
         ] {
@@ -90,7 +97,11 @@ impl StageState {
             optimizer.momentum = read_vector(&tensors, MOMENTUM_NAME, Dtype::BF16, layout.get_trainable_value_count())?;
             optimizer.second_moments = read_vector(&tensors, SECOND_MOMENTS_NAME, Dtype::F32, second_moment_count)?;
         }
+        if tensors.tensor(DIRECTIONS_NAME).is_ok() {
+            optimizer.subspaces = read_subspaces(&tensors, &layout)?;
+        }
         let used_count = layout.get_matrices().len()
+            + 2 * usize::from(!optimizer.subspaces.is_empty())
             + usize::from(!optimizer.momentum.is_empty())
             + usize::from(!optimizer.second_moments.is_empty());
         ModelError::check_length("the stage file's tensor list", tensors.len(), used_count + 1)?;
@@ -124,6 +135,17 @@ fn read_weights<T: Element>(file: &SafeTensors, layout: &Layout, dtype: Dtype) -
         bytemuck::cast_slice_mut(&mut values[matrix.get_range()]).copy_from_slice(bytes);
     }
     Ok(values)
+}
+
+fn read_subspaces(file: &SafeTensors, layout: &Layout) -> Result<Vec<Subspace>, ModelError> {
+    let mut subspaces = Vec::from_iter(UnitMatrix::list_matrices(layout).iter().map(Subspace::new));
+    let (directions, eigenvalues): (Vec<_>, Vec<_>) =
+        subspaces.iter_mut().map(|subspace| (&mut subspace.directions, &mut subspace.eigenvalues)).unzip();
+    for (name, parts) in [(DIRECTIONS_NAME, directions), (EIGENVALUES_NAME, eigenvalues)] {
+        let values = read_vector(file, name, Dtype::F32, parts.iter().map(|part| part.len()).sum())?;
+        parts.into_iter().flatten().zip(values).for_each(|(target, value)| *target = value);
+    }
+    Ok(subspaces)
 }
 
 /// Reads a one-dimensional tensor, which the file omits if `length` is 0.

@@ -1,7 +1,10 @@
 //! A stage's replicated state and its two operations, update and fold.
 
+use std::sync::OnceLock;
+
 use rayon::prelude::*;
 
+use crate::codec::whitened::{Residual, Subspace};
 use crate::digest::{MatrixDigest, compute_matrix_digest, compute_state_digest};
 use crate::initialization::create_initial_weights;
 use crate::numeric::{Element, get_min_task_length, split_buffer};
@@ -23,6 +26,8 @@ pub struct StageState {
     pub(crate) optimizer: OptimizerState,
     data_seed: [u8; 32],
     digest: [u8; 32],
+    /// This replica's rounding errors from the update that led to this version. It is in no digest and no snapshot.
+    pub(crate) residual: OnceLock<Residual>,
 }
 
 impl StageState {
@@ -61,7 +66,7 @@ impl StageState {
             });
         }
         let digest = compute_state_digest(weights.get_stage_index(), &data_seed, &optimizer, &matrix_digests);
-        Self { weights, master_copy, optimizer, data_seed, digest }
+        Self { weights, master_copy, optimizer, data_seed, digest, residual: OnceLock::new() }
     }
 
     /// Returns the weights.
@@ -69,7 +74,7 @@ impl StageState {
         &self.weights
     }
 
-    /// Returns the hash of everything that this state holds.
+    /// Returns the hash of everything that the replicas of this version share.
     pub fn get_digest(&self) -> [u8; 32] {
         self.digest
     }
@@ -108,10 +113,12 @@ impl StageState {
         if !optimizer.momentum.is_empty() {
             transforms.fold_matrices(layout.get_trainable_matrices(), &mut optimizer.momentum);
         }
+        Subspace::fold_all(&mut optimizer.subspaces, layout, &transforms);
         if !keep_master_copy {
             let mut values = self.weights.as_slice().to_vec();
             transforms.fold_matrices(layout.get_matrices(), &mut values);
-            return self.create_successor(values, None, optimizer);
+            let residual = self.residual.get().map(|residual| residual.fold(&transforms)).unwrap_or_default().into();
+            return Self { residual, ..self.create_successor(values, None, optimizer) };
         }
         let mut master_copy = self.master_copy.clone().unwrap_or_else(|| convert_values(self.weights.as_slice()));
         transforms.fold_matrices(layout.get_matrices(), &mut master_copy);
@@ -140,14 +147,14 @@ pub(crate) fn convert_values<S: Element, D: Element>(values: &[S]) -> Vec<D> {
 }
 
 /// The transform of each [`Basis`] in one fold.
-struct StageTransforms {
+pub(crate) struct StageTransforms {
     residual: Option<Transform>,
     incoming: Option<Transform>,
     outgoing: Option<Transform>,
 }
 
 impl StageTransforms {
-    fn new(config: &ModelConfig, incoming: &[Seed], outgoing: &[Seed]) -> Self {
+    pub(crate) fn new(config: &ModelConfig, incoming: &[Seed], outgoing: &[Seed]) -> Self {
         let create_transform = |seeds: &[Seed], width| {
             seeds.iter().map(|seed| Transform::new(seed, width, config.max_haar_width)).reduce(Transform::compose)
         };
@@ -158,7 +165,7 @@ impl StageTransforms {
         }
     }
 
-    fn get_transform(&self, basis: Basis) -> Option<&Transform> {
+    pub(crate) fn get_transform(&self, basis: Basis) -> Option<&Transform> {
         match basis {
             Basis::Fixed => None,
             Basis::Residual => self.residual.as_ref(),

@@ -5,13 +5,13 @@ use rayon::prelude::*;
 use crate::digest::{MatrixDigest, compute_matrix_digest};
 use crate::numeric::{get_min_task_length, split_buffer};
 use crate::optimizer::{MatrixUpdate, OptimizerState, Step, get_second_moment_count};
-use crate::{CodecConfig, GradientCodec, MatrixLayout, ModelError, OptimizerConfig, StageState, StageWeights};
+use crate::{CodecConfig, ModelError, OptimizerConfig, ReductionCodec, StageState, StageWeights};
 
 /// A copy of a state in which the leading matrices are updated. The result does not depend on how the gradient was
 /// divided among the calls. After an error it must be discarded.
 pub struct PartialUpdate {
     config: OptimizerConfig,
-    codec: GradientCodec,
+    codec: ReductionCodec,
     learning_rate_scale: f32,
     weights: StageWeights,
     optimizer: OptimizerState,
@@ -33,12 +33,19 @@ impl PartialUpdate {
         let weights = parent.get_weights();
         weights.release_packed_matrices();
         let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
+        let codec = ReductionCodec::new(model, stage_index, codec_config);
+        let mut optimizer = parent.optimizer.start_step(weights.get_layout());
+        if let ReductionCodec::Whitened(codec) = &codec
+            && optimizer.subspaces.is_empty()
+        {
+            optimizer.subspaces = codec.create_subspaces();
+        }
         Ok(Self {
             config: optimizer_config.clone(),
-            codec: GradientCodec::new(model, stage_index, codec_config),
+            codec,
             learning_rate_scale,
             weights: StageWeights::new(model, stage_index, weights.as_slice().to_vec())?,
-            optimizer: parent.optimizer.start_step(weights.get_layout()),
+            optimizer,
             data_seed: parent.get_data_seed(),
             matrix_digests: Vec::new(),
         })
@@ -61,10 +68,10 @@ impl PartialUpdate {
     ) -> Result<(), E> {
         let Self { config, codec, learning_rate_scale, weights, optimizer, matrix_digests, .. } = self;
         let (layout, values) = weights.split_mut();
-        let get_blocks = |matrix: &MatrixLayout| codec.get_covering_blocks(matrix.get_range());
-        let matrices = layout.get_trainable_matrices();
-        let is_covered = |matrix: &_| codec.get_byte_count(0..get_blocks(matrix).end) <= encoded_prefix.len();
-        let (matrices, finished_count) = (&matrices[..matrices.partition_point(is_covered)], matrix_digests.len());
+        let block_count = codec.count_blocks(encoded_prefix);
+        let covered_count = codec.list_matrix_ends(layout).partition_point(|end| *end <= block_count);
+        let (matrices, finished_count) = (&layout.get_trainable_matrices()[..covered_count], matrix_digests.len());
+        let mut subspaces = optimizer.subspaces.iter_mut();
         let step = Step { config, learning_rate_scale: *learning_rate_scale, update_count: optimizer.update_count };
         let get_lengths = || matrices.iter().map(|matrix| matrix.get_range().len());
         (
@@ -72,13 +79,23 @@ impl PartialUpdate {
             split_buffer(values, get_lengths()),
             split_buffer(&mut optimizer.momentum, get_lengths()),
             split_buffer(&mut optimizer.second_moments, matrices.iter().map(get_second_moment_count)),
+            Vec::from_iter((0..matrices.len()).map(|index| (index, subspaces.next()))),
         )
             .into_par_iter()
             .skip(finished_count)
             .with_min_len(get_min_task_length(get_lengths().sum::<usize>() / matrices.len().max(1)))
-            .try_for_each(|(matrix, weights, momentum, second_moments)| {
-                let mut gradient = codec.decode_blocks(encoded_prefix, get_blocks(matrix))?;
-                let offset = matrix.offset - codec.get_value_indices(get_blocks(matrix)).start;
+            .try_for_each(|(matrix, weights, momentum, second_moments, (index, subspace))| {
+                let (mut gradient, offset) = match &*codec {
+                    ReductionCodec::FixedWidth(codec) => {
+                        let blocks = codec.get_covering_blocks(matrix.get_range());
+                        let offset = matrix.offset - codec.get_value_indices(blocks.clone()).start;
+                        (codec.decode_blocks(encoded_prefix, blocks)?, offset)
+                    }
+                    ReductionCodec::Whitened(codec) => {
+                        let subspace = subspace.expect("PartialUpdate::new creates the subspaces");
+                        (codec.decode_matrix(encoded_prefix, index, subspace)?, 0)
+                    }
+                };
                 let gradient = &mut gradient[offset..][..weights.len()];
                 let momentum = bytemuck::cast_slice_mut(momentum);
                 apply_update(MatrixUpdate { step: &step, matrix, weights, gradient, momentum, second_moments })
@@ -90,7 +107,7 @@ impl PartialUpdate {
 
     /// Updates the remaining matrices from the whole `encoded_gradient`.
     pub fn finish(mut self, encoded_gradient: &[u8]) -> Result<StageState, ModelError> {
-        self.codec.check_length(encoded_gradient, &(0..self.codec.get_block_count()))?;
+        self.codec.check_whole_length(encoded_gradient)?;
         self.apply_prefix(encoded_gradient)?;
         Ok(StageState::from_hashed_parts(self.weights, None, self.optimizer, self.data_seed, self.matrix_digests))
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use shapeshift_backend_cpu::CpuDevice;
 use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
-use shapeshift_model::{Buffer, GradientCodec, InferenceRequest, Seed, StageInput, StageState};
+use shapeshift_model::{Buffer, GradientSum, InferenceRequest, Seed, StageInput, StageState};
 
 #[derive(Default)]
 pub struct FaultyDevice {
@@ -20,8 +20,8 @@ impl FaultyDevice {
 }
 
 macro_rules! delegate_fallible_methods {
-    ($($method:ident($($argument:ident: $argument_type:ty),*) -> $output:ty;)*) => {$(
-        fn $method(&self, $($argument: $argument_type),*) -> Result<$output, JobError> {
+    ($($method:ident$(<$lifetime:lifetime>)?($($argument:ident: $argument_type:ty),*) -> $output:ty;)*) => {$(
+        fn $method$(<$lifetime>)?(&self, $($argument: $argument_type),*) -> Result<$output, JobError> {
             self.next_error.lock().unwrap().take().map_or(Ok(()), Err)?;
             CpuDevice.$method($($argument),*)
         }
@@ -65,7 +65,7 @@ impl Device for FaultyDevice {
             -> (f64, Buffer, Self::WeightTape);
         create_sum(state: &Self::State, max_deferred_byte_count: usize) -> Self::GradientSum;
         add_microbatch(sum: &mut Self::GradientSum, tape: Self::WeightTape) -> ();
-        encode_blocks(sum: &mut Self::GradientSum, codec: &GradientCodec, blocks: Range<usize>) -> Vec<u8>;
+        complete_values<'a>(sum: &'a mut Self::GradientSum, value_indices: Range<usize>) -> &'a GradientSum;
         retain_path(cache: &mut Self::Cache, rows: &[u32]) -> usize;
         run_inference(state: &Self::State, requests: &mut [InferenceRequest]) -> Vec<Vec<f32>>;
     }

@@ -90,6 +90,10 @@ impl Scenario {
         if config.training.batch_tokens.is_multiple_of(2 * SEQUENCE_LENGTH) {
             config.training.reduction_stripe_bytes = 768;
         }
+        // Half of the quantized scenarios whiten their gradients, with a step that is as fine as that of 8 bits.
+        if codec != CodecConfig::UNCOMPRESSED && config.training.microbatch_sequences == 1 {
+            (config.codec.whitening_threshold, config.codec.whitening_step) = (Some(0), 0.025);
+        }
         config.rotation.interval = draw_milliseconds(rng, 500..5000);
         config.membership.eviction_timeout = Duration::from_secs(*[3, 8, 600].choose(rng).expect("not empty"));
         config.placement.formation_sizes = (0..stage_count).map(|_| rng.random_range(2..=5)).collect();

@@ -25,3 +25,4 @@ mod training;
 mod upgrades;
 mod user_files;
 mod volunteer;
+mod whitening;

@@ -10,7 +10,8 @@ use std::ops::Range;
 
 use blocking::Product;
 use microkernel::MicrokernelSet;
-pub(crate) use packing::{get_panel_width, transpose_matrix};
+pub(crate) use packing::get_panel_width;
+pub use packing::transpose_matrix;
 
 use crate::dispatch::run_tasks;
 use crate::{Allocator, Buffer, InstructionSet, MatrixView, MatrixViewMut};

@@ -50,7 +50,7 @@ pub(super) fn pack_panels<T: Scalar>(source: MatrixView<T>, panels: &mut [T]) {
 }
 
 /// Writes the transpose of `source`, whose rows must be contiguous, to `destination`.
-pub(crate) fn transpose_matrix<T: Scalar>(mut destination: MatrixViewMut<T>, source: MatrixView<T>) {
+pub fn transpose_matrix<T: Scalar>(mut destination: MatrixViewMut<T>, source: MatrixView<T>) {
     let (row_count, column_count) = (source.row_count, source.column_count);
     assert_eq!((destination.column_count, destination.row_count, source.column_stride), (row_count, column_count, 1));
     #[cfg(target_arch = "x86_64")]

@@ -2,7 +2,9 @@
 
 mod gradient;
 mod quantize;
+mod reduction;
 mod rows;
+pub(crate) mod whitened;
 
 use std::ops::DerefMut;
 
@@ -11,11 +13,14 @@ use serde::{Deserialize, Serialize};
 use crate::ModelError;
 pub use gradient::GradientCodec;
 use quantize::{UNCOMPRESSED_BITS, dequantize_rows, get_row_byte_count, is_supported, quantize_rows};
+pub use reduction::ReductionCodec;
 pub use rows::RowCodec;
+
+const DEFAULT_WHITENING_STEP: f32 = 1.0;
 
 /// Bits per value on each kind of link: 2 to 8, 16, or 32 for uncompressed f32. `journal/codecs.md` gives the cost in
 /// loss of each width.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CodecConfig {
     /// Activations sent to the next stage.
@@ -24,11 +29,22 @@ pub struct CodecConfig {
     pub gradient_bits: u8,
     /// Weight gradients exchanged within a stage.
     pub reduction_bits: u8,
+    /// A stage with more trained values than this whitens its weight gradients and sends under 2 bits a value, unless
+    /// `reduction_bits` exceeds 8. A smaller stage's reduction is bound by latency (`journal/whitened-reduction.md`).
+    pub whitening_threshold: Option<usize>,
+    /// The quantization step of whitened values over their RMS. Halving it adds almost a bit a value.
+    pub whitening_step: f32,
 }
 
 impl Default for CodecConfig {
     fn default() -> Self {
-        Self { activation_bits: 8, gradient_bits: 8, reduction_bits: 8 }
+        Self {
+            activation_bits: 8,
+            gradient_bits: 8,
+            reduction_bits: 8,
+            whitening_threshold: Some(1 << 20),
+            whitening_step: DEFAULT_WHITENING_STEP,
+        }
     }
 }
 
@@ -38,10 +54,14 @@ impl CodecConfig {
         activation_bits: UNCOMPRESSED_BITS,
         gradient_bits: UNCOMPRESSED_BITS,
         reduction_bits: UNCOMPRESSED_BITS,
+        whitening_threshold: None,
+        whitening_step: DEFAULT_WHITENING_STEP,
     };
 
     /// Checks that every bit width is supported.
     pub fn validate(&self) -> Result<(), ModelError> {
+        let step = self.whitening_step;
+        ModelError::check_config((0.01..=2.0).contains(&step), "codec.whitening_step", step, "must be 0.01 to 2")?;
         check_bits("codec.activation_bits", self.activation_bits)?;
         check_bits("codec.gradient_bits", self.gradient_bits)?;
         check_bits("codec.reduction_bits", self.reduction_bits)

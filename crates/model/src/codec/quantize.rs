@@ -13,7 +13,7 @@ pub(super) const UNCOMPRESSED_BITS: u8 = 32;
 const CHUNK_LENGTH: usize = 32;
 const SCALE_BYTE_COUNT: usize = 2;
 /// Adding 1.5 * 2^23 rounds to the nearest integer and leaves that integer in the low mantissa bits.
-const ROUNDING_OFFSET: f32 = 12_582_912.0;
+pub(super) const ROUNDING_OFFSET: f32 = 12_582_912.0;
 
 /// Returns whether `bits` is an implemented bit width.
 pub(super) fn is_supported(bits: u8) -> bool {

@@ -16,16 +16,20 @@ pub fn compress_frame(bytes: &[u8]) -> Bytes {
 }
 
 /// Returns a Zstandard frame if that is shorter than the quantized gradient `bytes`, and otherwise `bytes`.
-pub(super) fn compress_part(bytes: Vec<u8>) -> Bytes {
+pub(crate) fn compress_part(bytes: Vec<u8>) -> Bytes {
     Some(compress_frame(&bytes)).filter(|frame| frame.len() < bytes.len()).unwrap_or_else(|| bytes.into())
 }
 
 /// Inverts [`compress_part`], and also accepts an uncompressed part. The result must have `byte_count` bytes.
 pub(super) fn decompress_part(bytes: Bytes, byte_count: usize) -> Result<Bytes, String> {
+    if bytes.len() == byte_count { Ok(bytes) } else { decompress_slice(&bytes, byte_count).map(Bytes::from) }
+}
+
+/// Like [`decompress_part`], into a new vector.
+pub(crate) fn decompress_slice(bytes: &[u8], byte_count: usize) -> Result<Vec<u8>, String> {
     let received_count = bytes.len();
     let is_compressed = received_count < byte_count;
-    let part =
-        if is_compressed { zstd::bulk::decompress(&bytes, byte_count).ok().map(Bytes::from) } else { Some(bytes) };
+    let part = if is_compressed { zstd::bulk::decompress(bytes, byte_count).ok() } else { Some(bytes.to_vec()) };
     part.filter(|part| part.len() == byte_count)
         .ok_or_else(|| format!("a gradient part of {received_count} bytes does not decode to {byte_count} bytes"))
 }

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{JobError, StageConfig, WarmUpJob};
-use crate::{Buffer, GradientCodec, InferenceRequest, Seed, StageInput, StageState};
+use crate::{Buffer, GradientSum, InferenceRequest, Seed, StageInput, StageState};
 
-/// The associated types may live in device memory. Only boundary tensors, logits and encoded gradients are returned.
+/// The associated types may live in device memory. Only boundary tensors, logits and gradient sums are returned.
 ///
 /// Any method may return [`JobError::DeviceFailed`] or [`JobError::DeviceLost`], after which its mutable arguments are
 /// discarded. The executor then computes an update or a fold on the host, so a device that cannot reproduce the host's
@@ -81,13 +81,12 @@ pub trait Device: Send + Sync {
 
     fn add_microbatch(&self, sum: &mut Self::GradientSum, tape: Self::WeightTape) -> Result<(), JobError>;
 
-    /// Completes `blocks` of `sum`, and encodes them as [`GradientCodec::encode`] does.
-    fn encode_blocks(
+    /// Returns `sum` in host memory. Only the values at `value_indices` have to be complete.
+    fn complete_values<'a>(
         &self,
-        sum: &mut Self::GradientSum,
-        codec: &GradientCodec,
-        blocks: Range<usize>,
-    ) -> Result<Vec<u8>, JobError>;
+        sum: &'a mut Self::GradientSum,
+        value_indices: Range<usize>,
+    ) -> Result<&'a GradientSum, JobError>;
 
     /// Returns a cache without positions.
     fn create_cache(&self, state: &Self::State) -> Self::Cache;

@@ -3,7 +3,7 @@
 //! The protocol describes work as a [`Job`], and a driver passes it to its [`Backend`]. [`Executor`] is the backend for
 //! any [`Device`]: it owns the resources, decodes and checks inputs, and leaves the arithmetic to the device.
 
-mod compression;
+pub(crate) mod compression;
 mod containment;
 mod device;
 mod error;
@@ -26,7 +26,7 @@ pub use self::handle::{CacheId, GradientSumId, Handle, StateId, TapeId, UpdateId
 pub use self::inference_jobs::*;
 pub use self::state_jobs::*;
 pub use self::training_jobs::*;
-use crate::{CodecConfig, GradientCodec, ModelConfig, OptimizerConfig, StageState};
+use crate::{CodecConfig, ModelConfig, OptimizerConfig, ReductionCodec, StageState};
 
 /// The settings under which a stage's jobs run.
 #[derive(Clone, Copy)]
@@ -41,8 +41,8 @@ pub struct StageConfig<'a> {
 
 impl StageConfig<'_> {
     /// Returns the codec of the stage's weight gradient.
-    pub fn create_gradient_codec(&self) -> GradientCodec {
-        GradientCodec::new(self.model, self.stage_index, self.codec)
+    pub fn create_gradient_codec(&self) -> ReductionCodec {
+        ReductionCodec::new(self.model, self.stage_index, self.codec)
     }
 }
 
@@ -93,7 +93,7 @@ define_backend! {
     run_backward(BackwardJob) -> BackwardOutput;
     run_loss(LossJob) -> BackwardOutput;
     accumulate_gradients(AccumulateJob) -> ();
-    encode_shards(EncodeJob) -> Vec<Bytes>;
-    reduce_shard(ReduceJob) -> Bytes;
+    encode_shards(EncodeJob) -> Vec<EncodedShard>;
+    reduce_shard(ReduceJob) -> EncodedShard;
     run_inference(InferenceJob) -> Vec<InferenceOutput>;
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::handle::UpdateKind;
 use super::{StageConfig, StateId, UpdateId, WeakHandle};
-use crate::{ModelError, Seed, StageState};
+use crate::{ModelError, Residual, Seed, StageState};
 
 /// Creates a state. The result has the same bits on every backend, and no device failure makes the job fail.
 pub enum DeriveJob {
@@ -48,6 +48,8 @@ pub struct UpdateInputs {
     pub parent: StateId,
     pub learning_rate_scale: f32,
     pub shards: Vec<Bytes>,
+    /// What this replica's encodings left out of the gradient. The new state keeps it.
+    pub residual: Residual,
 }
 
 /// Updates the matrices that `inputs.shards` cover, unless `progress` has been released or finished.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{GradientSumId, StateId, TapeId, WeightTapeId};
+use crate::Residual;
 
 /// What a tensor between two stages contains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -122,14 +123,21 @@ pub struct AccumulateJob {
     pub tapes: Vec<WeightTapeId>,
 }
 
-/// A range of [`crate::GradientCodec`] blocks, and whether its encoding is entropy-coded.
+/// A range of [`crate::ReductionCodec`] blocks, and whether a fixed-width encoding of it is entropy-coded.
 pub struct ShardFormat {
     pub blocks: Range<usize>,
     pub is_compressed: bool,
 }
 
-/// Encodes shards of a finished sum.
+/// A contribution or a sum, and what its encoding left out.
+pub struct EncodedShard {
+    pub bytes: Bytes,
+    pub residual: Residual,
+}
+
+/// Encodes shards of a finished sum, together with the residual of `parent`, the state that the step updates.
 pub struct EncodeJob {
+    pub parent: StateId,
     pub sum: GradientSumId,
     pub shards: Vec<ShardFormat>,
 }

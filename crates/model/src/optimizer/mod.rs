@@ -7,6 +7,7 @@ mod orthogonalization;
 
 use shapeshift_kernels::run_vectorized;
 
+use crate::codec::whitened::Subspace;
 use crate::numeric::{Bf16, compute_squared_norm};
 use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
@@ -18,7 +19,7 @@ const ADAM_EPSILON: f32 = 1e-10;
 /// The Frobenius norm below which a Muon direction counts as zero; its reciprocal must fit in f32.
 const MIN_DIRECTION_NORM: f64 = 1e-30;
 
-/// The moments of one stage. Both buffers are empty until the first update.
+/// The moments of one stage. All buffers are empty until the first update.
 #[derive(Clone, Default)]
 pub(crate) struct OptimizerState {
     pub(crate) update_count: u64,
@@ -26,6 +27,8 @@ pub(crate) struct OptimizerState {
     pub(crate) momentum: Vec<Bf16>,
     /// Adam's second moment for each row of the embedding, then of the head.
     pub(crate) second_moments: Vec<f32>,
+    /// One for each trainable matrix, after the first update with the whitened codec.
+    pub(crate) subspaces: Vec<Subspace>,
 }
 
 /// Returns the number of second moments that `matrix` has: 0 unless Adam trains it.

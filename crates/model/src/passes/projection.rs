@@ -60,7 +60,7 @@ impl StageWeights {
         self.pass_cache.rope_table.get_or_init(create_table)
     }
 
-    pub(super) fn get_training_precision(&self) -> Precision {
+    pub(crate) fn get_training_precision(&self) -> Precision {
         match self.get_config().training_precision {
             TrainingPrecision::F32 => Precision::EXACT,
             TrainingPrecision::Bf16 => Precision::select_bf16(),

@@ -22,7 +22,7 @@ fn apply_operations(config: &ModelConfig, stage_index: usize, reduction_bits: u8
     state.to_safetensors(2, 2)
 }
 
-fn assert_same_result<T: PartialEq + Send>(operation: impl Fn() -> T + Sync) {
+pub fn assert_same_result<T: PartialEq + Send>(operation: impl Fn() -> T + Sync) {
     let expected = operation();
     for instruction_set in InstructionSet::list_supported() {
         for thread_count in [1, 3] {

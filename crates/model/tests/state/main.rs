@@ -7,3 +7,4 @@ mod pipelining;
 mod rotation;
 mod snapshot;
 mod training;
+mod whitening;

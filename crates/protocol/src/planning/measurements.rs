@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shapeshift_model::{GradientCodec, get_encoded_byte_count};
+use shapeshift_model::{ReductionCodec, get_encoded_byte_count};
 
 use super::cost_model::{CostModel, ReplicaCost};
 use crate::ledger::{Ledger, MemberId};
@@ -148,8 +148,8 @@ impl MeasurementHistory {
             let next_members = members.get(stage_index + 1).map_or(&[][..], Vec::as_slice);
             let forward_bytes = if next_members.is_empty() { 0.0 } else { get_bytes(config.codec.activation_bits) };
             let backward_bytes = if stage_index == 0 { 0.0 } else { get_bytes(config.codec.gradient_bits) };
-            let codec = GradientCodec::new(&config.model, stage_index, &config.codec);
-            let reduction_bytes = codec.get_byte_count(0..codec.get_block_count()) as f64;
+            let codec = ReductionCodec::new(&config.model, stage_index, &config.codec);
+            let reduction_bytes = codec.estimate_byte_count();
             let compute_times = self.estimate_values(Quantity::MicrobatchSeconds, stage_members, performances);
             has_compute_times &= !compute_times.measured_values.is_empty();
             let replicas = stage_members.iter().map(|&member_id| {

@@ -160,7 +160,7 @@ impl Backlog {
         match operation.offer {
             OperationOffer::Update { learning_rate_scale, root, .. } => {
                 let shards = self.downloader.remove_blob(BlobId { version, root });
-                let inputs = UpdateInputs { parent, learning_rate_scale, shards };
+                let inputs = UpdateInputs { parent, learning_rate_scale, shards, residual: Default::default() };
                 chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress: UpdateId::default() });
             }
             OperationOffer::Fold { seeds, is_frozen } => chain.apply_fold(context, derivation, &seeds, is_frozen),

@@ -13,10 +13,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use shapeshift_model::compute::{
-    EncodeJob, GradientSumId, JobError, PartialUpdateJob, ReduceJob, ShardFormat, StateId, UpdateId, UpdateInputs,
-    verify_shard,
+    EncodeJob, EncodedShard, GradientSumId, JobError, PartialUpdateJob, ReduceJob, ShardFormat, StateId, UpdateId,
+    UpdateInputs, verify_shard,
 };
-use shapeshift_model::{GradientCodec, Layout};
+use shapeshift_model::{Layout, ReductionCodec, Residual};
 
 use super::step::{StepJobOutput, StepScope};
 use crate::config::RunConfig;
@@ -32,9 +32,9 @@ const MAX_SHARD_BYTES: usize = 512 << 10;
 
 pub(crate) enum ReductionJobOutput {
     /// This node's contributions to one stripe.
-    Encoded { stripe_index: usize, sum: GradientSumId, loss: f64, result: Result<Vec<Bytes>, JobError> },
+    Encoded { stripe_index: usize, sum: GradientSumId, loss: f64, result: Result<Vec<EncodedShard>, JobError> },
     /// The sum of a shard that this node owns.
-    Reduced { shard_index: usize, loss: f64, result: Result<Bytes, JobError> },
+    Reduced { shard_index: usize, loss: f64, result: Result<EncodedShard, JobError> },
 }
 
 /// A shard's sum from its owner. `result` has the decompressed bytes, or the reason why they are invalid.
@@ -45,9 +45,9 @@ pub(crate) struct VerifiedShard {
 
 /// Divides a stage's gradient blocks evenly into one or more stripes.
 pub(super) fn list_stripes(config: &RunConfig, stage_index: usize) -> Vec<Range<usize>> {
-    let codec = GradientCodec::new(&config.model, stage_index, &config.codec);
+    let codec = ReductionCodec::new(&config.model, stage_index, &config.codec);
     let block_count = codec.get_block_count();
-    let max_stripe_blocks = (config.training.reduction_stripe_bytes / codec.get_byte_count(0..1)).max(1);
+    let max_stripe_blocks = codec.count_fitting_blocks(config.training.reduction_stripe_bytes);
     let stripe_count = block_count.div_ceil(max_stripe_blocks).max(1);
     let get_start = |index: usize| (index as u64 * block_count as u64 / stripe_count as u64) as usize;
     (0..stripe_count).map(|index| get_start(index)..get_start(index + 1)).collect()
@@ -75,7 +75,10 @@ impl Shard {
 
 pub(super) struct Reduction {
     pub revision: u64,
-    codec: GradientCodec,
+    codec: ReductionCodec,
+    /// What this node's encodings left out of this revision. It takes effect only with the revision's update, so a
+    /// repeated or aborted step starts from the parent's residual again.
+    residual: Residual,
     contributors: BTreeSet<MemberId>,
     shards: Vec<Shard>,
     /// The shard indices of each stripe.
@@ -94,9 +97,8 @@ pub(super) struct Reduction {
 impl Reduction {
     pub fn new(context: &Context, scope: &StepScope, plan: &StagePlan) -> Self {
         let config = context.ledger.get_config();
-        let codec = GradientCodec::new(&config.model, context.stage_index, &config.codec);
-        let block_count = codec.get_block_count();
-        let max_shard_blocks = MAX_SHARD_BYTES / codec.get_byte_count(0..block_count.min(1)).max(1);
+        let codec = ReductionCodec::new(&config.model, context.stage_index, &config.codec);
+        let max_shard_blocks = codec.count_fitting_blocks(MAX_SHARD_BYTES);
         let (mut ranges, mut stripes) = (Vec::new(), Vec::new());
         for stripe in list_stripes(config, context.stage_index) {
             let first_shard_index = ranges.len();
@@ -111,9 +113,7 @@ impl Reduction {
         }
         let mut matrix_ends = Vec::new();
         if stripes.len() > 1 {
-            let layout = Layout::new(&config.model, context.stage_index);
-            let matrices = layout.get_trainable_matrices().iter();
-            matrix_ends.extend(matrices.map(|matrix| codec.get_covering_blocks(matrix.get_range()).end));
+            matrix_ends = codec.list_matrix_ends(&Layout::new(&config.model, context.stage_index));
         }
         let shards = ranges.into_iter().map(|(owner, blocks)| Shard {
             owner,
@@ -132,6 +132,7 @@ impl Reduction {
             pending_stripes: (0..stripes.len()).collect(),
             revision: plan.revision,
             codec,
+            residual: Residual::default(),
             contributors: scope.routes.get_owners(context.stage_index).iter().copied().collect(),
             shards: shards.collect(),
             stripes,
@@ -151,13 +152,17 @@ impl Reduction {
     }
 
     pub fn contribute(&mut self, context: &mut Context, scope: &StepScope, sum: GradientSumId, loss: f64) {
+        let Some((_, parent)) = &scope.parent else { return };
         for stripe_index in std::mem::take(&mut self.pending_stripes) {
             let shards = self.shards[self.stripes[stripe_index].clone()].iter().map(|shard| ShardFormat {
                 blocks: shard.blocks.clone(),
                 is_compressed: self.is_compressed && shard.owner != context.member_id,
             });
-            let (job, revision, sum) =
-                (EncodeJob { sum: sum.clone(), shards: shards.collect() }, self.revision, sum.clone());
+            let (job, revision, sum) = (
+                EncodeJob { parent: parent.clone(), sum: sum.clone(), shards: shards.collect() },
+                self.revision,
+                sum.clone(),
+            );
             scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, job, move |result| {
                 StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { stripe_index, sum, loss, result })
             });
@@ -179,15 +184,17 @@ impl Reduction {
                     context
                         .emit_event(Event::StepPhase { position: scope.tag.position, phase: StepPhase::Contributed });
                 }
-                for ((shard_index, shard), bytes) in
+                for ((shard_index, shard), EncodedShard { bytes, residual }) in
                     self.shards.iter_mut().enumerate().skip(first_shard_index).zip(parts)
                 {
+                    self.residual.add_residual(residual);
                     let part = build_part(shard_index, loss, bytes);
                     scope.send(context, shard.owner, StepBody::Contribution(part.clone()));
                     shard.own_contribution = Some((part, context.now));
                 }
             }
-            ReductionJobOutput::Reduced { shard_index, loss, result: Ok(bytes) } => {
+            ReductionJobOutput::Reduced { shard_index, loss, result: Ok(EncodedShard { bytes, residual }) } => {
+                self.residual.add_residual(residual);
                 self.shards[shard_index].contributions.clear();
                 let mut recipients = self.get_participants();
                 recipients.extend(context.ledger.get_available_replicas(context.stage_index));
@@ -216,7 +223,8 @@ impl Reduction {
     /// Returns `part` if it names a shard of this reduction. One of another revision is merely obsolete.
     fn check_part(&self, context: &mut Context, sender: MemberId, part: GradientPart) -> Option<GradientPart> {
         let shard = self.shards.get(part.shard_index).filter(|_| part.revision == self.revision)?;
-        let (expected, received, loss) = (self.codec.get_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss);
+        let (expected, received, loss) =
+            (self.codec.get_max_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss);
         if received > expected || !loss.is_finite() {
             context.report_invalid_tensor(
                 sender,
@@ -320,7 +328,10 @@ impl Reduction {
         let key = (parent.digest, learning_rate_scale);
         self.update.take_if(|(_, previous_key)| *previous_key != key);
         let (progress, _) = self.update.get_or_insert_with(|| (UpdateId::default(), key));
-        (UpdateInputs { parent: state.clone(), learning_rate_scale, shards }, progress.clone())
+        (
+            UpdateInputs { parent: state.clone(), learning_rate_scale, shards, residual: self.residual.clone() },
+            progress.clone(),
+        )
     }
 
     /// Starts to update the matrices that have just become complete, unless the whole gradient is.

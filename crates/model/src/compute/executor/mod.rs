@@ -84,11 +84,11 @@ impl<D: Device> Backend for Executor<D> {
         self.handle_device_loss(self.execute_accumulation(&job))
     }
 
-    fn encode_shards(&self, config: StageConfig, job: EncodeJob) -> Result<Vec<Bytes>, JobError> {
+    fn encode_shards(&self, config: StageConfig, job: EncodeJob) -> Result<Vec<EncodedShard>, JobError> {
         self.handle_device_loss(self.execute_encoding(config, &job))
     }
 
-    fn reduce_shard(&self, config: StageConfig, job: ReduceJob) -> Result<Bytes, JobError> {
+    fn reduce_shard(&self, config: StageConfig, job: ReduceJob) -> Result<EncodedShard, JobError> {
         reduction::reduce_contributions(config, job)
     }
 

@@ -5,15 +5,25 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::Executor;
-use crate::GradientCodec;
 use crate::compute::compression::{compress_part, decompress_part};
 use crate::compute::{
-    AccumulateJob, ContainmentConfig, Device, EncodeJob, JobError, PrepareJob, ReduceJob, ShardFormat, StageConfig,
+    AccumulateJob, Backend, ContainmentConfig, Device, EncodeJob, EncodedShard, JobError, PrepareJob, ReduceJob,
+    ShardFormat, StageConfig,
 };
+use crate::{ReductionCodec, Residual};
 
 impl ShardFormat {
-    fn finish_encoding(&self, blocks: Vec<u8>) -> Bytes {
-        if self.is_compressed { compress_part(blocks) } else { blocks.into() }
+    fn finish_encoding(&self, codec: &ReductionCodec, (bytes, residual): (Vec<u8>, Residual)) -> EncodedShard {
+        let is_compressed = self.is_compressed && matches!(codec, ReductionCodec::FixedWidth(_));
+        EncodedShard { bytes: if is_compressed { compress_part(bytes) } else { bytes.into() }, residual }
+    }
+}
+
+/// Inverts the entropy coding of [`ShardFormat::finish_encoding`].
+fn decompress_shard(codec: &ReductionCodec, shard: Bytes, blocks: &Range<usize>) -> Result<Bytes, String> {
+    match codec {
+        ReductionCodec::FixedWidth(codec) => decompress_part(shard, codec.get_byte_count(blocks.clone())),
+        ReductionCodec::Whitened(_) => Ok(shard),
     }
 }
 
@@ -40,10 +50,13 @@ impl<D: Device> Executor<D> {
         Ok(())
     }
 
-    pub(super) fn execute_encoding(&self, config: StageConfig, job: &EncodeJob) -> Result<Vec<Bytes>, JobError> {
-        let (codec, mut sum) = (config.create_gradient_codec(), self.resources.take_transient(&job.sum)?);
+    pub(super) fn execute_encoding(&self, config: StageConfig, job: &EncodeJob) -> Result<Vec<EncodedShard>, JobError> {
+        let (codec, parent) = (config.create_gradient_codec(), self.get_host_state(&job.parent)?);
+        let residual = parent.residual.get_or_init(Residual::default);
+        let mut sum = self.resources.take_transient(&job.sum)?;
         let encode_shard = |shard: &ShardFormat| {
-            Ok(shard.finish_encoding(self.device.encode_blocks(&mut sum, &codec, shard.blocks.clone())?))
+            let gradient = self.device.complete_values(&mut sum, codec.get_value_indices(shard.blocks.clone()))?;
+            Ok(shard.finish_encoding(&codec, codec.encode(&parent, gradient, residual, shard.blocks.clone())))
         };
         let parts = job.shards.iter().map(encode_shard).collect::<Result<_, JobError>>()?;
         self.resources.put_transient(&job.sum, sum);
@@ -52,17 +65,16 @@ impl<D: Device> Executor<D> {
 }
 
 /// If the sum is invalid, the error names the contribution with the largest norm.
-pub(super) fn reduce_contributions(config: StageConfig, job: ReduceJob) -> Result<Bytes, JobError> {
+pub(super) fn reduce_contributions(config: StageConfig, job: ReduceJob) -> Result<EncodedShard, JobError> {
     let (codec, blocks) = (config.create_gradient_codec(), &job.shard.blocks);
     let parts = job.contributions.into_iter().enumerate().map(|(index, part)| {
-        decompress_part(part, codec.get_byte_count(blocks.clone()))
-            .map_err(|reason| JobError::InvalidContribution { index, reason })
+        decompress_shard(&codec, part, blocks).map_err(|reason| JobError::InvalidContribution { index, reason })
     });
     let parts = parts.collect::<Result<Vec<_>, _>>()?;
     let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
     let sum = codec.reduce(&parts, blocks.clone()).map_err(|error| error.to_string());
-    let sum = sum.and_then(|sum| check_norm(&codec, config.containment, &sum, blocks.clone()).map(|()| sum));
-    sum.map(|sum| job.shard.finish_encoding(sum)).map_err(|reason| {
+    let sum = sum.and_then(|sum| check_norm(&codec, config.containment, &sum.0, blocks.clone()).map(|()| sum));
+    sum.map(|sum| job.shard.finish_encoding(&codec, sum)).map_err(|reason| {
         let norms = parts.iter().map(|part| codec.compute_norm(part, blocks.clone()).unwrap_or(f64::INFINITY));
         let largest = norms.enumerate().max_by(|left, right| left.1.total_cmp(&right.1));
         JobError::InvalidContribution { index: largest.map_or(0, |(index, _)| index), reason }
@@ -71,17 +83,17 @@ pub(super) fn reduce_contributions(config: StageConfig, job: ReduceJob) -> Resul
 
 /// Returns the encoded `blocks` in a shard that may be entropy-coded, if they are finite and within the norm limit.
 pub fn verify_shard(
-    codec: &GradientCodec,
+    codec: &ReductionCodec,
     limits: &ContainmentConfig,
     shard: Bytes,
     blocks: Range<usize>,
 ) -> Result<Bytes, String> {
-    let bytes = decompress_part(shard, codec.get_byte_count(blocks.clone()))?;
+    let bytes = decompress_shard(codec, shard, &blocks)?;
     check_norm(codec, limits, &bytes, blocks).map(|()| bytes)
 }
 
 fn check_norm(
-    codec: &GradientCodec,
+    codec: &ReductionCodec,
     limits: &ContainmentConfig,
     bytes: &[u8],
     blocks: Range<usize>,

@@ -35,9 +35,11 @@ impl<D: Device> Executor<D> {
                 gradient = progress.gradient.into();
                 let update = self.resume_update(config, &inputs, progress.update);
                 let result = update.and_then(|update| device.finish_update(update, &gradient));
-                self.retry_on_host(result, &self.get_state(&inputs.parent)?, |parent| {
+                let state = self.retry_on_host(result, &self.get_state(&inputs.parent)?, |parent| {
                     parent.apply_update(config.optimizer, config.codec, inputs.learning_rate_scale, &gradient)
-                })?
+                })?;
+                D::get_host_state(&state).residual.get_or_init(|| inputs.residual);
+                state
             }
             DeriveJob::Fold { parent, incoming, outgoing, keep_master_copy } => {
                 let (parent, outgoing) = (self.get_state(&parent)?, outgoing.as_ref());
