@@ -19,5 +19,6 @@ if ((${#missing_packages[@]} > 0)); then
 fi
 
 python=$(scripts/python-environment.sh)
+source scripts/gpu-environment.sh
 cargo test --workspace
 SHAPESHIFT_BINARY="${CARGO_TARGET_DIR:-$PWD/target}/debug/shapeshift" "$python" -m pytest

@@ -19,6 +19,12 @@ pub fn log_to_standard_error() {
     tracing_subscriber::fmt().json().with_env_filter(build_filter()).with_writer(std::io::stderr).init();
 }
 
+/// Tells on standard error which GPU computes, and when the CPU takes over.
+pub fn show_device_messages() {
+    let builder = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+    builder.with_env_filter("shapeshift_backend_gpu=info").with_writer(std::io::stderr).init();
+}
+
 /// Writes JSON Lines to a file of bounded size. A panic on any thread is logged and then aborts the process, because
 /// a node without one of its threads would stay in the run and do no work.
 pub fn log_to_file(path: &Path) -> anyhow::Result<()> {

@@ -7,6 +7,7 @@ mod cluster;
 mod commands;
 mod corpus;
 mod data_directory;
+mod device;
 mod founder;
 mod import;
 mod inference;

@@ -134,7 +134,7 @@ impl ReferenceTrainer {
             let is_stale = stage.get_weights().get_stage_index() < self.emulation.stale_stage_count;
             let learning_rate_scale = self.optimizer.get_stage_rate_scale(self.step + 1, self.total_steps, is_stale);
             let update = PartialUpdate::new(stage, &self.optimizer, &self.emulation.codec, learning_rate_scale)?;
-            Ok((Arc::new(device.finish_update(update, &gradient)?), residuals))
+            Ok((Arc::new(device.finish_update(stage, update, &gradient)?), residuals))
         });
         let (stages, residuals) = stages.collect::<Result<_, D::Error>>()?;
         self.residuals = residuals;

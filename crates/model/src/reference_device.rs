@@ -42,7 +42,12 @@ pub trait ReferenceDevice: Sync {
     fn read_sum(&self, sum: Self::Sum) -> Result<GradientSum, Self::Error>;
 
     /// See [`PartialUpdate::finish`].
-    fn finish_update(&self, update: PartialUpdate, encoded_gradient: &[u8]) -> Result<StageState, Self::Error>;
+    fn finish_update(
+        &self,
+        parent: &StageState,
+        update: PartialUpdate,
+        encoded_gradient: &[u8],
+    ) -> Result<StageState, Self::Error>;
 }
 
 pub(crate) struct HostDevice;
@@ -94,7 +99,12 @@ impl ReferenceDevice for HostDevice {
         Ok(sum)
     }
 
-    fn finish_update(&self, update: PartialUpdate, encoded_gradient: &[u8]) -> Result<StageState, ModelError> {
+    fn finish_update(
+        &self,
+        _: &StageState,
+        update: PartialUpdate,
+        encoded_gradient: &[u8],
+    ) -> Result<StageState, ModelError> {
         update.finish(encoded_gradient)
     }
 }

@@ -43,5 +43,6 @@ pub use resources::get_peak_memory_bytes;
 pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};
 pub use settings::{Limits, NodeSettings, Supervision};
+pub use shapeshift_backend_gpu::DeviceSelection;
 pub use start::{StartOptions, StartedNode};
 pub use stopped::StoppedNode;

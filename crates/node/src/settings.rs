@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shapeshift_backend_gpu::DeviceSelection;
 use shapeshift_network::LinkConditions;
 
 use crate::breakpoint::Breakpoints;
@@ -37,6 +38,9 @@ pub struct NodeSettings {
     pub dataset_directory: Option<PathBuf>,
     /// The output of `shapeshift import`, from which this node sends each member its stage.
     pub import_directory: Option<PathBuf>,
+    /// Where the node computes.
+    #[serde(skip_serializing_if = "DeviceSelection::is_auto")]
+    pub device: DeviceSelection,
     /// What the node may use of its machine.
     pub limits: Limits,
     /// Set by `local` for the nodes of its cluster.

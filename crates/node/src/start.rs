@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_backend_cpu::CpuBackend;
+use shapeshift_backend_gpu::{GpuBackend, GpuDevice};
 use shapeshift_network::{Network, NetworkConfig, is_emulated_address, is_relay_url};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
@@ -59,6 +59,7 @@ impl StartedNode {
         if let Some(genesis) = genesis.as_ref().filter(|_| !directory.get_state_path().exists()) {
             check_capacity(&genesis.config.model, &settings.limits, &directory.0)?;
         }
+        let backend = Arc::new(GpuBackend::new(GpuDevice::new(settings.device)));
         let supervision = settings.supervision.clone().unwrap_or_default();
         let disk_emulator = DiskEmulator::new(DiskConditions {
             sync_latency: supervision.disk_sync_latency,
@@ -106,7 +107,7 @@ impl StartedNode {
             identity,
             inference,
             compute: ComputePool::start(
-                Arc::new(CpuBackend::default()),
+                backend,
                 thread_count.unwrap_or(NonZeroUsize::MIN),
                 supervision.compute_slowdown,
                 handle.clone(),

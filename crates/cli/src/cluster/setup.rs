@@ -23,6 +23,7 @@ use super::host::{CommandLineHost, ensure_identity};
 use crate::address::parse_listen_address;
 use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
+use crate::device::DeviceOption;
 use crate::founder::{Founders, read_genesis};
 use crate::import::{ImportOptions, import_model, write_stages};
 use crate::progress::print_line;
@@ -58,6 +59,8 @@ pub struct ClusterOptions {
     /// Serve the API and the dashboard. DIR/api-key then holds a key.
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub http: Option<SocketAddr>,
+    #[command(flatten)]
+    device: DeviceOption,
     /// A model to serve without training, with its configuration.
     #[arg(skip)]
     trained_model: Option<Box<(RunConfig, Pipeline)>>,
@@ -72,10 +75,10 @@ impl ClusterOptions {
         stages: Pipeline,
         link: Option<UniformLink>,
     ) -> Self {
-        let (run, import, scenario, seed, http) = Default::default();
+        let (run, import, scenario, seed, http, device) = Default::default();
         let (import_options, trained_model) =
             (ImportOptions { context_length: None }, Some(Box::new((config, stages))));
-        Self { data_dir, run, corpus, import, import_options, scenario, link, seed, http, trained_model }
+        Self { data_dir, run, corpus, import, import_options, scenario, link, seed, http, device, trained_model }
     }
 
     /// Whether no option says what to train for how long.
@@ -117,6 +120,7 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
             check_unused_directory(&directory.0, "a local cluster's directory")?;
         }
     }
+    let device = options.device.check_selection()?.unwrap_or_default();
     let is_new_directory = !directory.0.exists();
     let directory_lock = lock_directory(&directory.0)?;
     let lock_path = directory.get_lock_path();
@@ -134,7 +138,7 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
     }
     let genesis = read_genesis(&directory.get_genesis_path())?;
     let host = Box::new(CommandLineHost { founders: Founders::open(&directory.0)? });
-    Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, options.http, host)
+    Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, options.http, device, host)
 }
 
 /// Deletes what an interrupted or failed creation left. No node has run in such a directory.

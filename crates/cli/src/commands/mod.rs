@@ -3,6 +3,7 @@
 mod audit;
 mod check_history;
 mod completions;
+mod devices;
 mod export_stage;
 mod exposure;
 mod generate;
@@ -34,6 +35,8 @@ pub enum Command {
     Reference(reference::Arguments),
     /// Run one volunteer's node.
     Node(node::Arguments),
+    /// List this machine's GPUs, with their self-test results and speeds.
+    Devices(devices::Arguments),
     /// Show the saved step, the epoch, the stages and the reasons for any wait.
     Status(status::Arguments),
     /// Pass fixed inputs through the live cluster, and print the log-probabilities of the newest saved version.
@@ -80,6 +83,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Local(arguments) => local::run_command(arguments),
         Command::Reference(arguments) => reference::run_command(arguments),
         Command::Node(arguments) => node::run_command(arguments),
+        Command::Devices(arguments) => devices::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Probe(arguments) => block_on(probe::run_command(arguments)),
         Command::Generate(arguments) => block_on(generate::run_command(arguments)),

@@ -16,6 +16,7 @@ use shapeshift_testbed::units::{BitRate, ByteCount};
 
 use crate::address::{check_http_address, parse_listen_address, parse_relay_url};
 use crate::data_directory::{check_unused_directory, lock_directory};
+use crate::device::DeviceOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
 use crate::progress::print_line;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
@@ -65,6 +66,8 @@ pub struct Arguments {
     /// Serve the dashboard and metrics, and on a node of stage 0 the API.
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     http: Option<SocketAddr>,
+    #[command(flatten)]
+    device: DeviceOption,
     /// The threads for one computation. [default: all cores]
     #[arg(long, value_name = "N", help_heading = "Limits")]
     threads: Option<NonZeroUsize>,
@@ -94,6 +97,7 @@ impl Arguments {
         settings.relay = self.relay.clone().or(settings.relay.take());
         settings.is_relay_only = self.relay_only.unwrap_or(settings.is_relay_only);
         settings.http = self.http.or(settings.http);
+        settings.device = self.device.check_selection()?.unwrap_or(settings.device);
         if !self.advertise.is_empty() {
             settings.advertise.clone_from(&self.advertise);
         }

@@ -1,15 +1,18 @@
 //! `shapeshift reference`: the training of `local` in one process, synchronous, uncompressed and unrotated.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
+use shapeshift_backend_gpu::GpuDevice;
 use shapeshift_model::{ReferenceTrainer, compute_mean_loss};
 use shapeshift_node::{create_private_directory, get_peak_memory_bytes, get_unix_seconds};
 use shapeshift_testbed::cluster::ProgressObserver;
 use shapeshift_testbed::report::{Report, StepRecord};
 
 use crate::corpus::{CorpusOptions, get_validation_sequence_count};
+use crate::device::DeviceOption;
 use crate::import::{ImportOptions, import_model, read_stages};
 use crate::progress::{ProgressDisplay, print_line};
 use crate::report::ReportOptions;
@@ -34,6 +37,8 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     #[command(flatten)]
+    device: DeviceOption,
+    #[command(flatten)]
     report: ReportOptions,
     /// Accepted so that the options of `local` can be reused; one process has no links.
     #[arg(long, value_name = "RATE,RTT")]
@@ -48,6 +53,9 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     let mut config = arguments.run.build_config()?;
     let parent_directory = std::path::absolute(arguments.data_dir.unwrap_or_else(std::env::temp_dir))?;
     arguments.report.check_path(Some(&parent_directory))?;
+    let selection = arguments.device.check_selection()?.unwrap_or_default();
+    crate::logging::show_device_messages();
+    let device = Arc::new(GpuDevice::new(selection));
     create_private_directory(&parent_directory)?;
     let dataset_directory = tempfile::Builder::new().prefix("shapeshift-reference-").tempdir_in(&parent_directory);
     let dataset_directory =
@@ -85,7 +93,10 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
         let start_time = Instant::now();
         let sequences = (step - 1) * sequence_count..step * sequence_count;
         let batch = dataset.read_training_sequences(&trainer.get_data_seed(), sequences, sequence_length)?;
-        let task = tokio::task::spawn_blocking(move || (trainer.train_step(&batch.inputs, &batch.targets), trainer));
+        let device = device.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            (device.train_step(&mut trainer, &batch.inputs, &batch.targets), trainer)
+        });
         let loss;
         (loss, trainer) = tokio::select! {
             result = task => result?,

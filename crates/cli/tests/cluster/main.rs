@@ -4,6 +4,7 @@ mod addresses;
 mod audit;
 mod billing;
 mod boundaries;
+mod devices;
 mod disks;
 mod epoch_mismatch;
 mod founders;

@@ -76,6 +76,10 @@ impl<Block: BlockCache> KeyValueCache<Block> {
         self.prefix_length..self.get_position_count()
     }
 
+    pub fn get_blocks(&self) -> &[Block] {
+        &self.blocks
+    }
+
     /// Returns one block's keys and values, and the latest call's tree unless its rows form a chain.
     pub fn get_block(&mut self, block_index: usize) -> (&mut Block, Option<&TreeMask>) {
         (&mut self.blocks[block_index], self.latest_tree.as_ref())

@@ -17,7 +17,7 @@ use std::num::NonZeroUsize;
 use anyhow::Context;
 use rayon::prelude::*;
 use shapeshift_network::is_emulated_address;
-use shapeshift_node::{Breakpoints, Limits, NodeSettings, Supervision, write_json};
+use shapeshift_node::{Breakpoints, DeviceSelection, Limits, NodeSettings, Supervision, write_json};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig};
 
@@ -41,6 +41,7 @@ pub struct Cluster {
     pub manifest: Manifest,
     profiles: Vec<NodeProfile>,
     http: Option<SocketAddr>,
+    device: DeviceSelection,
     host: Box<dyn ClusterHost>,
     _locks: [File; 2],
 }
@@ -57,10 +58,11 @@ impl Cluster {
         genesis: Genesis,
         scenario: Scenario,
         http: Option<SocketAddr>,
+        device: DeviceSelection,
         host: Box<dyn ClusterHost>,
     ) -> anyhow::Result<Self> {
         let (manifest, profiles) = (directory.read_manifest()?, scenario.assign_profiles(count_nodes(&genesis.config)));
-        Ok(Self { directory, genesis, scenario, manifest, profiles, http, host, _locks: locks })
+        Ok(Self { directory, genesis, scenario, manifest, profiles, http, device, host, _locks: locks })
     }
 
     fn get_profile(&self, node_index: usize) -> &NodeProfile {
@@ -115,6 +117,7 @@ impl Cluster {
             // Training would otherwise start on three replicas of stage 0. Later joiners fetch their own copies.
             dataset_directory: (node_index < self.profiles.len()).then(|| self.directory.get_dataset_path()),
             import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),
+            device: self.device,
             limits: Limits { thread_count, ..Limits::default() },
             supervision: Some(Supervision {
                 lock_path: self.directory.get_lock_path(),

@@ -1,0 +1,40 @@
+//! Executes a stage's jobs on a GPU (`docs/gpu.md`).
+//!
+//! From the bottom up: `driver` reaches Vulkan or CUDA; `context` allocates, launches and transfers; `kernels` launches
+//! the files in `shaders/`; `stage`, `training`, `passes`, `inference` and `update` compute with them; `session` and
+//! `recovery` keep a tested device open; and `placement` and `device` choose between it and the CPU.
+
+mod context;
+mod device;
+mod driver;
+mod error;
+mod gradient_sum;
+mod inference;
+mod kernels;
+mod memory;
+mod passes;
+mod placement;
+mod recovery;
+mod reference;
+mod selection;
+mod self_test;
+mod session;
+mod shaders;
+mod speed;
+mod stage;
+mod tensor;
+#[cfg(test)]
+mod tests;
+mod training;
+mod update;
+
+pub use driver::{Adapter, DeviceKind, DeviceProperties, MatrixUnits, list_adapters};
+pub use error::DeviceError;
+pub use placement::GpuDevice;
+pub use selection::{DeviceSelection, find_adapter};
+pub use self_test::{compute_relative_error, generate_values};
+pub use speed::{BlockSpeed, create_benchmark_stage};
+pub use tensor::ElementType;
+
+/// The backend of a node that may have a GPU.
+pub type GpuBackend = shapeshift_model::compute::Executor<GpuDevice>;

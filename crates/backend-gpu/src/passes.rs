@@ -1,0 +1,136 @@
+//! The training passes from host memory to host memory, and the handling of f16's range.
+
+use shapeshift_model::{Buffer, ModelError, MuonKernels, StageInput, compute_squared_norm};
+
+use crate::gradient_sum::DeviceSum;
+use crate::stage::Stage;
+use crate::tensor::Tensor;
+use crate::training::{DeviceTape, DeviceWeightTape, Gradients};
+use crate::{DeviceError, ElementType};
+
+/// The root mean square to which an f16 backward pass scales its input.
+const F16_GRADIENT_RMS: f64 = 0.25;
+
+/// An overflow in an f16 pass reaches every later result as an infinity or a NaN.
+pub fn check_range(is_from_f16: bool, values: &[f32]) -> Result<(), DeviceError> {
+    let has_overflow = is_from_f16 && !compute_squared_norm(values).is_finite();
+    if has_overflow { Err(DeviceError::Overflow) } else { Ok(()) }
+}
+
+enum Recording {
+    Tape(Box<DeviceTape>, ElementType),
+    Tokens(Vec<u32>),
+    Activations(Vec<f32>),
+}
+
+/// A tape on the device or, if its memory was scarce, the input from which the backward pass recomputes it.
+pub struct RecomputableTape {
+    recording: Recording,
+    output_length: usize,
+}
+
+impl RecomputableTape {
+    pub fn get_host_byte_count(&self) -> usize {
+        match &self.recording {
+            Recording::Tape(..) => 0,
+            Recording::Tokens(tokens) => size_of_val(&tokens[..]),
+            Recording::Activations(values) => size_of_val(&values[..]),
+        }
+    }
+
+    pub fn check_gradient(&self, output_gradient: &[f32]) -> Result<(), ModelError> {
+        let (name, actual, expected) = ("output_gradient", output_gradient.len(), self.output_length);
+        if actual == expected { Ok(()) } else { Err(ModelError::LengthMismatch { name, actual, expected }) }
+    }
+}
+
+impl Stage<'_> {
+    fn download_result(&self, tensor: &Tensor) -> Result<Buffer, DeviceError> {
+        let mut values = Buffer::allocate(tensor.get_element_count());
+        self.context.download_values(tensor, &mut values);
+        check_range(self.operand_type == ElementType::F16, &values).map(|()| values)
+    }
+
+    fn download_gradients(&self, (gradient, tape): Gradients) -> Result<(Buffer, DeviceWeightTape), DeviceError> {
+        let Some(mut gradient) = gradient else { return Ok((Buffer::allocate(0), tape)) };
+        if tape.gradient_scale != 1.0 {
+            self.context.scale_values(&mut gradient, 1.0 / tape.gradient_scale);
+        }
+        Ok((self.download_result(&gradient)?, tape))
+    }
+
+    fn record_forward(&self, input: StageInput) -> (Tensor, DeviceTape) {
+        let (residual, mut tape) = self.apply_blocks(self.read_input(input));
+        (self.apply_exit(&residual, &mut tape), tape)
+    }
+
+    /// See [`shapeshift_model::StageWeights::forward`].
+    pub fn run_forward(&self, input: StageInput) -> Result<(Buffer, RecomputableTape), DeviceError> {
+        let (output, tape) = self.record_forward(input);
+        let output_length = output.get_element_count();
+        let output = self.weights.get_config().append_token_column(self.download_result(&output)?, &tape.tokens);
+        let recording = match input {
+            _ if !self.context.is_memory_scarce() => Recording::Tape(Box::new(tape), self.operand_type),
+            StageInput::Tokens(tokens) => Recording::Tokens(tokens.to_vec()),
+            StageInput::Activations(values) => Recording::Activations(values.to_vec()),
+        };
+        Ok((output, RecomputableTape { recording, output_length }))
+    }
+
+    /// See [`shapeshift_model::StageWeights::backward`].
+    pub fn run_backward(
+        &self,
+        tape: RecomputableTape,
+        output_gradient: &[f32],
+    ) -> Result<(Buffer, DeviceWeightTape), DeviceError> {
+        let tape = match tape.recording {
+            Recording::Tape(tape, operand_type) if operand_type == self.operand_type => *tape,
+            // Another pass has overflowed since this one was recorded.
+            Recording::Tape(..) => return Err(DeviceError::Overflow),
+            Recording::Tokens(tokens) => self.record_forward(StageInput::Tokens(&tokens)).1,
+            Recording::Activations(values) => self.record_forward(StageInput::Activations(&values)).1,
+        };
+        let (context, width) = (self.context, self.weights.get_config().get_boundary_width());
+        let (mut gradient, mut gradient_scale) = (context.upload_values(output_gradient, width, ElementType::F32), 1.0);
+        if self.operand_type == ElementType::F16 {
+            let rms = (compute_squared_norm(output_gradient) / output_gradient.len() as f64).sqrt();
+            gradient_scale = (F16_GRADIENT_RMS / rms).clamp(1e-30, 1e30) as f32;
+            context.scale_values(&mut gradient, gradient_scale);
+        }
+        self.download_gradients(self.backpropagate_exit(tape, gradient.into(), gradient_scale))
+    }
+
+    /// See [`shapeshift_model::StageWeights::compute_loss`].
+    pub fn compute_loss(
+        &self,
+        input: StageInput,
+        targets: &[u32],
+        token_weight: f32,
+    ) -> Result<(f64, Buffer, DeviceWeightTape), DeviceError> {
+        let (residual, tape) = self.apply_blocks(self.read_input(input));
+        let (losses, gradients) = self.backpropagate_loss(&residual, tape, targets, token_weight);
+        let (input_gradient, weight_tape) = self.download_gradients(gradients)?;
+        Ok((self.download_result(&losses)?.iter().copied().map(f64::from).sum(), input_gradient, weight_tape))
+    }
+
+    /// Runs all passes of a microbatch of zeros, which cannot overflow.
+    pub fn run_example_microbatch(&self, token_count: usize) -> Result<(), DeviceError> {
+        let weights = self.weights;
+        let (tokens, values) =
+            (vec![0; token_count], vec![0.0; token_count * weights.get_config().get_activation_width()]);
+        let input =
+            if weights.get_stage_index() == 0 { StageInput::Tokens(&tokens) } else { StageInput::Activations(&values) };
+        let tape = match weights.is_last_stage() {
+            true => self.compute_loss(input, &tokens, 1.0)?.2,
+            false => {
+                self.run_backward(
+                    self.run_forward(input)?.1,
+                    &values[..token_count * weights.get_config().get_boundary_width()],
+                )?
+                .1
+            }
+        };
+        DeviceSum::default().add_microbatch(self.context, weights.get_layout(), tape);
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Compares a device with the CPU on a small stage, before it gets any job.
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use shapeshift_model::{
+    CodecConfig, GradientCodec, GradientSum, InferenceRequest, KeyValueCache, Layout, ModelConfig, ModelError,
+    OptimizerConfig, PartialUpdate, Seed, StageInput, StageState, StageWeights, compute_squared_norm,
+};
+
+use crate::context::Context;
+use crate::gradient_sum::DeviceSum;
+use crate::inference::DeviceCache;
+use crate::stage::Stage;
+use crate::update::UpdatedMatrix;
+use crate::{DeviceError, ElementType};
+
+/// About five times the error of bf16 operands.
+const MAX_RELATIVE_ERROR: f64 = 0.04;
+
+impl From<ModelError> for DeviceError {
+    fn from(error: ModelError) -> Self {
+        Self::SelfTest(error.to_string())
+    }
+}
+
+/// Returns reproducible values between -1 and 1.
+pub fn generate_values(count: usize, seed: u64) -> Vec<f32> {
+    let mut generator = rand::rngs::SmallRng::seed_from_u64(seed);
+    (0..count).map(|_| generator.random_range(-1.0..1.0)).collect()
+}
+
+/// Returns the norm of the difference, relative to that of `expected`.
+pub fn compute_relative_error(actual: &[f32], expected: &[f32]) -> f64 {
+    assert_eq!(actual.len(), expected.len());
+    let differences = Vec::from_iter(actual.iter().zip(expected).map(|(actual, expected)| actual - expected));
+    (compute_squared_norm(&differences) / compute_squared_norm(expected).max(f64::MIN_POSITIVE)).sqrt()
+}
+
+/// Unlike the initial weights, these give every matrix a gradient and attention a wide range of scores.
+pub fn create_random_state(config: &ModelConfig, stage_index: usize) -> StageState {
+    let mut values = generate_values(Layout::new(config, stage_index).get_value_count(), stage_index as u64);
+    let scale = 2.5 / (config.width as f32).sqrt();
+    values.iter_mut().for_each(|value| *value *= scale);
+    let weights = StageWeights::new(config, stage_index, values).expect("stage_index is in range");
+    StageState::from_weights(weights, &Seed::derive_stage_seed(0, stage_index))
+}
+
+/// Returns a whole model in one stage, and one sequence for it.
+fn create_example() -> (StageState, Vec<u32>) {
+    let config = ModelConfig {
+        stage_count: 1,
+        width: 32,
+        ffn_width: 48,
+        head_count: 2,
+        key_value_head_count: Some(1),
+        sequence_length: 40,
+        vocabulary_size: 24,
+        ..ModelConfig::default()
+    };
+    let tokens = (0..config.sequence_length).map(|index| (index * index % 23) as u32).collect();
+    (create_random_state(&config, 0), tokens)
+}
+
+fn check_condition(
+    context: &Context,
+    is_met: bool,
+    describe_failure: impl FnOnce() -> String,
+) -> Result<(), DeviceError> {
+    context.finish_work()?;
+    if is_met { Ok(()) } else { Err(DeviceError::SelfTest(describe_failure())) }
+}
+
+/// Checks that the weight gradients, which depend on every kernel of the passes, are near the CPU's.
+pub fn check_passes(context: &Context, operand_type: ElementType) -> Result<(), DeviceError> {
+    let (state, tokens) = create_example();
+    let (weights, input) = (state.get_weights(), StageInput::Tokens(&tokens));
+    let (layout, mut expected) = (weights.get_layout(), GradientSum::new(weights));
+    weights.accumulate_gradient(weights.compute_loss(input, &tokens, 1.0)?.2, &mut expected);
+    let (mut sum, mut actual) = (DeviceSum::default(), GradientSum::new(weights));
+    let result =
+        Stage::new(context, weights, operand_type).compute_loss(input, &tokens, 1.0).and_then(|(_, _, tape)| {
+            sum.add_microbatch(context, layout, tape);
+            sum.move_to_host(context, layout, 0..usize::MAX, &mut actual)
+        });
+    context.finish_work().and(result)?;
+    layout.get_trainable_matrices().iter().try_for_each(|matrix| {
+        let error =
+            compute_relative_error(&actual.as_slice()[matrix.get_range()], &expected.as_slice()[matrix.get_range()]);
+        let describe_failure = || format!("the gradient of {} has the relative error {error:.2e}", matrix.name);
+        check_condition(context, error <= MAX_RELATIVE_ERROR, describe_failure)
+    })
+}
+
+/// Checks that an update has the CPU's bits, also where values are subnormal.
+pub fn check_exact_update(context: &mut Context) -> Result<(), DeviceError> {
+    let (state, _) = create_example();
+    let (weights, optimizer, codec_config) =
+        (state.get_weights(), OptimizerConfig::default(), CodecConfig::UNCOMPRESSED);
+    let mut gradient = GradientSum::new(weights);
+    for (matrix_index, matrix) in weights.get_layout().get_trainable_matrices().iter().enumerate() {
+        let values = &mut gradient.as_mut_slice()[matrix.get_range()];
+        values.copy_from_slice(&generate_values(values.len(), matrix_index as u64));
+        let first_row_scale = [1.0, 1e-20, 1e-39][matrix_index % 3];
+        values[..matrix.column_count].iter_mut().for_each(|value| *value *= first_row_scale);
+    }
+    let codec = GradientCodec::new(weights.get_config(), 0, &codec_config);
+    let gradient = codec.encode(&gradient, 0..codec.get_block_count());
+    let mut update = PartialUpdate::new(&state, &optimizer, &codec_config, 1.0)?;
+    let shared_context = Mutex::new(&mut *context);
+    update.apply_prefix_with(&gradient, |update| {
+        let context = shared_context.lock();
+        match update.is_muon() {
+            true => UpdatedMatrix::compute_update(&context, &update).download_values(&context, update),
+            false => update.apply_on_host(),
+        }
+        context.finish_work()
+    })?;
+    let expected = state.apply_update(&optimizer, &codec_config, 1.0, &gradient)?;
+    let actual = update.finish(&gradient)?;
+    let is_equal = actual.get_digest() == expected.get_digest();
+    check_condition(context, is_equal, || "an update differs from the CPU's".into())
+}
+
+/// Checks that an inference has the CPU's bits.
+pub fn check_exact_inference(context: &Context) -> Result<(), DeviceError> {
+    let (state, tokens) = create_example();
+    let weights = state.get_weights();
+    let (input, parents, first_output_row) = (StageInput::Tokens(&tokens), None, 0);
+    let cache = &mut KeyValueCache::new(weights);
+    let expected = weights.infer(&mut [InferenceRequest { cache, input, parents, first_output_row }])?;
+    let (stage, cache) =
+        (Stage::new(context, weights, ElementType::F32), &mut DeviceCache::with_blocks(weights, Default::default));
+    let actual = stage.run_inference(&mut [InferenceRequest { cache, input, parents, first_output_row }])?;
+    check_condition(context, actual == expected, || "an inference differs from the CPU's".into())
+}

@@ -1,0 +1,85 @@
+//! A device that has passed its self-test, with the weights that it holds.
+
+use std::sync::{Arc, Weak};
+
+use shapeshift_model::{StageState, StageWeights, TrainingPrecision};
+
+use crate::context::Context;
+use crate::self_test::{check_exact_inference, check_exact_update, check_passes};
+use crate::stage::{DeviceWeights, Stage};
+use crate::{Adapter, DeviceError, ElementType};
+
+/// The versions of one stage that are kept in one type. Overlapping steps and pinned requests use several at a time.
+const MAX_VERSION_COUNT: usize = 3;
+
+struct ResidentWeights {
+    state: Weak<StageState>,
+    stage_index: usize,
+    operand_type: ElementType,
+    tensors: DeviceWeights,
+}
+
+pub struct Session {
+    pub context: Context,
+    /// Whether updates and inference have the CPU's bits, or why not.
+    pub exactness: Result<(), DeviceError>,
+    /// The operand type of training in 16 bits. It becomes f32 when f16 overflows.
+    pub training_type: ElementType,
+    /// The most recently used last.
+    resident_weights: Vec<ResidentWeights>,
+}
+
+impl Session {
+    /// The self-test gets a Rayon pool of its own. In the caller's, it could pick up a task that waits for the device.
+    pub fn open(adapter: &Adapter) -> Result<Self, DeviceError> {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+        let pool = pool.map_err(|error| DeviceError::SelfTest(error.to_string()))?;
+        std::thread::scope(|scope| scope.spawn(|| pool.install(|| Self::open_and_test(adapter))).join())
+            .unwrap_or_else(|_| Err(DeviceError::SelfTest("it panicked".into())))
+    }
+
+    fn open_and_test(adapter: &Adapter) -> Result<Self, DeviceError> {
+        let (mut context, training_type) = (Context::open(adapter)?, adapter.properties.get_operand_type());
+        check_passes(&context, training_type)?;
+        let exactness = match check_exact_update(&mut context).and_then(|()| check_exact_inference(&context)) {
+            Err(error) if !matches!(error, DeviceError::SelfTest(_)) => return Err(error),
+            exactness => exactness,
+        };
+        Ok(Self { context, exactness, training_type, resident_weights: Vec::new() })
+    }
+
+    pub fn get_training_type(&self, weights: &StageWeights) -> ElementType {
+        match weights.get_config().training_precision {
+            TrainingPrecision::F32 => ElementType::F32,
+            TrainingPrecision::Bf16 => self.training_type,
+        }
+    }
+
+    /// Uploads the weights of `state` unless the device holds them.
+    pub fn load_stage<'a>(&'a mut self, state: &'a Arc<StageState>, operand_type: ElementType) -> Stage<'a> {
+        let (weights, weak_state) = (state.get_weights(), Arc::downgrade(state));
+        let (stage_index, is_memory_scarce) = (weights.get_stage_index(), self.context.is_memory_scarce());
+        let Self { context, resident_weights, .. } = self;
+        resident_weights.retain(|resident| resident.state.strong_count() > 0);
+        let is_version =
+            |resident: &ResidentWeights| (resident.stage_index, resident.operand_type) == (stage_index, operand_type);
+        let index =
+            resident_weights.iter().position(|resident| is_version(resident) && resident.state.ptr_eq(&weak_state));
+        let tensors = index.map(|index| resident_weights.remove(index).tensors).unwrap_or_else(|| {
+            let mut version_count = resident_weights.iter().filter(|resident| is_version(resident)).count();
+            resident_weights.retain(|resident| {
+                let is_evicted = is_version(resident) && (is_memory_scarce || version_count >= MAX_VERSION_COUNT);
+                version_count -= usize::from(is_evicted);
+                !is_evicted
+            });
+            DeviceWeights::new(context, weights, operand_type)
+        });
+        resident_weights.push(ResidentWeights {
+            state: weak_state,
+            stage_index,
+            operand_type,
+            tensors: tensors.clone(),
+        });
+        Stage { context, weights, tensors, operand_type }
+    }
+}

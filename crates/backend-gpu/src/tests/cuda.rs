@@ -1,0 +1,62 @@
+//! Compiles the kernels as CUDA C++, which needs NVRTC but no GPU. With a GPU, the other tests run them.
+
+use std::collections::HashSet;
+
+use super::*;
+use crate::context::Context;
+use crate::driver::{ArgumentBytes, Driver, STAGING_BYTE_COUNT, cuda, cuda_compiler};
+use crate::self_test::{check_exact_inference, check_exact_update, check_passes};
+use crate::shaders::Program;
+use crate::{DeviceError, DeviceKind, DeviceProperties, ElementType};
+
+/// Compiles each kernel once for each element type, and runs nothing. Every value reads as 0.75.
+struct CompilingDriver {
+    staging_memory: Vec<f32>,
+    compiled_kernels: HashSet<(&'static str, ElementType)>,
+}
+
+impl Driver for CompilingDriver {
+    fn allocate_block(&mut self, _: usize) -> Result<u64, DeviceError> {
+        Ok(0)
+    }
+
+    fn free_block(&mut self, _: u64) {}
+
+    fn get_staging_memory(&mut self) -> (&mut [u8], u64) {
+        (bytemuck::cast_slice_mut(&mut self.staging_memory), 0)
+    }
+
+    fn launch_program(&mut self, program: &Program, _: [u32; 2], _: &ArgumentBytes) -> Result<(), DeviceError> {
+        if self.compiled_kernels.insert((program.kernel.name, program.element_type)) {
+            cuda_compiler::compile_program(program, cuda::MIN_ARCHITECTURE)?;
+        }
+        Ok(())
+    }
+
+    fn wait_for_queue(&mut self) -> Result<(), DeviceError> {
+        self.staging_memory[..1 << 18].fill(0.75);
+        Ok(())
+    }
+}
+
+#[test]
+fn compile_every_kernel_for_cuda() {
+    let properties = DeviceProperties {
+        kind: DeviceKind::Discrete,
+        matrix_units: Some(cuda::MATRIX_UNITS),
+        ..get_test_adapter().properties
+    };
+    let open_driver = Arc::new(|| {
+        Ok(Box::new(CompilingDriver {
+            staging_memory: vec![0.0; STAGING_BYTE_COUNT / 4],
+            compiled_kernels: HashSet::new(),
+        }) as _)
+    });
+    let mut context = Context::open(&Adapter { properties, open_driver }).unwrap();
+    for result in
+        [check_passes(&context, ElementType::Bf16), check_exact_update(&mut context), check_exact_inference(&context)]
+    {
+        let error = result.unwrap_err();
+        assert!(matches!(error, DeviceError::SelfTest(_)), "{error}");
+    }
+}
