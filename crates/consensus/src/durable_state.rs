@@ -154,8 +154,12 @@ pub(crate) fn encode_batch(sequence: u64, changes: &[Change]) -> Bytes {
     encode_value(&(sequence, changes))
 }
 
-fn decode_record<T: DeserializeOwned>(record_index: usize, record: &[u8]) -> Result<T, ConsensusError> {
-    postcard::from_bytes(record).map_err(|source| ConsensusError::InvalidRecord { record_index, source })
+fn decode_record<T: DeserializeOwned>(
+    log_name: &'static str,
+    record_index: usize,
+    record: &[u8],
+) -> Result<T, ConsensusError> {
+    postcard::from_bytes(record).map_err(|source| ConsensusError::InvalidRecord { log_name, record_index, source })
 }
 
 impl StoredLog {
@@ -163,20 +167,20 @@ impl StoredLog {
         let Some((checkpoint, batches)) = contents.logs.get(RAFT_LOG_NAME).and_then(|log| log.split_first()) else {
             return Ok(Self::default());
         };
-        let version = decode_record(0, checkpoint)?;
+        let version = decode_record(RAFT_LOG_NAME, 0, checkpoint)?;
         if version != FORMAT_VERSION {
             return Err(ConsensusError::UnsupportedVersion { version, expected_version: FORMAT_VERSION });
         }
-        let (_, mut position, mut state): (u8, DiskPosition, DurableState) = decode_record(0, checkpoint)?;
+        let (_, mut position, mut state): (u8, DiskPosition, DurableState) =
+            decode_record(RAFT_LOG_NAME, 0, checkpoint)?;
         for (batch_index, batch) in batches.iter().enumerate() {
-            let (sequence, changes): (u64, Vec<Change>) = decode_record(batch_index + 1, batch)?;
+            let (sequence, changes): (u64, Vec<Change>) = decode_record(RAFT_LOG_NAME, batch_index + 1, batch)?;
             position.sequence = sequence;
             changes.into_iter().for_each(|change| state.apply_change(change));
         }
         let mut log = Self { position, state: state.create_checkpoint(), has_lost_data: false };
-        let last_record = contents.logs.get(SEQUENCE_LOG_NAME).and_then(|records| records.last());
-        if let Some(synced_position) = last_record.and_then(|record| postcard::from_bytes(record).ok()) {
-            log.detect_data_loss(synced_position);
+        for (record_index, record) in contents.logs.get(SEQUENCE_LOG_NAME).into_iter().flatten().enumerate() {
+            log.detect_data_loss(decode_record(SEQUENCE_LOG_NAME, record_index, record)?);
         }
         Ok(log)
     }
@@ -186,5 +190,23 @@ impl StoredLog {
         let DiskPosition { generation, nonce, sequence } = self.position;
         let is_same_id = (generation, nonce) == (synced_position.generation, synced_position.nonce);
         self.has_lost_data |= is_same_id && sequence < synced_position.sequence;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn undecodable_sequence_record_is_an_error_and_hides_no_data_loss() {
+        let mut contents = Contents::default();
+        let checkpoint = encode_checkpoint(DiskPosition::default(), &DurableState::default());
+        let synced_position = encode_value(&DiskPosition { sequence: 1, ..DiskPosition::default() });
+        contents.logs.insert(RAFT_LOG_NAME.into(), vec![checkpoint]);
+        contents.logs.insert(SEQUENCE_LOG_NAME.into(), vec![synced_position]);
+        assert!(StoredLog::decode_contents(&contents).unwrap().has_lost_data);
+        contents.logs.get_mut(SEQUENCE_LOG_NAME).unwrap().push(vec![0xff].into());
+        let error = StoredLog::decode_contents(&contents).unwrap_err().to_string();
+        assert!(error.contains("record 1 of the consensus log sequence.log"), "{error}");
     }
 }

@@ -20,8 +20,10 @@ pub enum ConsensusError {
         expected_version: u8,
     },
     /// A record has a valid checksum but invalid contents.
-    #[error("cannot decode record {record_index} of the consensus log: {source}")]
+    #[error("cannot decode record {record_index} of the consensus log {log_name}: {source}")]
     InvalidRecord {
+        /// The file's name.
+        log_name: &'static str,
         /// The record's index in the file.
         record_index: usize,
         /// The decoder's error.
