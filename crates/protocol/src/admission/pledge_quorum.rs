@@ -1,8 +1,8 @@
 //! Decides whose replies a pledge needs, so that the quorums of any two pledges share an honest member.
 //!
-//! A *strict quorum* of voters shares two voters with every majority. A bare majority of an odd number of voters may
-//! share only the Byzantine one with another, so it also needs a majority of the other stages' replicas as witnesses.
-//! So does a majority of a set that has recently shrunk. A majority of every stage always suffices.
+//! A pledge needs either a *strict quorum* of voters, or a majority of voters and a majority of the other stages'
+//! replicas as witnesses. Two witnessed quorums share a witness. A strict quorum shares two voters with every other
+//! quorum, even with a majority of a set that has shrunk since, so the Byzantine voter is never the only common one.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -35,17 +35,22 @@ pub(super) struct PledgeQuorum {
     newest_set: (Option<u64>, usize),
     voter_count: PeakSize,
     witness_count: PeakSize,
-    /// A majority of the newest verified voter set.
-    majority_size: usize,
+    /// The voters that a quorum with witnesses needs.
+    witnessed_quorum_size: usize,
     /// A ledger index, with its number of available witnesses.
     available_witness_count: Option<(u64, usize)>,
     /// Members without a certificate that have shown their vetted invitation.
     vetted_identities: BTreeSet<PublicKey>,
 }
 
-/// Returns the size of the smallest set of voters that shares two voters with every majority, or all if there are two.
+/// Returns the fewest voters of a witnessed quorum, however far a set of `voter_count` has shrunk.
+fn get_witnessed_quorum_floor(voter_count: usize) -> usize {
+    voter_count.div_ceil(3).max(2).min(voter_count)
+}
+
+/// Returns the size of the smallest set of voters that shares two with every witnessed quorum, or 1 for a sole voter.
 fn get_strict_quorum_size(voter_count: usize) -> usize {
-    (voter_count.div_ceil(2) + 1).min(voter_count)
+    (voter_count + 2 - get_witnessed_quorum_floor(voter_count)).min(voter_count)
 }
 
 /// Returns the quorum replicas of all stages but the first.
@@ -61,7 +66,7 @@ impl PledgeQuorum {
             newest_set: (None, 0),
             voter_count,
             witness_count,
-            majority_size: usize::MAX,
+            witnessed_quorum_size: usize::MAX,
             available_witness_count: None,
             vetted_identities: BTreeSet::new(),
         }
@@ -84,15 +89,16 @@ impl PledgeQuorum {
         let cached = self.available_witness_count.filter(|(index, _)| *index == ledger.index);
         let count_available = || (ledger.index, list_witnesses(ledger).filter(|id| ledger.is_available(*id)).count());
         let (_, witness_count) = *self.available_witness_count.insert(cached.unwrap_or_else(count_available));
-        self.majority_size = get_majority_size(voter_set.voters.len());
         self.voter_count.observe_size(now, voter_set.voters.len());
+        self.witnessed_quorum_size =
+            get_majority_size(voter_set.voters.len()).max(get_witnessed_quorum_floor(self.voter_count.size));
         self.witness_count.observe_size(now, witness_count);
         true
     }
 
     /// Whether `reply_count` voters are a majority, but not a strict quorum.
     pub fn requires_witnesses(&self, reply_count: usize) -> bool {
-        (self.majority_size..get_strict_quorum_size(self.voter_count.size)).contains(&reply_count)
+        (self.witnessed_quorum_size..get_strict_quorum_size(self.voter_count.size)).contains(&reply_count)
     }
 
     /// Whether `reply_count` voters and `witnesses` are a quorum.
@@ -119,7 +125,7 @@ impl PledgeQuorum {
         witnesses: impl Iterator<Item = &'a PublicKey>,
     ) -> String {
         if !self.requires_witnesses(reply_count) {
-            return format!("{reply_count} of the {} required voters have answered", self.majority_size);
+            return format!("{reply_count} of the {} required voters have answered", self.witnessed_quorum_size);
         }
         format!(
             "with {reply_count} of {} voters it needs {} vetted replicas of other stages as witnesses, and {} have \
@@ -156,9 +162,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn strict_quorum_is_the_smallest_that_shares_two_voters_with_every_majority() {
+    fn strict_quorum_shares_two_voters_with_every_other_quorum() {
         for voter_count in 2..100 {
-            assert_eq!(get_strict_quorum_size(voter_count) + get_majority_size(voter_count) - voter_count, 2);
+            let size = get_strict_quorum_size(voter_count);
+            assert_eq!(size + get_witnessed_quorum_floor(voter_count), voter_count + 2);
+            assert!(2 * size >= voter_count + 2);
+            assert!(get_witnessed_quorum_floor(voter_count) <= get_majority_size(voter_count));
         }
     }
 }

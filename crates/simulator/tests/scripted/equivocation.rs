@@ -10,7 +10,7 @@ use shapeshift_protocol::ledger::admission::{
     Assignment, ChangeAuthority, FounderAction, InvitationTerms, VOTER_SET_DOMAIN, VoterSetChange,
 };
 use shapeshift_protocol::message::{AdmissionMessage, VoterMessage};
-use shapeshift_protocol::{Ledger, Message, PublicKey};
+use shapeshift_protocol::{Input, Ledger, Message, PublicKey};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::forgery::{has_rejection, sign_by_all};
@@ -115,12 +115,13 @@ impl Attack {
     }
 }
 
-/// Evicts every replica that is not the Byzantine member or in `side`, with valid signatures of the voters that remain.
+/// Evicts every replica that is not the Byzantine member or in `side`, with valid signatures of the voters.
 fn evict_others(cluster: &TestCluster, ledger: &mut Ledger, side: &BTreeSet<usize>) {
     let is_kept = |index: &usize| *index == BYZANTINE_VOTER || side.contains(index);
-    let (kept, evicted): (Vec<_>, Vec<_>) = cluster.list_replicas(0).into_iter().partition(is_kept);
-    let toggled: Vec<_> = evicted.iter().map(|index| cluster.nodes[*index].identity).collect();
-    let signers: Vec<_> = kept.iter().map(|index| cluster.nodes[*index].key.clone()).collect();
+    let voters = cluster.list_replicas(0);
+    let toggled: Vec<_> =
+        voters.iter().filter(|index| !is_kept(index)).map(|index| cluster.nodes[*index].identity).collect();
+    let signers: Vec<_> = voters.iter().map(|index| cluster.nodes[*index].key.clone()).collect();
     let admission = &mut ledger.admission;
     let next_set = admission.voter_set.derive_next(&toggled);
     let authority = ChangeAuthority::Voters(sign_by_all(&admission.voter_set, &signers, VOTER_SET_DOMAIN, &next_set));
@@ -163,6 +164,42 @@ fn partition_lets_only_the_side_with_most_witnesses_sign() {
             assert_eq!(attack.signed_stages, expected_stages, "{voter_count} voters, forged: {is_membership_forged}");
         }
     }
+}
+
+/// One side has most of the voters. The other has the witnesses and a majority of a smaller successor set.
+#[test]
+fn shrunken_voter_set_and_its_predecessor_do_not_both_sign() {
+    for voter_count in [4, 5, 6, 7] {
+        let mut attack = Attack::start(voter_count);
+        let voters = attack.cluster.list_replicas(0);
+        let witnesses = (1..8).flat_map(|stage_index| attack.cluster.list_replicas(stage_index));
+        let mut remaining: BTreeSet<_> = witnesses.chain([voters[1]]).collect();
+        *attack.sides.borrow_mut() = vec![voters[2..].iter().copied().collect(), remaining.clone()];
+        attack.request_signatures(&voters[2..], 3, |_, _| {});
+        remaining.insert(voters[2]);
+        attack.request_signatures(&voters[1..2], 4, |cluster, ledger| evict_others(cluster, ledger, &remaining));
+        attack.signed_stages.dedup();
+        assert_eq!(attack.signed_stages, [if voter_count < 7 { 4 } else { 3 }], "{voter_count} voters");
+    }
+}
+
+#[test]
+fn joiner_is_certified_after_a_transient_fourth_voter_with_one_of_three_down() {
+    let mut config = create_config(4, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    let mut fourth_voter = None;
+    while fourth_voter.is_none() {
+        let joiner = cluster.invite_node(true);
+        cluster.wait_until(|cluster| cluster.is_serving(joiner));
+        fourth_voter = Some(joiner).filter(|index| cluster.nodes[*index].stage_index == Some(0));
+    }
+    cluster.handle_input(fourth_voter.unwrap(), Input::Leave);
+    cluster.wait_until(|cluster| cluster.ledger.admission.get_voters().len() == 3);
+    cluster.stop_node(2);
+    let joiner = cluster.invite_node(true);
+    // The wait times out long before the quorums follow the smaller set.
+    cluster.wait_until(|cluster| cluster.is_serving(joiner));
 }
 
 #[test]
