@@ -116,8 +116,10 @@ impl Driver {
             recorder.record_message(message, false);
         }
         self.node.handle(Instant::now(), input);
-        if let Some((version, state)) = self.recorder.as_ref().and_then(|_| self.get_saved_state()) {
-            self.recorder.iter_mut().for_each(|recorder| recorder.record_saved_version(version, &state));
+        if let Some((version, state)) = self.recorder.as_ref().and_then(|_| self.get_saved_state())
+            && let Some(recorder) = &mut self.recorder
+        {
+            recorder.record_saved_version(version, state);
         }
         if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {
             *self.inference.keys.lock() = ledger.metering.get_keys();

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_model::StageState;
@@ -28,31 +30,42 @@ pub enum Record {
     Message { is_sent: bool, message: Message },
 }
 
-/// Writes one file per record, and deletes the oldest files beyond `byte_limit`.
+/// A full queue blocks the event loop, because an incomplete recording would understate what the node has seen.
+const MAX_QUEUED_RECORD_COUNT: usize = 256;
+
+type RecordSource = Box<dyn FnOnce() -> Record + Send>;
+
+/// Selects the records, which a thread encodes and writes. Dropping it waits for that thread.
 pub(crate) struct Recorder {
-    path: PathBuf,
-    byte_limit: u64,
-    byte_count: u64,
-    /// The number and size of each file, oldest first.
-    files: VecDeque<(u64, u64)>,
+    writer: Option<(mpsc::SyncSender<RecordSource>, JoinHandle<()>)>,
     saved_version: Option<Version>,
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.writer.take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
 }
 
 impl Recorder {
     /// Continues the recording in `directory`.
     pub fn open(directory: &NodeDirectory, byte_limit: u64) -> Result<Self, NodeError> {
-        let path = get_recording_path(directory);
-        create_private_directory(&path)?;
-        let files = list_files(&path)?;
-        let byte_count = files.iter().map(|(_, size)| size).sum();
-        Ok(Self { path, byte_limit, byte_count, files: files.into(), saved_version: None })
+        let mut writer = RecordWriter::open(directory, byte_limit)?;
+        let (sender, sources) = mpsc::sync_channel::<RecordSource>(MAX_QUEUED_RECORD_COUNT);
+        let write_records = move || sources.into_iter().for_each(|create_record| writer.write_record(&create_record()));
+        let thread =
+            std::thread::Builder::new().name("recorder".into()).spawn(write_records).map_err(NodeError::Thread)?;
+        Ok(Self { writer: Some((sender, thread)), saved_version: None })
     }
 
     /// Records the saved version if it has changed since the last call.
-    pub fn record_saved_version(&mut self, version: Version, state: &StageState) {
+    pub fn record_saved_version(&mut self, version: Version, state: Arc<StageState>) {
         if self.saved_version.replace(version) != Some(version) {
-            let values = state.get_weights().as_slice().to_vec();
-            self.write_record(&Record::Weights { position: version.position, values });
+            let position = version.position;
+            self.queue_record(move || Record::Weights { position, values: state.get_weights().as_slice().to_vec() });
         }
     }
 
@@ -64,7 +77,8 @@ impl Recorder {
             _ => false,
         };
         if has_payload {
-            self.write_record(&Record::Message { is_sent, message: message.clone() });
+            let message = message.clone();
+            self.queue_record(move || Record::Message { is_sent, message });
         }
     }
 
@@ -72,10 +86,36 @@ impl Recorder {
         match output {
             Output::Send { message, .. } => self.record_message(message, true),
             Output::Event(Event::VersionComputed { record }) if !record.seed_commitments.is_empty() => {
-                self.write_record(&Record::Fold(record.clone()));
+                let record = record.clone();
+                self.queue_record(move || Record::Fold(record));
             }
             _ => {}
         }
+    }
+
+    fn queue_record(&self, create_record: impl FnOnce() -> Record + Send + 'static) {
+        if let Some((sender, _)) = &self.writer {
+            let _ = sender.send(Box::new(create_record));
+        }
+    }
+}
+
+/// Writes one file per record, and deletes the oldest files beyond `byte_limit`.
+struct RecordWriter {
+    path: PathBuf,
+    byte_limit: u64,
+    byte_count: u64,
+    /// The number and size of each file, oldest first.
+    files: VecDeque<(u64, u64)>,
+}
+
+impl RecordWriter {
+    fn open(directory: &NodeDirectory, byte_limit: u64) -> Result<Self, NodeError> {
+        let path = get_recording_path(directory);
+        create_private_directory(&path)?;
+        let files = list_files(&path)?;
+        let byte_count = files.iter().map(|(_, size)| size).sum();
+        Ok(Self { path, byte_limit, byte_count, files: files.into() })
     }
 
     fn write_record(&mut self, record: &Record) {
@@ -143,7 +183,7 @@ mod tests {
         let directory = NodeDirectory(root.path().into());
         for epoch in 0..10 {
             let record = Record::Weights { position: Position { step: 0, epoch }, values: vec![0.0; 100] };
-            Recorder::open(&directory, 1000).unwrap().write_record(&record);
+            Recorder::open(&directory, 1000).unwrap().queue_record(|| record);
         }
         let records = read_recording(&directory).unwrap();
         assert_eq!(records.len(), 2);
