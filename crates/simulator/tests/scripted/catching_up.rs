@@ -3,9 +3,12 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::io::{TICK_INTERVAL, TransferSpool};
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::TransferMessage;
-use shapeshift_protocol::{Input, Message};
+use shapeshift_protocol::version::Digest;
+use shapeshift_protocol::{Input, Message, restore_stored_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::DirectorySpool;
 
@@ -69,4 +72,39 @@ fn replay_a_long_history_from_the_disks_of_the_sources() {
     });
     cluster.wait_until(|cluster| cluster.is_serving(joiner));
     cluster.wait_until(|_| spool.count_bytes() == 0);
+}
+
+#[test]
+fn resume_a_download_that_the_first_release_began() {
+    let mut config = create_config(2, 3);
+    (config.model.width, config.model.ffn_width) = (64, 512);
+    let mut cluster = TestCluster::form(config.clone());
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(1));
+    let (index, version) = (cluster.list_replicas(1)[2], cluster.ledger.get_saved_version(1).unwrap());
+    let state = restore_stored_version(&cluster.read_disk(index), &config, 1, version).unwrap();
+    let snapshot = state.to_safetensors(version.position.step, version.position.epoch);
+    let digests: Vec<_> = snapshot.chunks(CHUNK_SIZE).map(|chunk| Digest::from_content(chunk).0).collect();
+    // Format 1, then postcard: the header, and chunk 1 with a length of 2^18.
+    let (position, chunk_count) = ([version.position.step as u8, version.position.epoch as u8], [digests.len() as u8]);
+    let header = [&[1, 0][..], &position, &version.digest.0, &chunk_count, digests.as_flattened()].concat();
+    let chunk = [&[1, 1, 1, 0x80, 0x80, 0x10], &snapshot[CHUNK_SIZE..2 * CHUNK_SIZE]].concat();
+    cluster.stop_node(index);
+    cluster.edit_disk(index, |disk| {
+        disk.files.clear();
+        disk.logs.retain(|name, _| !name.starts_with("stage-"));
+        disk.logs.insert("download.log".into(), vec![header.into(), chunk.into()]);
+    });
+    let (request_sender, requested_indices) = mpsc::channel();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Transfer(TransferMessage::ChunkRequest { chunk_index, .. }) = message {
+            request_sender.send(*chunk_index).unwrap();
+        }
+        true
+    });
+    cluster.restart_node(index);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    let expected_indices = Vec::from_iter((0..digests.len()).filter(|chunk_index| *chunk_index != 1));
+    assert_eq!(Vec::from_iter(requested_indices.try_iter()), expected_indices);
+    assert!(!cluster.read_disk(index).logs.contains_key("download.log"));
 }
