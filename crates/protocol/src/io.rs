@@ -109,6 +109,8 @@ pub enum Input {
         request_id: u64,
         request: ServingRequest,
     },
+    /// Starts to confirm the present ledger. `Status::confirmed_ledger_index` shows the result.
+    ConfirmLedger,
     /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
     Leave,
 }

@@ -163,6 +163,11 @@ impl Node {
         self.participant.as_ref().map(Participant::get_ledger)
     }
 
+    /// Returns `Status::confirmed_ledger_index`.
+    pub fn get_confirmed_index(&self) -> u64 {
+        self.environment.confirmation.ledger_index
+    }
+
     /// This node's copy of the version that the ledger names as saved.
     pub fn get_saved_state(&self) -> Option<(Version, StateId)> {
         self.participant.as_ref()?.get_saved_state()

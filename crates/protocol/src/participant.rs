@@ -15,8 +15,8 @@ pub(crate) use self::fork::read_stored_fork;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, StageGroup, WitnessSurvey, describe_handover_wait,
-    describe_outage,
+    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, StageGroup, WitnessSurvey,
+    describe_handover_wait, describe_outage,
 };
 use crate::event::Event;
 use crate::feed::{EndorsedLedger, LedgerFeed};
@@ -73,6 +73,7 @@ pub(crate) struct Participant {
     announced_members: BTreeMap<MemberId, u64>,
     witnessed_index: u64,
     witness_survey: Option<WitnessSurvey>,
+    confirmer: LedgerConfirmer,
     delivered_history: DeliveredHistory,
     fork: Option<Fork>,
     /// When this process started or last reached the coordinator.
@@ -116,6 +117,7 @@ impl Participant {
             announced_members: BTreeMap::new(),
             witnessed_index: 0,
             witness_survey: None,
+            confirmer: LedgerConfirmer::default(),
             delivered_history: DeliveredHistory::EMPTY,
             contact_time: environment.now,
             last_rotation: (None, environment.now),
@@ -158,6 +160,9 @@ impl Participant {
         if self.has_exited {
             return;
         }
+        if let Input::StorageFinished { request_id, result } = &input {
+            self.process.feed.writer.handle_storage_result(environment, *request_id, result);
+        }
         let context = &mut self.process.get_context(environment);
         match input {
             Input::Tick => {
@@ -180,7 +185,6 @@ impl Participant {
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
                 self.handle_admission_outcome(environment, outcome);
-                self.process.feed.sync_overdue_entries(environment);
                 self.advance_witness_survey(environment);
                 self.advance_control(environment);
             }
@@ -204,10 +208,17 @@ impl Participant {
             Input::SubmitProposal(proposal) => self.admission.submit_proposal(context, proposal),
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
+            Input::ConfirmLedger => context.environment.confirmation.is_requested = true,
             Input::Links { .. } | Input::AddressesChanged(_) => {}
         }
         if self.replica.take_urgent_change() || !environment.proposals.is_empty() {
             self.advance_control(environment);
+        }
+        if !self.has_exited {
+            let context = &mut self.process.get_context(environment);
+            self.confirmer.send_requests(context);
+            let is_sync_requested = self.confirmer.answer_requests(context, &self.process.feed);
+            self.process.feed.flush_log(environment, is_sync_requested);
         }
     }
 
@@ -328,6 +339,11 @@ impl Participant {
                 }
                 self.process.feed.observe_peer_index(environment, peer, report.ledger_index);
                 survey.record_report(sender, *report);
+            }
+            FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),
+            FeedMessage::Durable(state) => {
+                self.confirmer.record_holder(&mut self.process.get_context(environment), sender, state);
+                self.serving.handle_confirmation(&mut self.process.get_context(environment));
             }
             _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {
                 environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
@@ -461,6 +477,7 @@ impl Participant {
         if self.last_rotation.0 != rotation_count {
             self.last_rotation = (rotation_count, context.now);
         }
+        self.confirmer.handle_ledger_change(context);
         self.admission.handle_ledger_change(context);
         self.serving.handle_ledger_change(context, |version| self.replica.find_state(version));
         self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
@@ -555,6 +572,8 @@ impl Participant {
             stage_index: Some(self.process.stage_index),
             is_registered: self.is_registered,
             is_lead: self.group.is_lead(),
+            confirmed_ledger_index: environment.confirmation.ledger_index,
+            confirmed_step: environment.confirmation.saved_position.map(|position| position.step),
             is_coordinator: self.coordinator.is_some(),
             coordinator: coordinator.map(|member| member.public_key),
             serving: self.serving.get_status(&ledger.serving),

@@ -24,6 +24,12 @@ pub struct Status {
     pub download: Option<DownloadProgress>,
     pub rejected_message_count: u64,
     pub ledger_index: u64,
+    /// This process has confirmed that no restart with one old disk a stage can lose the entries up to this index.
+    #[serde(default)]
+    pub confirmed_ledger_index: u64,
+    /// The saved step at `confirmed_ledger_index`.
+    #[serde(default)]
+    pub confirmed_step: Option<u64>,
     /// The protocol version that the run has activated.
     #[serde(default)]
     pub protocol_version: u32,

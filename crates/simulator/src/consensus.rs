@@ -215,9 +215,7 @@ impl World {
         let Some((leader, electors)) = candidates.collect::<Vec<_>>().into_iter().choose(&mut self.rng) else { return };
         let (last_entry, committed) = (self.machines[leader].voter_disk.log.last_entry, self.consensus.last_entry);
         if last_entry < committed {
-            let description =
-                format!("machine {leader} is elected with {last_entry:?}, but {committed:?} is committed");
-            return self.report_violation(Promise::Durability, description);
+            return self.check_lost_entries(leader, last_entry);
         }
         let surviving_count = self.rng.random_range(0..=self.consensus.proposals.len());
         for (_, bytes) in std::mem::take(&mut self.consensus.proposals).into_iter().take(surviving_count) {

@@ -197,8 +197,7 @@ impl World {
         }
         self.stop_process(index, true);
         let machine = &mut self.machines[index];
-        let empty_voter_disk = VoterDisk { nonce: self.rng.random(), ..VoterDisk::default() };
-        machine.voter_disk = empty_voter_disk.clone();
+        machine.voter_disk = VoterDisk { nonce: self.rng.random(), ..VoterDisk::default() };
         match (fault, machine.backup.take()) {
             (Fault::CorruptDisk, _) => drop(machine.disk.corrupt_random_file(&mut self.rng)),
             (Fault::OldDisk, Some(backup)) => (machine.disk, machine.voter_disk) = backup,
@@ -206,8 +205,8 @@ impl World {
         }
         machine.has_damaged_disk = true;
         machine.confirmed_versions.clear();
-        if stage_index == Some(0) && matches!(fault, Fault::OldDisk) && !self.is_within_restart_bound() {
-            self.machines[index].voter_disk = empty_voter_disk;
+        if stage_index == Some(0) && matches!(fault, Fault::OldDisk) {
+            self.checkers.unwitnessed_indices = self.find_witnessed_index()..self.consensus.last_entry.index;
         }
     }
 

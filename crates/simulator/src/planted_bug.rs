@@ -28,6 +28,8 @@ pub enum PlantedBug {
     LoseSeeds,
     /// A restarted voter accepts a bare majority after a timeout, without a quorum of witnesses.
     TrustBareMajority,
+    /// A node reports its ledger to a user without confirming it.
+    ReportUnconfirmed,
 }
 
 pub(crate) struct BugInjector {

@@ -1,7 +1,8 @@
 //! A sequence of faults that invites a rollback, which independent random faults would almost never produce.
 //!
 //! A minority of every stage is absent while the rest trains. Then one of the rest gets an old disk, and the other
-//! holders of the newest saves are absent while the old disks meet the minority.
+//! holders of the newest saves are absent while the old disks meet the minority. In some sequences all witnesses are
+//! absent at first, so that entries commit which the restart may lose.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,7 +33,8 @@ pub(crate) struct Rollback {
 impl World {
     /// Starts a sequence only if `may_start`.
     pub(crate) fn advance_rollback(&mut self, may_start: bool) {
-        let has_planted_bug = self.options.planted_bug == Some(PlantedBug::TrustBareMajority);
+        let has_planted_bug =
+            matches!(self.options.planted_bug, Some(PlantedBug::TrustBareMajority | PlantedBug::ReportUnconfirmed));
         let start_probability = START_PROBABILITY * if has_planted_bug { 20.0 } else { 1.0 };
         if let Some(rollback) = self.rollback.take_if(|rollback| self.now >= rollback.phase_end_time) {
             if let Some((restored_machines, holders)) = rollback.next_phase {
@@ -53,8 +55,13 @@ impl World {
 
     fn stop_minorities(&mut self) {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+        let stops_witnesses = self.rng.random_bool(0.25);
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
             let mut replicas = self.list_vetted_replicas(stage_index);
+            if stops_witnesses && stage_index > 0 {
+                absent_machines.extend(replicas);
+                continue;
+            }
             replicas.shuffle(&mut self.rng);
             absent_machines.extend(replicas.drain(..replicas.len().saturating_sub(1) / 2));
             restored_machines.extend(replicas.pop().filter(|_| self.rng.random_bool(0.85)));
@@ -82,10 +89,8 @@ impl World {
         self.rollback = Some(Rollback { absent_machines: holders, phase_end_time, next_phase: None });
     }
 
-    /// Returns whether the restart rule promises to keep the last committed entry, given the voters' present disks.
-    ///
-    /// It does not if a voter's log lacks only entries that no majority of witnesses has synced yet.
-    pub(crate) fn is_within_restart_bound(&mut self) -> bool {
+    /// Returns the newest index that a majority of every stage but the first has synced.
+    pub(crate) fn find_witnessed_index(&mut self) -> u64 {
         let mut witnessed_index = u64::MAX;
         for stage_index in 1..self.consensus.ledger.get_stage_count() {
             let replicas = self.list_vetted_replicas(stage_index).into_iter();
@@ -93,9 +98,7 @@ impl World {
             indices.sort_unstable();
             witnessed_index = witnessed_index.min(*indices.get(indices.len().saturating_sub(1) / 2).unwrap_or(&0));
         }
-        let unwitnessed_indices = witnessed_index..self.consensus.last_entry.index;
-        let mut logs = self.consensus.voters.iter().map(|index| &self.machines[*index].voter_disk.log);
-        !logs.any(|log| unwitnessed_indices.contains(&log.last_entry.index))
+        witnessed_index
     }
 
     /// Syncs the machine's ledger first, as its kernel may at any time.

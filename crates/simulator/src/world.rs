@@ -115,7 +115,10 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Statistics, Violation> {
-        while self.checkers.violation.is_none() && !self.checkers.is_liveness_shown {
+        while self.checkers.violation.is_none()
+            && !self.checkers.is_liveness_shown
+            && self.statistics.unreported_loss_count == 0
+        {
             self.handle_next_timer();
         }
         self.checkers.violation.map_or(Ok(self.statistics), Err)

@@ -19,6 +19,7 @@ fn keep_every_promise_on_a_thousand_seeds() {
     ];
     assert!(counts.iter().all(|count| *count > 1000) && totals.abort_count > 0, "too little happened: {totals:?}");
     assert!(totals.witnessed_restart_count > 30, "too few restarts needed witnesses: {totals:?}");
+    assert!((5..100).contains(&totals.unreported_loss_count), "unexpected count of lost entries: {totals:?}");
     assert!(totals.open_majority_count > 20 && totals.recovery_count > 100, "too few lost quorums: {totals:?}");
 }
 
@@ -49,10 +50,11 @@ fn replay_a_seed_exactly() {
 
 #[test]
 fn catch_a_rollback_by_a_bare_majority() {
-    let (_, failures) =
-        simulate_seeds(0..120, Options { planted_bug: Some(PlantedBug::TrustBareMajority), ..Options::default() });
-    let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
-    assert!(caught_count >= 3, "the rollback was caught in {caught_count} of 120 seeds: {failures:?}");
+    for (bug, seed_count) in [(PlantedBug::TrustBareMajority, 120), (PlantedBug::ReportUnconfirmed, 40)] {
+        let (_, failures) = simulate_seeds(0..seed_count, Options { planted_bug: Some(bug), ..Options::default() });
+        let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
+        assert!(caught_count >= 3, "{bug:?} was caught in {caught_count} of {seed_count} seeds: {failures:?}");
+    }
 }
 
 #[test]

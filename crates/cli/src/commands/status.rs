@@ -1,6 +1,7 @@
 //! `shapeshift status`: the run as a node sees it, or as it last saw it.
 
 use std::path::Path;
+use std::time::Duration;
 
 use serde_json::json;
 use shapeshift_node::control::ControlClient;
@@ -11,6 +12,10 @@ use crate::progress::print_line;
 use crate::runtime::block_on;
 use crate::status_line::format_status_line;
 use crate::target::{TargetOptions, find_running_node, is_node_directory, read_newest_stopped_node};
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while the run is waiting, when the status itself is more urgent.
+const OUTAGE_CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,7 +30,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let directory = &arguments.target.data_dir;
     let reply = block_on(async {
         let Some(node_directory) = find_running_node(directory).await? else { return Ok(None) };
-        Ok(Some(ControlClient::get_status(&node_directory).await?))
+        let mut reply = ControlClient::get_status(&node_directory).await?;
+        confirm_saved_step(&node_directory, &mut reply.status).await;
+        Ok(Some(reply))
     })?;
     let is_node = is_node_directory(directory);
     let mut status = reply.as_ref().map_or_else(|| read_stopped_status(directory), |reply| Ok(reply.status.clone()))?;
@@ -34,6 +41,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if reply.is_some() && !status.is_coordinator {
             raise_to_stored_progress(&mut status, directory)?;
         }
+    }
+    if reply.is_some() && status.is_initialized && status.confirmed_step < Some(status.saved_step) {
+        let step = status.saved_step;
+        status.warnings.push(format!("too few replicas have confirmed to this node that step {step} is saved"));
     }
     if arguments.json {
         let mut value = match &reply {
@@ -46,6 +57,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         print_status(&status, is_node);
     }
     Ok(())
+}
+
+async fn confirm_saved_step(node_directory: &Path, status: &mut Status) {
+    let timeout = if status.wait_reasons.is_empty() { CONFIRMATION_TIMEOUT } else { OUTAGE_CONFIRMATION_TIMEOUT };
+    if status.is_registered
+        && status.is_initialized
+        && status.confirmed_step < Some(status.saved_step)
+        && let Ok(later) = ControlClient::wait_for_confirmation(node_directory, status.ledger_index, timeout).await
+    {
+        status.confirmed_ledger_index = later.confirmed_ledger_index.min(status.ledger_index);
+        status.confirmed_step = later.confirmed_step.min(Some(status.saved_step));
+    }
 }
 
 /// Returns the newest status that a stored ledger in `directory` gives.

@@ -3,10 +3,12 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use shapeshift_node::control::ControlClient;
 use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::ledger::Ledger;
 
+pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(6);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -29,11 +31,37 @@ pub async fn wait_for_accounting(directory: &Path) -> anyhow::Result<Ledger> {
     }
 }
 
-/// Like [`fetch_ledger`], but falls back to the newest stored ledger, with a notice, if no node answers.
+/// Like [`fetch_ledger`], but waits until the ledger is confirmed. Otherwise it returns the newest ledger in
+/// `directory`, with a notice. It refuses a ledger that a restarted node has not been able to compare with its run's.
 pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
-    fetch_ledger(directory).or_else(|error| {
-        let Some((_, node)) = crate::target::read_newest_stopped_node(directory)? else { return Err(error) };
-        eprintln!("No node is running in {}; this is the last stored state.", directory.display());
-        Ok(node.ledger)
-    })
+    let read_stored = || anyhow::Ok(crate::target::read_newest_stopped_node(directory)?.map(|(_, node)| node.ledger));
+    let result = crate::runtime::block_on(async {
+        let node_directory = crate::target::find_node(directory).await?;
+        // A process confirms its first index once it is registered, which shows that its ledger is not an old copy.
+        let mut status = ControlClient::wait_for_confirmation(&node_directory, 1, CONFIRMATION_TIMEOUT).await?;
+        let ledger = ControlClient::get_ledger(&node_directory).await?;
+        if status.confirmed_ledger_index > 0 {
+            status = ControlClient::wait_for_confirmation(&node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
+        }
+        Ok((ledger, status, node_directory))
+    });
+    let (ledger, status, node_directory) = match result {
+        Ok(reply) => reply,
+        Err(error) => {
+            let ledger = read_stored()?.ok_or(error)?;
+            eprintln!("No node is running in {}; this is the last stored state.", directory.display());
+            return Ok(ledger);
+        }
+    };
+    let path = node_directory.display();
+    ensure!(
+        status.is_registered,
+        "the ledger in {path} may be outdated, because the node has not registered since its start. It is {}",
+        status.activity
+    );
+    if status.confirmed_ledger_index >= ledger.index {
+        return Ok(ledger);
+    }
+    eprintln!("Too few replicas confirm the ledger in {path}; this state may be outdated, and is not final.");
+    Ok(read_stored()?.filter(|stored| stored.index > ledger.index).unwrap_or(ledger))
 }

@@ -8,6 +8,7 @@ use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 
+use super::ledger::CONFIRMATION_TIMEOUT;
 use super::pending::PendingProposal;
 use super::{Founders, fetch_ledger, get_unix_time};
 use crate::target::find_node;
@@ -90,7 +91,9 @@ fn execute_proposal(
     let was_executed = ledger.has_executed_proposal(proposal);
     let record = match record {
         Some(record) => record,
-        None if was_executed => return Ok(Execution::Replayed),
+        None if was_executed => {
+            return crate::runtime::block_on(wait_for_commit(directory, proposal)).map(|()| Execution::Replayed);
+        }
         None => {
             ledger.check_proposal(proposal, get_unix_time()).with_context(|| format!("cannot {description}"))?;
             PendingProposal::create(directory, proposal)?
@@ -101,10 +104,6 @@ fn execute_proposal(
         recorded_action.is_equivalent(&proposal.terms.action),
         "cannot {description}: the ID {id} belongs to the pending proposal to {recorded_action}"
     );
-    if was_executed {
-        eprintln!("Committed by an earlier attempt whose outcome was unknown: {description}.");
-        return record.remove().map(|()| Execution::Confirmed);
-    }
     // Even a refusal is not final now: a copy of the proposal may be in the log of a voter that is unreachable.
     crate::runtime::block_on(wait_for_commit(directory, proposal)).with_context(|| {
         format!(
@@ -112,6 +111,10 @@ fn execute_proposal(
              with the same --data-dir applies it at most once; so does `propose --id {id}` anywhere. The cause"
         )
     })?;
+    if was_executed {
+        eprintln!("Committed by an earlier attempt whose outcome was unknown: {description}.");
+        return record.remove().map(|()| Execution::Confirmed);
+    }
     eprintln!("Committed: {description}.");
     record.remove().map(|()| Execution::Committed)
 }
@@ -123,7 +126,14 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
         let node_directory = find_node(directory).await?;
         let ledger = ControlClient::get_ledger(&node_directory).await?;
         if ledger.has_executed_proposal(proposal) {
-            return Ok(());
+            let status =
+                ControlClient::wait_for_confirmation(&node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
+            if status.confirmed_ledger_index >= ledger.index {
+                return Ok(());
+            }
+            let timeout = format!("too few replicas have confirmed its entry within {SUBMISSION_TIMEOUT:?}");
+            ensure!(Instant::now() < deadline, "{}", [vec![timeout], status.wait_reasons].concat().join("; "));
+            continue;
         }
         ledger.check_proposal(proposal, get_unix_time())?;
         if [MIN_POLL_INTERVAL, MAX_POLL_INTERVAL].contains(&poll_interval) {

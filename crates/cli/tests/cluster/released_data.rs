@@ -132,6 +132,7 @@ fn file_of_an_unknown_version_is_refused_and_kept() {
         ("cluster.json", json_version, local, "format_version 99"),
         ("dataset/manifest.json", json_version, local, "format_version is 99"),
         ("genesis.json", [r#""nonce""#, r#""protocol_version": 99, "nonce""#], local, "protocol version 99"),
+        ("steps.jsonl", [r#"{"step""#, r#"{"format_version":99,"step""#], local, "format_version 99"),
         ("node-000/node.json", json_version, node, "format_version is 99"),
         ("node-000/identity.key", ["secret1_", "secret2_"], "keygen --show cluster/node-000/identity.key", "secret1_"),
         (

@@ -122,10 +122,26 @@ fn waits_for_the_holders_of_later_saves_when_a_bare_majority_has_old_disks() {
     let _majority = [run.start_nodes(&run.restored), run.start_nodes(&run.lagging)];
     run.assert_run_waits(saved_step);
     run.wait_for_reason(&run.restored[0].data_dir, "waiting for the voters");
+    run.workspace.assert_failure("usage --data-dir cluster", "may be outdated");
 
     let _holders = run.start_nodes(&run.holders);
     run.wait_for_every_node(saved_step);
     run.workspace.check_history();
+}
+
+#[test]
+fn deposit_that_only_a_bare_majority_holds_is_not_reported() {
+    let run = Run::start_run();
+    let workspace = &run.workspace;
+    workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100 --data-dir cluster");
+    let absent_nodes = [&run.lagging, &run.holders[1..], &run.restored[1..]].concat();
+    kill_nodes(&absent_nodes);
+    let deposit = "propose account alice --deposit 5000 --data-dir cluster";
+    workspace.assert_failure(deposit, "too few replicas have confirmed its entry");
+
+    let _witnesses = run.start_nodes(&absent_nodes[2..]);
+    workspace.run_successfully(deposit);
+    assert_eq!(workspace.query_json("usage", "cluster").unwrap()["members"][0]["balance"], 5100);
 }
 
 #[test]

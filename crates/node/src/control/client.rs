@@ -2,11 +2,11 @@
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
-use shapeshift_protocol::Ledger;
 use shapeshift_protocol::version::Position;
+use shapeshift_protocol::{Ledger, Status};
 
 use super::{Connection, ControlRequest};
 use crate::error::NodeError;
@@ -14,6 +14,8 @@ use crate::handle::NodeStatus;
 
 /// How long a node may take for a request that involves no other node. A stopped process never answers.
 const LOCAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One request to the node that runs in a directory.
 pub struct ControlClient {
@@ -54,6 +56,23 @@ impl ControlClient {
     /// Returns the node's status.
     pub async fn get_status(directory: &Path) -> Result<NodeStatus, NodeError> {
         Self::query_node(directory, &ControlRequest::GetStatus).await
+    }
+
+    /// Returns the node's status once it has confirmed `ledger_index`, or after `timeout`.
+    pub async fn wait_for_confirmation(
+        directory: &Path,
+        ledger_index: u64,
+        timeout: Duration,
+    ) -> Result<Status, NodeError> {
+        let (deadline, mut poll_interval) = (Instant::now() + timeout, MIN_CONFIRMATION_POLL_INTERVAL);
+        loop {
+            let status = Self::get_status(directory).await?.status;
+            if status.confirmed_ledger_index >= ledger_index || Instant::now() >= deadline {
+                return Ok(status);
+            }
+            tokio::time::sleep(poll_interval).await;
+            poll_interval = MAX_CONFIRMATION_POLL_INTERVAL.min(2 * poll_interval);
+        }
     }
 
     /// Returns the node's copy of the ledger.

@@ -30,9 +30,30 @@ use crate::io::{
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, Ledger, MemberId};
 use crate::message::{Message, PublicMessage};
+use crate::version::Position;
 
 /// Assumed for a peer whose round trip is not measured yet.
 const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
+
+/// The state of the ledger on this node's disk.
+#[derive(Default)]
+pub(crate) struct LedgerLogState {
+    /// A power loss leaves the ledger at this index or a later one.
+    pub durable_index: u64,
+    /// A role waits until `durable_index` has reached this.
+    pub required_index: u64,
+    /// The error of the last write, if it failed.
+    pub failure: Option<String>,
+}
+
+/// What no restart within the bound on old disks can lose, so that it may be reported to users.
+#[derive(Default)]
+pub(crate) struct Confirmation {
+    pub ledger_index: u64,
+    pub saved_position: Option<Position>,
+    /// Somebody waits for the confirmation of the present ledger.
+    pub is_requested: bool,
+}
 
 /// The part of the context that exists before the node is admitted.
 pub(crate) struct Environment {
@@ -53,6 +74,8 @@ pub(crate) struct Environment {
     /// Commands on their way to the coordinator.
     pub proposals: Vec<Command>,
     pub gate: Gate,
+    pub ledger_log: LedgerLogState,
+    pub confirmation: Confirmation,
     /// The unfinished jobs for which a step may wait, oldest first.
     pub job_submission_times: BTreeMap<u64, Instant>,
     next_request_id: u64,
@@ -77,6 +100,8 @@ impl Environment {
             outbox: Outbox::new(options.secret_key.get_public_key()),
             proposals: Vec::new(),
             gate: Gate::default(),
+            ledger_log: LedgerLogState::default(),
+            confirmation: Confirmation::default(),
             job_submission_times: BTreeMap::new(),
             next_request_id: 0,
             finished_request_id: 0,

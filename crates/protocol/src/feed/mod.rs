@@ -9,28 +9,22 @@ mod endorsement;
 #[cfg(test)]
 mod format_tests;
 mod stored;
+mod writer;
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use self::claims::IndexClaims;
 use self::endorsement::EndorsementError;
-use self::stored::StoredRecord;
 pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
+use self::writer::LedgerWriter;
 use crate::context::Environment;
-use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
-use crate::io::{ExitReason, StorageRequest};
+use crate::io::ExitReason;
 use crate::ledger::{Command, Entry, Ledger, MemberId};
-use crate::message::{Endorsement, EntryBatch, FeedMessage, Snapshot};
+use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot};
 
-const MAX_STORED_ENTRY_COUNT: usize = 256;
-/// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
-const MAX_STORAGE_BACKLOG: u64 = 64;
-/// A node is a witness of an entry across a power loss after this delay, or after this many more entries.
-const MAX_SYNC_DELAY: Duration = Duration::from_secs(1);
-const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
+const MAX_RECENT_STATE_COUNT: usize = 1024;
 /// A peer that is further behind than this gets a snapshot.
 const MAX_TAIL_BYTES: usize = 256 << 10;
 
@@ -54,34 +48,26 @@ pub(crate) struct LedgerFeed {
     was_voter: bool,
     tail: VecDeque<Entry>,
     tail_byte_count: usize,
-    stored_entry_count: usize,
-    /// When the oldest unsynced entry was written, and the number of unsynced entries.
-    unsynced: Option<(Instant, usize)>,
+    /// The latest states of the ledger, oldest first.
+    recent_states: VecDeque<LedgerStateId>,
+    pub writer: LedgerWriter,
     claims: IndexClaims,
-}
-
-impl Environment {
-    /// Makes the written entries durable before any later storage request, by appending an empty record.
-    pub(crate) fn sync_ledger_log(&mut self) {
-        let record = encode_versioned(&StoredRecord::Entries(Vec::new(), None)).into();
-        self.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync: true });
-    }
 }
 
 impl LedgerFeed {
     pub fn new(environment: &mut Environment, member_id: MemberId, endorsed: EndorsedLedger) -> Self {
         let mut feed = Self {
+            recent_states: [LedgerStateId::from_ledger(&endorsed.ledger)].into(),
             ledger: endorsed.ledger,
             endorsement: endorsed.endorsement,
             member_id,
             was_voter: false,
             tail: VecDeque::new(),
             tail_byte_count: 0,
-            stored_entry_count: 0,
-            unsynced: None,
+            writer: LedgerWriter::default(),
             claims: IndexClaims::default(),
         };
-        feed.store_snapshot(environment);
+        feed.flush_log(environment, false);
         feed
     }
 
@@ -133,28 +119,21 @@ impl LedgerFeed {
             }
             self.tail_byte_count += entry.bytes.len();
             self.tail.push_back(entry.clone());
+            self.recent_states.push_back(LedgerStateId::from_ledger(&self.ledger));
         }
+        self.recent_states.drain(..self.recent_states.len().saturating_sub(MAX_RECENT_STATE_COUNT));
         while self.tail_byte_count > MAX_TAIL_BYTES {
             self.tail_byte_count -= self.tail.pop_front().map_or(0, |oldest| oldest.bytes.len());
         }
         self.claims.remove_fulfilled(self.ledger.index);
-        self.stored_entry_count += entries.len();
-        if environment.get_storage_backlog() > MAX_STORAGE_BACKLOG {
-            self.stored_entry_count = MAX_STORED_ENTRY_COUNT;
-        } else if self.stored_entry_count > MAX_STORED_ENTRY_COUNT
-            || self.ledger.get_protocol_version() != protocol_version
-        {
+        if self.ledger.get_protocol_version() != protocol_version {
             // A conversion removes data, such as plaintext account names, that must also leave the disk.
-            self.store_snapshot(environment);
-        } else {
-            // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
-            let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
-            let (_, unsynced_count) = self.unsynced.get_or_insert((environment.now, 0));
-            *unsynced_count += entries.len();
-            let sync = self.unsynced.take_if(|(_, count)| sync || *count > MAX_UNSYNCED_ENTRY_COUNT).is_some();
-            let record = encode_versioned(&StoredRecord::Entries(entries.to_vec(), self.endorsement.clone())).into();
-            environment.store(StorageRequest::AppendLog { name: LEDGER_LOG_NAME.to_owned(), record, sync });
+            self.writer.require_snapshot();
         }
+        // A sync must not delay the writes that a commit waits for, unless a restart would need the entry.
+        let sync = (sync && environment.get_storage_backlog() == 0) || has_voter_change;
+        self.writer.append_entries(environment, (entries, &self.endorsement), sync);
+        self.flush_log(environment, false);
         Ok(())
     }
 
@@ -183,17 +162,14 @@ impl LedgerFeed {
         is_newer
     }
 
-    /// Syncs the entries that are older than `MAX_SYNC_DELAY`.
-    pub fn sync_overdue_entries(&mut self, environment: &mut Environment) {
-        if self.unsynced.take_if(|(time, _)| environment.now - *time >= MAX_SYNC_DELAY).is_some() {
-            environment.sync_ledger_log();
-        }
+    /// See [`LedgerWriter::flush_log`].
+    pub fn flush_log(&mut self, environment: &mut Environment, is_sync_requested: bool) {
+        self.writer.flush_log(environment, (&self.ledger, &self.endorsement), is_sync_requested);
     }
 
-    fn store_snapshot(&mut self, environment: &mut Environment) {
-        (self.stored_entry_count, self.unsynced) = (0, None);
-        let record = StoredRecord::Snapshot(self.ledger.to_bytes().into(), self.endorsement.clone());
-        environment.store_record(LEDGER_LOG_NAME, &record);
+    /// Whether the ledger is in `state`, or has recently been.
+    pub fn has_recent_state(&self, state: LedgerStateId) -> bool {
+        self.recent_states.binary_search(&state).is_ok()
     }
 
     /// Returns an endorsement of the present state. A voter signs one unless it has another voter's.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::CoordinatorAnnouncement;
 use crate::identity::Signature;
 use crate::ledger::admission::Certificate;
-use crate::ledger::{Entry, MemberId};
+use crate::ledger::{Entry, Ledger, MemberId};
 use crate::version::Digest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +28,22 @@ pub enum FeedMessage {
     ForkNotice {
         generation_number: u64,
     },
+    /// Asks for `Durable` once the recipient's disk holds this state or a descendant.
+    DurabilityRequest(LedgerStateId),
+    Durable(LedgerStateId),
+}
+
+/// Identifies the ledger after one entry of one history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LedgerStateId {
+    pub index: u64,
+    pub history_digest: Digest,
+}
+
+impl LedgerStateId {
+    pub fn from_ledger(ledger: &Ledger) -> Self {
+        Self { index: ledger.index, history_digest: ledger.history_digest }
+    }
 }
 
 /// The statement of `signer` that a ledger state is committed.

@@ -18,7 +18,7 @@ pub use self::control::{
     AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport, MemberSummary,
     Performance, SeedName, StageReport, VersionCertificate,
 };
-pub use self::feed::{Endorsement, EntryBatch, FeedMessage, Snapshot, WitnessReport};
+pub use self::feed::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, WitnessReport};
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
 pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};

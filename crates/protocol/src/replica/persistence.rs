@@ -49,6 +49,8 @@ pub(super) struct Persistence {
     segments: BTreeMap<Version, usize>,
     /// The segment of each durable version that is still needed.
     durable_versions: BTreeMap<Version, Version>,
+    /// The segments to delete, each with the ledger index that must be durable first.
+    unused_segments: BTreeMap<Version, u64>,
     failure: Option<(Instant, String)>,
 }
 
@@ -59,7 +61,7 @@ impl Persistence {
         let mut segments: BTreeMap<_, _> = names.filter_map(|name| Some((parse_segment_name(name)?, 0))).collect();
         segments.extend(candidates.iter().map(|segment| (segment.base, segment.records.len())));
         let activity = Activity::Restoring { candidates, running: None };
-        Self { activity, segments, durable_versions: BTreeMap::new(), failure: None }
+        Self { activity, segments, durable_versions: BTreeMap::new(), unused_segments: BTreeMap::new(), failure: None }
     }
 
     pub fn is_restoring(&self) -> bool {
@@ -76,7 +78,8 @@ impl Persistence {
 
     pub fn persist_versions(&mut self, context: &mut Context, chain: &mut Chain) {
         if matches!(self.activity, Activity::Idle) {
-            self.delete_unused_segments(context, chain);
+            self.find_unused_segments(context, chain);
+            self.delete_unused_segments(context);
             if self.failure.as_ref().is_none_or(|(time, _)| context.now - *time >= RETRY_INTERVAL) {
                 self.encode_next_version(context, chain);
             }
@@ -112,7 +115,7 @@ impl Persistence {
         }
     }
 
-    fn delete_unused_segments(&mut self, context: &mut Context, chain: &Chain) {
+    fn find_unused_segments(&mut self, context: &mut Context, chain: &Chain) {
         // With an empty chain, what is on disk may be the best that this node has.
         let Some(base) = chain.iter().next() else { return };
         let base_parent = base.record.as_ref().and_then(|record| record.parent);
@@ -120,9 +123,15 @@ impl Persistence {
         self.durable_versions.retain(|version, _| chain.find(*version).is_some() || Some(*version) == needed_parent);
         let used_segments: BTreeSet<_> = self.durable_versions.values().copied().collect();
         for (segment, _) in self.segments.extract_if(.., |segment, _| !used_segments.contains(segment)) {
-            // After a power loss, a recovery may continue from this node's ledger, which must not name a deleted
-            // version.
-            context.environment.sync_ledger_log();
+            self.unused_segments.insert(segment, context.ledger.index);
+            context.environment.ledger_log.required_index = context.ledger.index;
+        }
+    }
+
+    /// After a power loss, a recovery may continue from this node's ledger, which must not name a deleted version.
+    fn delete_unused_segments(&mut self, context: &mut Context) {
+        let durable_index = context.environment.ledger_log.durable_index;
+        for (segment, _) in self.unused_segments.extract_if(.., |_, index| *index <= durable_index) {
             context.environment.store(StorageRequest::Delete { name: get_log_name(segment) });
             context.environment.store(StorageRequest::Delete { name: get_snapshot_name(segment) });
         }
@@ -151,8 +160,12 @@ impl Persistence {
                 let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &bytes };
                 build_output(segment, Ok(encode_versioned(&update).into()))
             });
-        } else {
+        } else if self.unused_segments.is_empty() {
             context.submit_job(lane, priority, held.create_snapshot_job(), move |bytes| build_output(version, bytes));
+        } else {
+            // The new segment may need the space, or have the name, of one that is not deleted yet.
+            let failure = context.environment.ledger_log.failure.clone().map(|reason| (context.now, reason));
+            (self.activity, self.failure) = (Activity::Idle, failure.or(self.failure.take()));
         }
     }
 
@@ -174,7 +187,7 @@ impl Persistence {
         self.activity = Activity::Writing { request_id: context.environment.store(request), version, segment };
     }
 
-    /// Returns whether the result was that of a version.
+    /// Returns whether the result was that of a version, or permits a deletion.
     pub fn handle_storage_result(
         &mut self,
         context: &mut Context,
@@ -182,7 +195,9 @@ impl Persistence {
         finished_id: u64,
         result: Result<(), String>,
     ) -> bool {
-        let Activity::Writing { request_id, version, segment } = self.activity else { return false };
+        let Activity::Writing { request_id, version, segment } = self.activity else {
+            return self.unused_segments.values().any(|index| *index <= context.environment.ledger_log.durable_index);
+        };
         if request_id != finished_id {
             return false;
         }

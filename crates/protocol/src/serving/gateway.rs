@@ -25,6 +25,8 @@ const PROMPT_WINDOW_BYTES: usize = 8 << 20;
 const MEMBER_SHARE_FACTOR: usize = 3;
 /// A request that has returned nothing yet takes a new version after this many consecutive failures of a stream.
 const MAX_FAILURES_PER_VERSION: u32 = 3;
+/// A result beyond this limit is dropped, and its stream times out.
+const MAX_DEFERRED_RESULT_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Gateway {
@@ -34,6 +36,8 @@ pub(super) struct Gateway {
     /// Streams whose caches are to be freed.
     closed_streams: Vec<StreamId>,
     stream_count: u64,
+    /// Results, with their senders, from versions whose save is not confirmed yet.
+    deferred_results: Vec<(MemberId, Position, ChunkResult)>,
     lease: LeaseHolder,
     pacing: Pacing,
     suspects: Suspects,
@@ -208,6 +212,13 @@ impl Gateway {
             return context
                 .reject_message(sender, format_args!("a result for {position:?} is not of its request's version"));
         }
+        if Some(position) > context.environment.confirmation.saved_position {
+            self.deferred_results.retain(|(_, _, result)| self.open_streams.contains_key(&result.stream_number));
+            if self.deferred_results.len() < MAX_DEFERRED_RESULT_COUNT {
+                self.deferred_results.push((sender, position, result));
+            }
+            return;
+        }
         let stream = &mut request.task.streams[stream_index];
         let Some(attempt) = &mut stream.attempt else { return };
         let Some(chunk) = attempt.sent_chunks.pop_front_if(|chunk| chunk.index == result.index) else { return };
@@ -251,6 +262,14 @@ impl Gateway {
         }
         if is_stream_complete {
             self.close_stream(request_id, stream_index);
+        }
+    }
+
+    pub fn handle_deferred_results(&mut self, context: &mut Context) {
+        let confirmed = context.environment.confirmation.saved_position;
+        let results = self.deferred_results.extract_if(.., |(_, position, _)| Some(*position) <= confirmed);
+        for (sender, position, result) in results.collect::<Vec<_>>() {
+            self.handle_result(context, sender, position, result);
         }
     }
 
@@ -338,6 +357,11 @@ impl Gateway {
         self.token_router.iter_mut().for_each(|router| router.close_streams(context, &self.closed_streams));
         worker.close_streams(context, &std::mem::take(&mut self.closed_streams));
         self.lease.propose_update(context, &self.requests);
+        // The confirmation overlaps a request's first traversal.
+        let confirmation = &mut context.environment.confirmation;
+        let confirmed = confirmation.saved_position;
+        confirmation.is_requested |= (self.requests.values())
+            .any(|request| matches!(request.phase, Phase::Running(position) if Some(position) > confirmed));
         self.send_chunks(context, worker);
         worker.start_job(context);
     }

@@ -102,6 +102,12 @@ impl Serving {
         }
     }
 
+    /// Must run after the confirmed position may have changed.
+    pub fn handle_confirmation(&mut self, context: &mut Context) {
+        self.gateway.handle_deferred_results(context);
+        self.advance_gateway(context);
+    }
+
     pub fn handle_job_result(&mut self, context: &mut Context, output: BatchOutput) {
         self.worker.handle_job_result(context, output);
     }

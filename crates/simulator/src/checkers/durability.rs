@@ -2,18 +2,23 @@
 
 use std::sync::Arc;
 
+use rand::Rng;
+use shapeshift_consensus::LogPosition;
 use shapeshift_model::StageState;
 use shapeshift_protocol::ledger::Save;
-use shapeshift_protocol::restore_stored_version;
 use shapeshift_protocol::version::{Digest, Position, Version};
+use shapeshift_protocol::{Input, restore_stored_version};
 use shapeshift_storage::read_contents;
 
 use super::Promise;
+use crate::PlantedBug;
 use crate::machine::MachineIndex;
 use crate::world::World;
 
 /// How many of the newest saved versions are looked for on a recovering disk.
 const MAX_DISK_LAG: usize = 8;
+/// The probability that a user queries some node in one world tick.
+const QUERY_PROBABILITY: f64 = 0.1;
 
 impl World {
     /// Reads `version` from what the machine's disk would hold after a power loss.
@@ -50,6 +55,35 @@ impl World {
             stages.push(Arc::new(state));
         }
         Some(stages)
+    }
+
+    /// Acts as users do: queries a random node, and relies on whatever any node has confirmed.
+    pub(super) fn poll_confirmations(&mut self) {
+        if self.rng.random_bool(QUERY_PROBABILITY) {
+            let index = self.rng.random_range(0..self.machines.len());
+            self.handle_input(index, Input::ConfirmLedger);
+        }
+        let has_planted_bug = self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
+        for node in self.machines.iter().filter_map(|machine| Some(&machine.process.as_ref()?.node)) {
+            let unconfirmed = node.get_ledger().filter(|_| has_planted_bug);
+            let index = unconfirmed.map_or(node.get_confirmed_index(), |ledger| ledger.index);
+            self.checkers.reported_index = self.checkers.reported_index.max(index);
+        }
+    }
+
+    /// A leader whose log ends at `last_entry` may lack only entries that were neither witnessed nor reported. Such a
+    /// loss ends the simulation, because the run stops with a fork once a holder of those entries returns.
+    pub(crate) fn check_lost_entries(&mut self, leader: MachineIndex, last_entry: LogPosition) {
+        let (committed, reported_index) = (self.consensus.last_entry, self.checkers.reported_index);
+        if self.checkers.unwitnessed_indices.contains(&last_entry.index) && last_entry.index >= reported_index {
+            self.statistics.unreported_loss_count += 1;
+        } else {
+            let description = format!(
+                "machine {leader} is elected with {last_entry:?}, but {committed:?} is committed and index \
+                 {reported_index} was reported"
+            );
+            self.report_violation(Promise::Durability, description);
+        }
     }
 
     /// A recovery keeps every save that a survivor has seen, and may lose those that only the lost machines saw.

@@ -7,6 +7,7 @@ mod inference;
 mod progress;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use shapeshift_model::StageState;
@@ -48,6 +49,10 @@ pub struct Violation {
 pub(crate) struct Checkers {
     pub violation: Option<Violation>,
     pub is_liveness_shown: bool,
+    /// The logs that end in this range lacked only unwitnessed entries when a voter last got an old disk.
+    pub unwitnessed_indices: Range<u64>,
+    /// The newest index that a node has reported to a user.
+    reported_index: u64,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
@@ -64,6 +69,7 @@ impl World {
     pub(crate) fn advance_checkers(&mut self) {
         self.record_recovered_disks();
         self.check_ledger_copies();
+        self.poll_confirmations();
         self.check_spooled_files();
         self.send_random_request();
         self.check_progress();

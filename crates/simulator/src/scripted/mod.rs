@@ -227,6 +227,15 @@ impl TestCluster {
         read_contents(&self.world.machines[index].disk).unwrap().into()
     }
 
+    pub fn get_file_system(&self, index: usize) -> &MemoryFileSystem {
+        &self.world.machines[index].disk
+    }
+
+    /// Sets the longest time that a synced write takes.
+    pub fn set_write_duration(&mut self, index: usize, duration: Duration) {
+        self.world.machines[index].write_duration = duration;
+    }
+
     /// Changes what the node's next process finds on its disk.
     pub fn edit_disk(&mut self, index: usize, change: impl FnOnce(&mut StoredContents)) {
         let mut contents = self.read_disk(index);

@@ -4,6 +4,7 @@ mod catching_up;
 mod coalition;
 mod containment;
 mod control_bytes;
+mod durability;
 mod equivocation;
 mod forgery;
 mod founders;

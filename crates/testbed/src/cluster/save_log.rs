@@ -4,11 +4,23 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use serde_json::Value;
 use shapeshift_node::{HistoryReader, HistoryRecord, NodeDirectory, RollingFile, get_unix_seconds};
 use shapeshift_protocol::Event;
 
 use crate::report::StepRecord;
+
+/// Also the version of a line without `format_version`, which the first release wrote.
+const FORMAT_VERSION: u64 = 1;
+
+#[derive(Serialize)]
+struct VersionedRecord<'a> {
+    format_version: u64,
+    #[serde(flatten)]
+    record: &'a StepRecord,
+}
 
 pub struct SaveLog {
     pub steps: Vec<StepRecord>,
@@ -23,7 +35,16 @@ impl SaveLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file = RollingFile::open(path, u64::MAX).with_context(|| format!("cannot open {}", path.display()))?;
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let steps = bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok()).collect();
+        let mut steps = Vec::new();
+        // A line that is not JSON was torn by a crash or a full disk.
+        for line in bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice::<Value>(line).ok()) {
+            let (version, path) = (&line["format_version"], path.display());
+            ensure!(
+                version.is_null() || *version == FORMAT_VERSION,
+                "{path} has format_version {version}, but this build reads {FORMAT_VERSION}"
+            );
+            steps.extend(serde_json::from_value::<StepRecord>(line).ok());
+        }
         Ok(Self {
             steps,
             training_start_time: None,
@@ -42,13 +63,11 @@ impl SaveLog {
         self.readers.entry(node_index).or_insert_with(|| HistoryReader::new(&directory.get_history_path()));
     }
 
-    /// Returns the steps that were saved since the last call.
-    pub fn read_new_steps(&mut self) -> &[StepRecord] {
+    /// Appends the steps that were saved since the last call.
+    pub fn read_new_steps(&mut self) {
         let mut records: Vec<_> = self.readers.values_mut().flat_map(HistoryReader::read_new_records).collect();
         records.sort_by(|left, right| left.time.total_cmp(&right.time));
-        let known_count = self.steps.len();
         records.into_iter().for_each(|record| self.handle_record(record));
-        &self.steps[known_count..]
     }
 
     fn handle_record(&mut self, HistoryRecord { time, event, .. }: HistoryRecord) {
@@ -65,7 +84,9 @@ impl SaveLog {
                 };
                 let (step, epoch, interval_seconds) = (position.step, position.epoch, interval_seconds.max(0.0));
                 let record = StepRecord { step, epoch, loss: training_loss, time, interval_seconds };
-                if let Ok(line) = serde_json::to_string(&record) {
+                if let Ok(line) =
+                    serde_json::to_string(&VersionedRecord { format_version: FORMAT_VERSION, record: &record })
+                {
                     // A full disk costs this line in a later session's report, and must not stop the run.
                     let _ = self.file.write_all((line + "\n").as_bytes());
                 }

@@ -16,7 +16,7 @@ use super::faults::FaultSchedule;
 use super::host::ProgressObserver;
 use super::node::{ClusterNode, Totals};
 use super::save_log::SaveLog;
-use crate::report::{ClusterReport, Report};
+use crate::report::{ClusterReport, Report, StepRecord};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The poll interval of the observed node, of a node without a status, and of stage 0 while no coordinator is known.
@@ -48,6 +48,8 @@ pub struct Supervisor {
     polls: JoinSet<PollResult>,
     start_time: Instant,
     resumed_from_step: u64,
+    /// The number of steps of `save_log` that were displayed, which happens once they are confirmed.
+    shown_step_count: usize,
     node_list: String,
 }
 
@@ -74,6 +76,7 @@ impl Supervisor {
             polls: JoinSet::new(),
             start_time: Instant::now(),
             resumed_from_step: saved_step,
+            shown_step_count: save_log.steps.len(),
             node_list: String::new(),
             cluster,
             nodes,
@@ -120,10 +123,11 @@ impl Supervisor {
     pub async fn supervise_training(&mut self, time_limit: Option<Duration>) -> anyhow::Result<bool> {
         loop {
             let saved_step = self.get_run_status().map_or(0, |status| status.saved_step);
-            let is_finished = |status: &Status| status.saved_step >= status.total_steps;
+            let is_finished = |status: &Status| status.confirmed_step >= Some(status.total_steps);
             self.supervise_until(|status| is_finished(status) || status.saved_step > saved_step).await?;
             let is_finished = self.get_run_status().is_some_and(is_finished);
-            if is_finished || time_limit.is_some_and(|limit| self.get_training_seconds() >= limit.as_secs_f64()) {
+            let is_overdue = time_limit.is_some_and(|limit| self.get_training_seconds() >= limit.as_secs_f64());
+            if is_finished || (is_overdue && !self.has_saved_last_step()) {
                 return Ok(is_finished);
             }
         }
@@ -253,7 +257,13 @@ impl Supervisor {
     }
 
     fn show_new_steps(&mut self) {
-        self.save_log.read_new_steps().iter().for_each(|record| self.display.show_step(record));
+        self.save_log.read_new_steps();
+        let confirmed_step = self.run_status.as_ref().and_then(|status| status.confirmed_step);
+        let is_confirmed = |record: &&StepRecord| Some(record.step) <= confirmed_step;
+        while let Some(record) = self.save_log.steps.get(self.shown_step_count).filter(is_confirmed) {
+            self.display.show_step(record);
+            self.shown_step_count += 1;
+        }
     }
 
     fn show_wait_reason(&mut self) {

@@ -1,0 +1,111 @@
+//! Writes the ledger to its log, and tracks how much of it is durable.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use super::stored::{LEDGER_LOG_NAME, StoredRecord};
+use crate::context::Environment;
+use crate::encoding::encode_versioned;
+use crate::io::StorageRequest;
+use crate::ledger::{Entry, Ledger};
+use crate::message::Endorsement;
+
+const MAX_STORED_ENTRY_COUNT: usize = 256;
+/// With more unfinished storage requests than this, entries are skipped, and a snapshot follows later.
+const MAX_STORAGE_BACKLOG: u64 = 64;
+/// A node is a witness of an entry across a power loss after this delay, or after this many more entries.
+const MAX_SYNC_DELAY: Duration = Duration::from_secs(1);
+const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct LedgerWriter {
+    /// The entries after the log's snapshot. `None` if the log lacks entries, so that the next write must replace it.
+    stored_entry_count: Option<usize>,
+    /// When the oldest unsynced entry was written, and the number of unsynced entries.
+    unsynced: Option<(Instant, usize)>,
+    /// The index that the newest requested sync covers.
+    synced_index: u64,
+    /// The unfinished writes by request ID, each with the index that it makes durable.
+    pending_writes: BTreeMap<u64, Option<u64>>,
+    retry_time: Option<Instant>,
+}
+
+impl LedgerWriter {
+    /// Makes the next [`Self::flush_log`] replace the log.
+    pub fn require_snapshot(&mut self) {
+        self.stored_entry_count = None;
+    }
+
+    pub fn append_entries(
+        &mut self,
+        environment: &mut Environment,
+        (entries, endorsement): (&[Entry], &Option<Endorsement>),
+        sync: bool,
+    ) {
+        let has_capacity = environment.get_storage_backlog() <= MAX_STORAGE_BACKLOG;
+        let entry_count = self.stored_entry_count.map(|count| count + entries.len());
+        self.stored_entry_count = entry_count.filter(|count| has_capacity && *count <= MAX_STORED_ENTRY_COUNT);
+        let Some(last) = entries.last().filter(|_| self.stored_entry_count.is_some()) else { return };
+        let (_, unsynced_count) = self.unsynced.get_or_insert((environment.now, 0));
+        *unsynced_count += entries.len();
+        let synced_index = (sync || *unsynced_count > MAX_UNSYNCED_ENTRY_COUNT).then_some(last.index);
+        self.write_record(environment, &StoredRecord::Entries(entries.to_vec(), endorsement.clone()), synced_index);
+    }
+
+    /// Replaces a log that lacks entries, and syncs entries that are overdue or required. With `is_sync_requested`, it
+    /// also syncs if that delays no other write.
+    pub fn flush_log(
+        &mut self,
+        environment: &mut Environment,
+        (ledger, endorsement): (&Ledger, &Option<Endorsement>),
+        is_sync_requested: bool,
+    ) {
+        let (now, backlog) = (environment.now, environment.get_storage_backlog());
+        if self.stored_entry_count.is_none() {
+            if backlog <= MAX_STORAGE_BACKLOG && self.retry_time.is_none_or(|time| now >= time) {
+                self.stored_entry_count = Some(0);
+                let record = StoredRecord::Snapshot(ledger.to_bytes().into(), endorsement.clone());
+                self.write_record(environment, &record, Some(ledger.index));
+            }
+        } else if let Some((write_time, _)) = self.unsynced
+            && (now - write_time >= MAX_SYNC_DELAY
+                || environment.ledger_log.required_index > self.synced_index
+                || (is_sync_requested && backlog == 0))
+        {
+            self.write_record(environment, &StoredRecord::Entries(Vec::new(), None), Some(ledger.index));
+        }
+    }
+
+    fn write_record(&mut self, environment: &mut Environment, record: &StoredRecord, synced_index: Option<u64>) {
+        if let Some(index) = synced_index {
+            (self.synced_index, self.unsynced) = (index, None);
+        }
+        let (name, bytes) = (LEDGER_LOG_NAME.to_owned(), encode_versioned(record).into());
+        let request = match record {
+            StoredRecord::Snapshot(..) => StorageRequest::ReplaceLog { name, records: vec![bytes] },
+            StoredRecord::Entries(..) => {
+                StorageRequest::AppendLog { name, record: bytes, sync: synced_index.is_some() }
+            }
+        };
+        self.pending_writes.insert(environment.store(request), synced_index);
+    }
+
+    pub fn handle_storage_result(
+        &mut self,
+        environment: &mut Environment,
+        request_id: u64,
+        result: &Result<(), String>,
+    ) {
+        let log = &mut environment.ledger_log;
+        match (self.pending_writes.remove(&request_id), result) {
+            (Some(Some(index)), Ok(())) => (log.durable_index, log.failure) = (index, None),
+            (Some(_), Err(reason)) => {
+                // A reader stops at the missing record, so the later writes make nothing durable.
+                *self = Self { retry_time: Some(environment.now + RETRY_INTERVAL), ..Self::default() };
+                log.failure = Some(reason.clone());
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! A node deletes nothing that its stored ledger names, and reports nothing that a restart could lose.
+
+use std::time::Duration;
+
+use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
+use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::FeedMessage;
+use shapeshift_protocol::{Input, Message, read_stored_ledger};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+fn form_cluster() -> TestCluster {
+    let mut config = create_config(3, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    TestCluster::form(config)
+}
+
+/// Returns the steps of the stage snapshots on the node's disk, and the saved step of the ledger there.
+fn read_stored_steps(cluster: &TestCluster, index: usize) -> (Vec<u64>, u64) {
+    let disk = cluster.read_disk(index);
+    let steps = disk.files.keys().filter_map(|name| name.strip_prefix("stage-")?.split('-').next()?.parse().ok());
+    (steps.collect(), read_stored_ledger(&disk).unwrap().unwrap().get_saved_step())
+}
+
+#[test]
+fn segment_outlives_a_stored_ledger_that_a_full_disk_has_left_behind() {
+    let mut cluster = form_cluster();
+    let index = cluster.list_replicas(1)[2];
+    cluster.wait_until(|cluster| read_stored_steps(cluster, index).0.len() == 2);
+    cluster.get_file_system(index).set_capacity(Some(0));
+    cluster.wait_for_steps(5);
+    let (snapshot_steps, saved_step) = read_stored_steps(&cluster, index);
+    let oldest_step = snapshot_steps.into_iter().min().unwrap();
+    assert!(oldest_step <= saved_step, "step {saved_step} is deleted");
+    cluster.get_file_system(index).set_capacity(None);
+    cluster.wait_until(|cluster| !read_stored_steps(cluster, index).0.contains(&oldest_step));
+}
+
+#[test]
+fn skipped_entries_reach_the_disk_after_a_storage_backlog() {
+    let mut cluster = form_cluster();
+    cluster.execute_action(0, FounderAction::Pause);
+    let index = cluster.list_replicas(1)[2];
+    cluster.set_write_duration(index, Duration::from_secs(100));
+    for seconds in 4000..4150 {
+        cluster.execute_action(0, FounderAction::SetRotationInterval(Duration::from_secs(seconds)));
+    }
+    cluster.set_write_duration(index, Duration::ZERO);
+    cluster.run_for(Duration::from_secs(100));
+    assert_eq!(read_stored_ledger(&cluster.read_disk(index)).unwrap().unwrap().index, cluster.ledger.index);
+}
+
+#[test]
+fn confirmation_needs_a_strict_quorum_of_one_stage_or_a_majority_of_every_stage() {
+    let cases = [([0, 3, 3], true), ([1, 3, 0], true), ([1, 1, 1], true), ([1, 1, 2], false), ([1, 3, 3], false)];
+    for (stopped_counts, expected) in cases {
+        let mut cluster = form_cluster();
+        cluster.handle_input(0, Input::ConfirmLedger);
+        cluster.run_for(Duration::from_secs(1));
+        for (stage_index, count) in stopped_counts.into_iter().enumerate() {
+            cluster.list_replicas(stage_index).into_iter().rev().take(count).for_each(|index| cluster.stop_node(index));
+        }
+        cluster.execute_action(0, FounderAction::Pause);
+        let ledger_index = cluster.ledger.index;
+        cluster.handle_input(0, Input::ConfirmLedger);
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.get_status(0).confirmed_ledger_index >= ledger_index, expected, "{stopped_counts:?}");
+    }
+}
+
+#[test]
+fn probe_waits_until_its_version_is_confirmed() {
+    let mut cluster = form_cluster();
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::Durable(_))));
+    cluster.handle_input(0, Input::Serving { request_id: 1, request: ServingRequest::Probe });
+    cluster.run_for(40 * TICK_INTERVAL);
+    assert!(cluster.responses.is_empty());
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_until(|cluster| !cluster.responses.is_empty());
+    assert!(matches!(cluster.responses[&1][..], [ServingResponse::Scores(_)]));
+}
