@@ -11,6 +11,7 @@ mod manifest;
 mod parquet_reader;
 mod permutation;
 mod prepare;
+mod python_text;
 mod reader;
 mod sample;
 mod selection;

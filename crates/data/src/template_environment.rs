@@ -7,6 +7,8 @@ use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Environment, Error, ErrorKind, Value};
 use regex::Regex;
 
+use crate::python_text::{format_float, install_python_text};
+
 /// Bounds the work of a template, which comes with a downloaded model.
 const MAX_INSTRUCTION_COUNT: u64 = 5_000_000;
 /// Bounds the recursion of `tojson`, because a namespace can contain itself.
@@ -20,7 +22,7 @@ pub(crate) fn render_template(template: &str, variables: Value) -> Result<String
     environment.set_trim_blocks(true);
     environment.set_lstrip_blocks(true);
     environment.set_fuel(Some(MAX_INSTRUCTION_COUNT));
-    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    install_python_text(&mut environment);
     environment.add_function("raise_exception", |message: String| Err::<(), _>(create_error(message)));
     environment.add_function("strftime_now", format_current_time);
     environment.add_filter("tojson", format_json);
@@ -74,6 +76,7 @@ impl JsonStyle {
         let is_map = match value.kind() {
             ValueKind::Map => true,
             ValueKind::Seq | ValueKind::Iterable => false,
+            ValueKind::Number if !value.is_integer() => return f64::try_from(value.clone()).map(format_float),
             _ => return self.format_scalar(value),
         };
         let mut items: Vec<Value> = value.try_iter()?.collect();

@@ -1,0 +1,153 @@
+//! Text conversions and filters whose results in Python differ from minijinja's.
+
+use std::sync::LazyLock;
+
+use minijinja::value::{Kwargs, ValueKind};
+use minijinja::{Environment, Error, ErrorKind, State, Value};
+use regex::{Captures, Regex};
+
+/// Bounds the recursion, because a namespace can contain itself.
+const MAX_DEPTH: usize = 128;
+
+pub(crate) fn install_python_text(environment: &mut Environment) {
+    environment.set_formatter(|output, _, value| Ok(output.write_str(&format_text(value)?)?));
+    environment.set_unknown_method_callback(call_method);
+    environment.add_filter("string", format_text);
+    environment.add_filter("join", join_items);
+    environment.add_filter("title", format_title);
+    environment.add_filter("indent", indent_lines);
+    environment.add_filter("round", round_number);
+}
+
+fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is valid")
+}
+
+/// Python's `str`.
+fn format_text(value: &Value) -> Result<String, Error> {
+    value.as_str().map_or_else(|| format_representation(value, 0), |text| Ok(text.to_owned()))
+}
+
+/// Python's `repr`.
+fn format_representation(value: &Value, depth: usize) -> Result<String, Error> {
+    if depth > MAX_DEPTH {
+        return Err(Error::new(ErrorKind::InvalidOperation, format!("the nesting depth exceeds {MAX_DEPTH}")));
+    }
+    let format_item = |item: Value| format_representation(&item, depth + 1);
+    let format_entry =
+        |key: Value| Ok(format!("{}: {}", format_item(key.clone())?, format_item(value.get_item(&key)?)?));
+    let join_all = |format: &dyn Fn(Value) -> Result<String, Error>| {
+        value.try_iter()?.map(format).collect::<Result<Vec<_>, _>>().map(|items| items.join(", "))
+    };
+    Ok(match value.kind() {
+        ValueKind::String => quote_string(value.as_str().unwrap_or_default()),
+        ValueKind::Number if !value.is_integer() => format_float(f64::try_from(value.clone())?),
+        ValueKind::Seq | ValueKind::Iterable => format!("[{}]", join_all(&format_item)?),
+        ValueKind::Map => format!("{{{}}}", join_all(&format_entry)?),
+        _ => value.to_string(),
+    })
+}
+
+fn quote_string(text: &str) -> String {
+    static ESCAPED_CHARACTER: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"[\\\p{C}\p{Z}--\x20]"));
+    let escaped = ESCAPED_CHARACTER.replace_all(text, |captures: &Captures| {
+        let character = captures[0].chars().next().unwrap_or_default();
+        match u32::from(character) {
+            _ if matches!(character, '\\' | '\t' | '\n' | '\r') => character.escape_default().to_string(),
+            code @ ..0x100 => format!("\\x{code:02x}"),
+            code @ 0x100..0x10000 => format!("\\u{code:04x}"),
+            code => format!("\\U{code:08x}"),
+        }
+    });
+    if text.contains('\'') && !text.contains('"') {
+        format!("\"{escaped}\"")
+    } else {
+        format!("'{}'", escaped.replace('\'', "\\'"))
+    }
+}
+
+/// Both languages use an exponent below 1e-4 and from 1e16 on. Python gives it a sign and two digits.
+pub(crate) fn format_float(number: f64) -> String {
+    let text = format!("{number:?}").to_lowercase();
+    let parts = text.split_once('e').and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?)));
+    parts.map_or_else(|| text.clone(), |(mantissa, exponent)| format!("{mantissa}e{exponent:+03}"))
+}
+
+/// Python's string offsets count characters, not bytes.
+fn call_method(state: &State, value: &Value, method: &str, arguments: &[Value]) -> Result<Value, Error> {
+    let result = minijinja_contrib::pycompat::unknown_method_callback(state, value, method, arguments)?;
+    Ok(match (method, value.as_str(), result.as_usize()) {
+        ("find" | "rfind", Some(text), Some(offset)) => text[..offset].chars().count().into(),
+        _ => result,
+    })
+}
+
+fn join_items(items: &Value, separator: Option<&str>) -> Result<String, Error> {
+    let texts = items.try_iter()?.map(|item| format_text(&item)).collect::<Result<Vec<_>, _>>()?;
+    Ok(texts.join(separator.unwrap_or_default()))
+}
+
+fn format_title(text: String) -> String {
+    static WORD: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"([^-\s({\[<])([^-\s({\[<]*)"));
+    WORD.replace_all(&text, |word: &Captures| word[1].to_uppercase() + &word[2].to_lowercase()).into_owned()
+}
+
+fn indent_lines(
+    text: String,
+    width: Option<u8>,
+    first: Option<bool>,
+    blank: Option<bool>,
+    keywords: Kwargs,
+) -> Result<String, Error> {
+    static LINE_BREAK: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\r\n|[\n-\r\x1c-\x1e\x85\u2028\u2029]"));
+    let indentation = " ".repeat(width.or(keywords.get("width")?).unwrap_or(4).into());
+    let indents_first = first.or(keywords.get("first")?).unwrap_or(false);
+    let indents_blank = blank.or(keywords.get("blank")?).unwrap_or(false);
+    keywords.assert_all_used()?;
+    let lines = LINE_BREAK.split(&text).enumerate().map(|(line_index, line)| {
+        let is_indented = if line_index == 0 { indents_first } else { indents_blank || !line.is_empty() };
+        if is_indented { indentation.clone() + line } else { line.to_owned() }
+    });
+    Ok(lines.collect::<Vec<_>>().join("\n"))
+}
+
+/// Like Python, Rust's formatting rounds the exact value, and ties to even.
+fn round_number(number: Value, digit_count: Option<u8>) -> Result<Value, Error> {
+    if number.is_integer() {
+        return Ok(number);
+    }
+    let text = format!("{:.*}", digit_count.unwrap_or(0).into(), f64::try_from(number)?);
+    Ok(text.parse::<f64>().expect("a formatted float parses").into())
+}
+
+#[cfg(test)]
+mod tests {
+    use minijinja::context;
+
+    use crate::template_environment::render_template;
+
+    /// The expected texts are Jinja2's.
+    #[test]
+    fn render_values_as_python_does() {
+        for (expression, expected) in [
+            ("text.split(' ')", "['', 'aé', \"it's\\r\\nb\\xa0\"]"),
+            (
+                "{'key': [none, true, 1.0, text ~ '\"']}|string",
+                "{'key': [None, True, 1.0, ' aé it\\'s\\r\\nb\\xa0\"']}",
+            ),
+            ("[['a'], 1e21, 1e-7]|join(';')", "['a'];1e+21;1e-07"),
+            ("text|title", " Aé It's\r\nB\u{a0}"),
+            ("text|indent(2)", " aé it's\n  b\u{a0}"),
+            ("text|indent(first=true)", "     aé it's\n    b\u{a0}"),
+            ("[text.find('b'), text.rfind('z')]", "[10, -1]"),
+            ("[2.5|round, 2.675|round(2), 3|round]", "[2.0, 2.67, 3]"),
+        ] {
+            let variables = context! { text => " a\u{e9} it's\r\nb\u{a0}" };
+            assert_eq!(
+                render_template(&format!("{{{{ {expression} }}}}"), variables).unwrap(),
+                expected,
+                "{expression}"
+            );
+        }
+    }
+}
