@@ -211,7 +211,7 @@ fn earned_revenue_is_fixed_and_statements_record_payouts() {
 
 #[test]
 fn upgrade_keeps_earnings_and_removes_names_from_ledger() {
-    let (_lock, workspace) = extract_fixture("finished");
+    let (_lock, workspace) = extract_fixture("v1/finished");
     let expected = workspace.read_json("expected/usage.json");
     let assert_unchanged_usage = || {
         let usage = query_report(&workspace, "usage");

@@ -123,6 +123,8 @@ fn restores_copies_while_training_is_stopped() {
     let mut processes = Vec::new();
     for (index, node) in workspace.read_stage_nodes(1).iter().enumerate() {
         node.kill_process();
+        // A vetted joiner draws any stage until the ledger shows one as depleted.
+        workspace.wait_for_status("cluster", |status| status["stages"][1]["available_replica_count"] == 2);
         processes.push(crate::quorums::spawn_joiner(&workspace, &format!("newcomer-{index}"), true));
         workspace.wait_for_available_replica(&format!("newcomer-{index}"));
         workspace.wait_for_status("cluster", |status| status["stages"][1]["replica_count"] == 3);
