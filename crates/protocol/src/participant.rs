@@ -429,9 +429,15 @@ impl Participant {
 
     /// Applies and relays authentic `entries` that follow the ledger.
     fn append_entries(&mut self, environment: &mut Environment, entries: Vec<Entry>, endorsement: Option<Endorsement>) {
-        let (stage_index, mut events) = (self.process.stage_index, Vec::new());
-        let observe_command =
-            |ledger: &Ledger, command: &Command| events.extend(Event::from_command(ledger, stage_index, command));
+        let Process { member_id, stage_index, incarnation, .. } = self.process;
+        let mut events = Vec::new();
+        let observe_command = |ledger: &Ledger, command: &Command| {
+            // The saves after a successor's registration count the successor's votes, not this process's.
+            let is_replaced = ledger.members.get(&member_id).is_none_or(|member| member.incarnation != incarnation);
+            if !(self.is_registered && is_replaced) {
+                events.extend(Event::from_command(ledger, stage_index, command));
+            }
+        };
         let sync = self.group.is_lead();
         if let Err(reason) =
             self.process.feed.append_entries(environment, (&entries, endorsement), sync, observe_command)

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
-use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::io::{ConsensusEvent, ExitReason, TICK_INTERVAL};
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_protocol::message::FeedMessage;
 use shapeshift_protocol::{Input, Message, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -78,4 +79,22 @@ fn probe_waits_until_its_version_is_confirmed() {
     cluster.interceptor = Box::new(|_, _, _| true);
     cluster.wait_until(|cluster| !cluster.responses.is_empty());
     assert!(matches!(cluster.responses[&1][..], [ServingResponse::Scores(_)]));
+}
+
+#[test]
+fn fenced_process_records_nothing_after_the_registration_of_its_successor() {
+    let mut cluster = form_cluster();
+    let (ledger, member_id) = (&cluster.ledger, cluster.get_member_id(1).unwrap());
+    let registration_count = ledger.members[&member_id].registration_count + 1;
+    let commands = [
+        Command::Abort { attempt: ledger.attempt },
+        Command::Register { member_id, registration_count, incarnation: 1, addresses: None },
+        Command::Abort { attempt: ledger.attempt + 1 },
+    ];
+    let entry =
+        Entry { previous_index: ledger.index, index: ledger.index + 1, bytes: ledger.encode_entry(&commands).into() };
+    cluster.written_bytes = Some(Vec::new());
+    cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
+    assert_eq!(cluster.nodes[1].exit_reason, Some(ExitReason::Fenced));
+    assert_eq!(cluster.written_bytes.unwrap().iter().filter(|event| event.starts_with(b"Aborted")).count(), 1);
 }
