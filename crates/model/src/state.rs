@@ -69,6 +69,11 @@ impl StageState {
         Self { weights, master_copy, optimizer, data_seed, digest, residual: OnceLock::new() }
     }
 
+    /// Returns Muon's momentum or Adam's first moment for each trainable value. It is empty before the first update.
+    pub fn get_momentum(&self) -> Vec<f32> {
+        convert_values(&self.optimizer.momentum)
+    }
+
     /// Returns the weights.
     pub fn get_weights(&self) -> &StageWeights {
         &self.weights

@@ -91,6 +91,7 @@ impl World {
         if has_ended && self.rollback.is_none() {
             return self.advance_liveness_phase();
         }
+        self.advance_upgrade();
         if self.now >= self.faults.next_fault_time {
             let index = self.rng.random_range(0..self.machines.len());
             if !self.faults.next_fault_time.is_zero() {

@@ -28,6 +28,7 @@ mod samples;
 mod scenario;
 pub mod scripted;
 mod spool;
+mod upgrades;
 mod voter;
 mod world;
 
@@ -72,6 +73,8 @@ pub struct Statistics {
     /// Outages of a stage's vetted replicas in which open members were the majority of that stage.
     pub open_majority_count: u64,
     pub recovery_count: u64,
+    /// Activations of a protocol version.
+    pub activation_count: u64,
     /// Runs that ended when a restart lost committed entries that no node had confirmed.
     pub unreported_loss_count: u64,
 }
@@ -91,6 +94,7 @@ impl Statistics {
         self.invalid_message_count += other.invalid_message_count;
         self.open_majority_count += other.open_majority_count;
         self.unreported_loss_count += other.unreported_loss_count;
+        self.activation_count += other.activation_count;
         self.recovery_count += other.recovery_count;
     }
 }

@@ -44,6 +44,7 @@ pub(crate) struct Machine {
     pub job_duration: Duration,
     pub write_duration: Duration,
     pub tape_byte_limit: usize,
+    pub max_protocol_version: u32,
     /// A fault has destroyed data on the disk, and the node has not yet held a saved version again.
     pub has_damaged_disk: bool,
     /// The saved versions that the node has held in memory since that fault, oldest first.
@@ -66,6 +67,7 @@ impl Machine {
             job_duration: Duration::ZERO,
             write_duration: Duration::ZERO,
             tape_byte_limit: usize::MAX,
+            max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             has_damaged_disk: false,
             confirmed_versions: Vec::new(),
         }

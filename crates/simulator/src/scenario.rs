@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use shapeshift_data::Dataset;
 use shapeshift_model::{CodecConfig, ModelConfig, TrainingPrecision};
+use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
@@ -109,13 +110,17 @@ impl Scenario {
         let mut draw_keys = |count| (0..count).map(|_| SecretKey::from_bytes(rng.random())).collect::<Vec<_>>();
         let (founders, initial_keys) = (draw_keys(3), draw_keys(vetted_count + open_count));
         let voters = initial_keys[..VOTER_COUNT].iter();
-        let genesis = Genesis::new(GenesisContents {
+        let has_upgrade = open_count == 0 && !overlaps_steps && rng.random_bool(0.25);
+        let version =
+            if has_upgrade { rng.random_range(BASE_PROTOCOL_VERSION..PROTOCOL_VERSION) } else { PROTOCOL_VERSION };
+        let contents = GenesisContents {
             config,
             founders: founders.iter().map(SecretKey::get_public_key).collect(),
             voters: voters.map(|key| Contact { public_key: key.get_public_key(), addresses: Vec::new() }).collect(),
             dataset_digest: [0; 32],
             nonce: rng.random(),
-        });
+        };
+        let genesis = Genesis::with_protocol_version(contents, version);
         let mut draw_tokens = |count| (0..count).map(|_| rng.random_range(0..VOCABULARY_SIZE)).collect();
         Self {
             genesis: Arc::new(genesis),

@@ -195,6 +195,7 @@ impl World {
             job_duration: draw_milliseconds(&mut self.rng, 1..8) * slowdown,
             write_duration: draw_milliseconds(&mut self.rng, 1..30) * slowdown,
             tape_byte_limit: if self.rng.random_bool(0.2) { 0 } else { usize::MAX },
+            max_protocol_version: self.consensus.ledger.get_protocol_version(),
             ..Machine::new(secret_key, invitation)
         });
         self.start_process(index);
@@ -203,7 +204,7 @@ impl World {
     pub fn create_node_options(&mut self, index: MachineIndex) -> NodeOptions {
         let machine = &self.machines[index];
         NodeOptions {
-            max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
+            max_protocol_version: machine.max_protocol_version,
             secret_key: machine.secret_key.clone(),
             genesis: (index < VOTER_COUNT).then(|| self.scenario.genesis.clone()),
             invitation: machine.invitation.clone(),
@@ -397,6 +398,11 @@ impl World {
                     self.check_response(index, request_id, self.bug_injector.alter_response(response));
                 }
                 Output::Exit(ExitReason::Left) => self.stop_process(index, false),
+                Output::Exit(ExitReason::Outdated(error))
+                    if error.max_version < self.consensus.ledger.get_protocol_version() =>
+                {
+                    self.upgrade_machine(index)
+                }
                 Output::Exit(reason) => {
                     self.report_violation(Promise::Progress, format!("machine {index} exited: {reason}"))
                 }

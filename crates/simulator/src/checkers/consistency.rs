@@ -11,6 +11,7 @@ use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::version::Position;
 
 use super::Promise;
+use super::gradients::compute_gradient_error;
 use crate::world::World;
 
 /// The largest distance from the exact update, relative to that update's length.
@@ -18,6 +19,8 @@ const UPDATE_TOLERANCE: f64 = 0.02;
 /// The same with the default codecs. The optimizer amplifies the rounding of a tiny model's weak directions, so this
 /// shows only that the update has the right direction (`journal/vetted-quorums.md`).
 const QUANTIZED_UPDATE_TOLERANCE: f64 = 0.8;
+/// The largest relative distance from the exact gradient, with any codec (`journal/simulator.md`).
+const GRADIENT_TOLERANCE: f64 = 0.05;
 /// The probe tolerance across epochs.
 pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 
@@ -115,6 +118,14 @@ impl World {
         let tolerance =
             if config.codec == CodecConfig::UNCOMPRESSED { UPDATE_TOLERANCE } else { QUANTIZED_UPDATE_TOLERANCE };
         for (stage_index, expected) in reference.get_stages().iter().enumerate() {
+            let error =
+                compute_gradient_error(&config.optimizer, [&parents[stage_index], expected, &stages[stage_index]]);
+            if std::env::var_os("GRADIENT_LOG").is_some() {
+                println!("GRADIENT {error} {}", config.codec == CodecConfig::UNCOMPRESSED);
+            } // TEMPORARY
+            if error.is_nan() || error > GRADIENT_TOLERANCE {
+                return Err(format!("the gradient of stage {stage_index} has a relative error of {error}"));
+            }
             let error = compute_distance(expected, &stages[stage_index]);
             let update_length = compute_distance(expected, &parents[stage_index]);
             if error.is_nan() || error > tolerance * update_length {

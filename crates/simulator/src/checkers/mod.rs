@@ -3,6 +3,7 @@
 mod confinement;
 mod consistency;
 mod durability;
+mod gradients;
 mod inference;
 mod progress;
 
@@ -93,6 +94,7 @@ impl World {
                 Command::CommitSeed { epoch, boundary_index, commitment } if result.is_ok() => {
                     self.checkers.fold_seeds.commitments.insert((*epoch, *boundary_index), commitment.0);
                 }
+                Command::ActivateProtocolVersion(_) if result.is_ok() => self.statistics.activation_count += 1,
                 Command::Save(save) if result.is_ok() => {
                     if let Some(stages) = self.check_durability(save) {
                         self.check_consistency(save.position, schedule, &stages);
