@@ -5,6 +5,8 @@ use std::ops::Deref;
 use std::str::FromStr;
 
 use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 
 /// An Ed25519 public key. It identifies a node or a founder and is also a node's network address.
@@ -42,6 +44,17 @@ impl PublicKey {
             .is_ok_and(|key| key.verify_strict(&compute_digest(domain, value), &signature).is_ok())
     }
 
+    /// Returns a libsodium sealed box for this key, or `None` if the key is invalid. `seed` determines the ephemeral
+    /// key, so it must be secret and unique to this key and `plaintext`.
+    pub fn seal_bytes(&self, plaintext: &[u8], seed: [u8; 32]) -> Option<Vec<u8>> {
+        let recipient = crypto_box::PublicKey::from(self.decode_point()?.to_montgomery());
+        recipient.seal(&mut ChaCha20Rng::from_seed(seed), plaintext).ok()
+    }
+
+    fn decode_point(&self) -> Option<VerifyingKey> {
+        VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
+    }
+
     /// Returns the first eight hexadecimal digits, for logs and tables.
     pub fn to_short_string(&self) -> String {
         hex::encode(&self.0[..4])
@@ -66,8 +79,12 @@ impl SecretKey {
 
     /// Returns the X25519 secret that this key shares with `peer`, or `None` if `peer` is not a valid key.
     pub fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
-        let peer = VerifyingKey::from_bytes(&peer.0).ok().filter(|peer| !peer.is_weak())?;
-        Some(peer.to_montgomery().mul_clamped(self.0.0.to_scalar_bytes()).to_bytes())
+        Some(peer.decode_point()?.to_montgomery().mul_clamped(self.0.0.to_scalar_bytes()).to_bytes())
+    }
+
+    /// Opens a box from [`PublicKey::seal_bytes`]. Returns `None` if it is altered or for another key.
+    pub fn unseal_bytes(&self, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        crypto_box::SecretKey::from_bytes(self.0.0.to_scalar_bytes()).unseal(ciphertext).ok()
     }
 }
 

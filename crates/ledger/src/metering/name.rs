@@ -3,6 +3,8 @@
 //! Any two founders share a Diffie-Hellman key. The author of a sealed name tags it under the key that it shares with
 //! each founder. Two authors therefore have one key in common, and their tags under it are equal exactly if the names
 //! are. Nobody else can compute a tag, so a guessed name cannot be tested.
+//!
+//! The name itself is in a libsodium sealed box, whose secret key is in one sealed box for each founder.
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
@@ -19,16 +21,16 @@ pub struct SealedName {
     author: PublicKey,
     /// In the order of the genesis's founders.
     slots: Vec<FounderSlot>,
-    /// The name, padded with zeros to the maximum length.
+    /// A sealed box of the name, padded with zeros to the maximum length, and of the keys of all tags.
     #[serde(with = "serde_bytes")]
-    ciphertext: [u8; MAX_MEMBER_NAME_LENGTH],
+    ciphertext: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct FounderSlot {
-    /// This slot's key XOR the first slot's. It gives every founder all keys, so that each can verify all tags.
+    /// The founder's sealed box of the key that opens `ciphertext`. It is empty if the founder's key is invalid.
     #[serde(with = "serde_bytes")]
-    key_difference: [u8; 32],
+    sealed_key: Vec<u8>,
     #[serde(with = "serde_bytes")]
     exact_tag: [u8; 16],
     #[serde(with = "serde_bytes")]
@@ -49,19 +51,10 @@ pub fn normalize_name(name: &str) -> String {
     composed.to_lowercase().to_uppercase().split_whitespace().collect()
 }
 
-fn derive_bytes<const LENGTH: usize>(domain: &str, key: &[u8; 32], input: &[u8]) -> [u8; LENGTH] {
+fn compute_tag<const LENGTH: usize>(domain: &str, key: &[u8; 32], name: &str) -> [u8; LENGTH] {
     let mut bytes = [0; LENGTH];
-    blake3::Hasher::new_keyed(&blake3::derive_key(domain, key)).update(input).finalize_xof().fill(&mut bytes);
+    blake3::Hasher::new_keyed(&blake3::derive_key(domain, key)).update(name.as_bytes()).finalize_xof().fill(&mut bytes);
     bytes
-}
-
-fn xor_bytes<const LENGTH: usize>(left: [u8; LENGTH], right: [u8; LENGTH]) -> [u8; LENGTH] {
-    std::array::from_fn(|index| left[index] ^ right[index])
-}
-
-/// Encrypts or decrypts `bytes`. The first slot's tag is the synthetic initialization vector.
-fn apply_keystream<const LENGTH: usize>(key: &[u8; 32], slot: &FounderSlot, bytes: [u8; LENGTH]) -> [u8; LENGTH] {
-    xor_bytes(bytes, derive_bytes("shapeshift name keystream v1", key, &slot.exact_tag))
 }
 
 fn derive_shared_key(genesis: &Genesis, secret_key: &SecretKey, peer: &PublicKey) -> Option<[u8; 32]> {
@@ -69,35 +62,45 @@ fn derive_shared_key(genesis: &Genesis, secret_key: &SecretKey, peer: &PublicKey
 }
 
 /// The keys that one author shares with the founders.
-pub struct NameSealer {
+pub struct NameSealer<'a> {
     author: PublicKey,
+    founders: &'a [PublicKey],
     keys: Vec<[u8; 32]>,
 }
 
-impl NameSealer {
+impl<'a> NameSealer<'a> {
     /// Derives the keys for the run of `genesis`.
-    pub fn new(genesis: &Genesis, author: &SecretKey) -> Self {
+    pub fn new(genesis: &'a Genesis, author: &SecretKey) -> Self {
         // A founder whose public key is invalid cannot sign either, and gets a key that only the author knows.
         let derive_key = |founder| {
             derive_shared_key(genesis, author, founder).unwrap_or_else(|| {
                 compute_digest("shapeshift unshared name key v1", &(genesis.nonce, author.to_bytes(), founder))
             })
         };
-        Self { author: author.get_public_key(), keys: genesis.founders.iter().map(derive_key).collect() }
+        Self {
+            author: author.get_public_key(),
+            founders: &genesis.founders,
+            keys: genesis.founders.iter().map(derive_key).collect(),
+        }
     }
 
-    /// Encrypts `name` deterministically.
+    /// Encrypts `name` deterministically, because all nodes must convert a ledger alike and a signer seals it again.
     pub fn seal_name(&self, name: &str) -> Result<SealedName, MeteringError> {
         validate_name(name)?;
-        let first_key = self.keys[0];
-        let create_slot = |key: &[u8; 32]| FounderSlot {
-            key_difference: xor_bytes(*key, first_key),
-            exact_tag: derive_bytes("shapeshift exact name v1", key, name.as_bytes()),
-            normalized_tag: derive_bytes("shapeshift normalized name v1", key, normalize_name(name).as_bytes()),
+        let padding = &[0; MAX_MEMBER_NAME_LENGTH][name.len()..];
+        let plaintext = [name.as_bytes(), padding, self.keys.as_flattened()].concat();
+        let content_key = SecretKey::from_bytes(compute_digest("shapeshift name content key v1", &plaintext));
+        let seal_bytes = |recipient: &PublicKey, bytes: &[u8]| {
+            let seed = content_key.derive_secret("shapeshift name ephemeral key v1", recipient);
+            recipient.seal_bytes(bytes, seed).unwrap_or_default()
         };
-        let slots: Vec<_> = self.keys.iter().map(create_slot).collect();
-        let padded_name = std::array::from_fn(|index| name.as_bytes().get(index).copied().unwrap_or(0));
-        Ok(SealedName { author: self.author, ciphertext: apply_keystream(&first_key, &slots[0], padded_name), slots })
+        let create_slot = |(founder, key)| FounderSlot {
+            sealed_key: seal_bytes(founder, &content_key.to_bytes()),
+            exact_tag: compute_tag("shapeshift exact name v1", key, name),
+            normalized_tag: compute_tag("shapeshift normalized name v1", key, &normalize_name(name)),
+        };
+        let slots = self.founders.iter().zip(&self.keys).map(create_slot).collect();
+        Ok(SealedName { author: self.author, slots, ciphertext: seal_bytes(&content_key.get_public_key(), &plaintext) })
     }
 }
 
@@ -106,12 +109,13 @@ impl SealedName {
     /// show a signer one name and address another account.
     pub fn decrypt_name(&self, genesis: &Genesis, founder: &SecretKey) -> Option<String> {
         let founder_index = genesis.founders.iter().position(|key| *key == founder.get_public_key())?;
-        let shared_key = derive_shared_key(genesis, founder, &self.author)?;
-        let first_key = xor_bytes(shared_key, self.slots.get(founder_index)?.key_difference);
-        let padded_name = apply_keystream(&first_key, &self.slots[0], self.ciphertext);
-        let name = str::from_utf8(&padded_name).ok()?.trim_end_matches('\0');
-        let keys = self.slots.iter().map(|slot| xor_bytes(first_key, slot.key_difference)).collect();
-        (NameSealer { author: self.author, keys }.seal_name(name).ok()? == *self).then(|| name.to_owned())
+        let content_key = founder.unseal_bytes(&self.slots.get(founder_index)?.sealed_key)?;
+        let plaintext = SecretKey::from_bytes(content_key.try_into().ok()?).unseal_bytes(&self.ciphertext)?;
+        let (padded_name, keys) = plaintext.split_at_checked(MAX_MEMBER_NAME_LENGTH)?;
+        let name = str::from_utf8(padded_name).ok()?.trim_end_matches('\0');
+        let sealer = NameSealer { author: self.author, founders: &genesis.founders, keys: keys.as_chunks().0.to_vec() };
+        let is_authentic = *sealer.keys.get(founder_index)? == derive_shared_key(genesis, founder, &self.author)?;
+        (is_authentic && sealer.seal_name(name).ok()? == *self).then(|| name.to_owned())
     }
 
     /// Whether the tags are comparable with those of every founder.
