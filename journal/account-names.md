@@ -21,12 +21,17 @@ These were compared on paper; only the last was built.
 
 An author tags the name under the key that it shares with each founder, itself included. Two authors have one key in common,
 so the ledger finds an account by a common tag without any secret. A second tag over the normalized name lets the ledger
-refuse near-duplicates. A name takes 96 bytes plus 56 for each founder, before field names.
+refuse near-duplicates. A name takes 144 bytes plus 136 for each founder, before field names.
 
 The first sketch let a signer check only its own tag. One founder could then have shown "alice" and addressed another account
-through a different tag, which defeats the majority. Each slot therefore holds the XOR of its key and the first one, so
-that a signer recovers all keys, seals the name again and compares every byte. The construction is SIV over keyed BLAKE3
-with the founders' Ed25519 keys converted to X25519. No cryptographer has reviewed it.
+through a different tag, which defeats the majority. The ciphertext therefore includes all tag keys, so that a signer seals
+the name again and compares every byte.
+
+The first cipher was an own SIV over keyed BLAKE3, with keys wrapped by XOR. It is now `crypto_box`'s sealed box, with the
+founders' Ed25519 keys converted to X25519: one box for the name and the keys, and one for each founder with the key to
+that. A box of everything for each founder would grow quadratically. The ephemeral keys derive from the secret plaintext,
+because nodes must convert a ledger identically. No library compares encrypted names, so the tags remain keyed BLAKE3. No
+cryptographer has reviewed the combination.
 
 Near-duplicates are refused, not merged, because a version 1 run can hold both `alice` and `Alice`. Creation still needs no
 flag, because the documented command has none: it needs a new key and no revocation. A misspelled name with a new key thus

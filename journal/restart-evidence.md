@@ -16,7 +16,7 @@ Only the last was built; the others were rejected by argument.
 | Always require voters that intersect every majority | With three voters and one down, a restart of another stops a running cluster. |
 | Also wait if any witness has an unsaved version on disk | Exact for saves, but while a run trains some replica nearly always has one. |
 | Report a save only after a majority of each stage has synced its entry | Exact, but adds a round trip and a sync to every entry, and the ledger could not record the failure of a stage. |
-| Voters, or else witnesses with one old disk a stage subtracted | Chosen. It leaves one gap: an entry that only absent voters and the old disk ever had. Fork detection covers that gap. |
+| Voters, or else witnesses with one old disk a stage subtracted | Chosen. It leaves one gap: an entry that only absent voters and the old disk ever had. [Confirmation](confirmed-reports.md) keeps such an entry from users. |
 
 Two more timeouts guarded safety, and both are gone:
 

@@ -46,9 +46,14 @@ it cannot know who holds the saved version. It deactivates their silent replicas
 
 Pledge quorums followed the largest voter set of the last 10 minutes, so two of three voters were no majority of four.
 Accepting half of an even set repairs 4 to 3, but not 5 to 3. A majority of the present set, with the witnesses, now
-suffices. The price: such a quorum and a strict quorum of the earlier set may share only a lying voter. That was already
-so once the 10 minutes had passed. Voters now pass on missed pledges when the set changes, so the liar also needs a
-partition between the honest voters.
+suffices. At first, such a quorum and a strict quorum of the earlier set could share only a lying voter, which with a
+partition gave an identity a second stage.
+
+| Option | Result |
+| --- | --- |
+| The old voters sign a shrink only once the witnesses hold their pledges | Not built. It misses a pledge under the old set that follows the signature, unless every voter also stores that it has signed |
+| Any silent voter sends a pledge to the witnesses | Not built. At 20 voters one is often down, and each pledge would reach 620 replicas |
+| A floor of a third of the recent peak, and a strict quorum that shares two voters with that floor | Chosen. Up to six voters it is unanimity; at 20 it is 15 |
 
 ## What the simulator found
 
