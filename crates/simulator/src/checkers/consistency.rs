@@ -120,9 +120,6 @@ impl World {
         for (stage_index, expected) in reference.get_stages().iter().enumerate() {
             let error =
                 compute_gradient_error(&config.optimizer, [&parents[stage_index], expected, &stages[stage_index]]);
-            if std::env::var_os("GRADIENT_LOG").is_some() {
-                println!("GRADIENT {error} {}", config.codec == CodecConfig::UNCOMPRESSED);
-            } // TEMPORARY
             if error.is_nan() || error > GRADIENT_TOLERANCE {
                 return Err(format!("the gradient of stage {stage_index} has a relative error of {error}"));
             }

@@ -84,17 +84,15 @@ fn probe_waits_until_its_version_is_confirmed() {
 #[test]
 fn fenced_process_records_nothing_after_the_registration_of_its_successor() {
     let mut cluster = form_cluster();
-    let (ledger, member_id) = (&cluster.ledger, cluster.get_member_id(1).unwrap());
+    let (ledger, member_id) = (cluster.ledger.clone(), cluster.get_member_id(1).unwrap());
     let registration_count = ledger.members[&member_id].registration_count + 1;
-    let commands = [
-        Command::Abort { attempt: ledger.attempt },
-        Command::Register { member_id, registration_count, incarnation: 1, addresses: None },
-        Command::Abort { attempt: ledger.attempt + 1 },
-    ];
-    let entry =
-        Entry { previous_index: ledger.index, index: ledger.index + 1, bytes: ledger.encode_entry(&commands).into() };
+    let registration = Command::Register { member_id, registration_count, incarnation: 1, addresses: None };
+    let [first_abort, second_abort] = [0, 1].map(|offset| Command::Abort { attempt: ledger.attempt + offset });
     cluster.written_bytes = Some(Vec::new());
-    cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
+    for (previous_index, commands) in (ledger.index..).zip([vec![first_abort], vec![registration, second_abort]]) {
+        let entry = Entry { previous_index, index: previous_index + 1, bytes: ledger.encode_entry(&commands).into() };
+        cluster.handle_input(1, Input::Consensus(ConsensusEvent::Committed(entry)));
+    }
     assert_eq!(cluster.nodes[1].exit_reason, Some(ExitReason::Fenced));
     assert_eq!(cluster.written_bytes.unwrap().iter().filter(|event| event.starts_with(b"Aborted")).count(), 1);
 }
