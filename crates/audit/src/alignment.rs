@@ -45,7 +45,7 @@ fn list_series(holdings: &Holdings, boundary_index: usize, alignment: Alignment)
         Alignment::Direct => Vec::new(),
         Alignment::RecordedTransforms => {
             let folds = holdings.folds.iter().filter(|((index, ..), _)| *index == boundary_index);
-            let series = folds.filter_map(|(&(_, parent_epoch, epoch), commitment)| {
+            let series = folds.filter_map(|(&(_, epoch), &(parent_epoch, ref commitment))| {
                 let transform = create_boundary_transform(&holdings.config, holdings.seeds.get(commitment)?);
                 let (identity, transform) = (Matrix::identity(width, width), convert_to_matrix(&transform, width));
                 Some(create_series([(parent_epoch, identity), (epoch, transform)]))

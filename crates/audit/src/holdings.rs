@@ -23,8 +23,8 @@ pub struct Holdings {
     pub(crate) versions: BTreeMap<usize, BTreeMap<u64, Arc<StageState>>>,
     /// By commitment.
     pub(crate) seeds: BTreeMap<[u8; 32], Seed>,
-    /// The commitment of each fold, by boundary index, parent epoch and epoch.
-    pub(crate) folds: BTreeMap<(usize, u64, u64), [u8; 32]>,
+    /// The parent epoch and the commitment of each fold, by boundary index and epoch.
+    pub(crate) folds: BTreeMap<(usize, u64), (u64, [u8; 32])>,
     /// By boundary index and epoch.
     pub(crate) prompts: BTreeMap<(usize, u64), PromptActivations>,
 }
@@ -47,8 +47,9 @@ impl Holdings {
                 Record::Fold(record) => {
                     let Some(parent) = record.parent else { continue };
                     for (boundary_index, commitment) in (stage_index..).zip(record.seed_commitments) {
-                        let key = (boundary_index, parent.position.epoch, record.version.position.epoch);
-                        self.folds.insert(key, commitment.0);
+                        // A replica that has missed a rotation tries the next fold on an older parent, and discards it.
+                        let fold = self.folds.entry((boundary_index, record.version.position.epoch)).or_default();
+                        *fold = (parent.position.epoch, commitment.0).max(*fold);
                     }
                 }
                 Record::Message { is_sent, message } => {

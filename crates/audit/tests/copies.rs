@@ -4,8 +4,9 @@ use shapeshift_audit::{Alignment, Benchmark, GapFitter, Holdings, Pipeline, meas
 use shapeshift_data::Dataset;
 use shapeshift_model::{BoundaryKind, ModelConfig, Seed, rotate_stages};
 use shapeshift_node::Record;
-use shapeshift_protocol::RunConfig;
-use shapeshift_protocol::version::Position;
+use shapeshift_protocol::message::SeedMessage;
+use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
+use shapeshift_protocol::{Message, RunConfig};
 
 const BOUNDARY_KINDS: [Option<BoundaryKind>; 4] =
     [None, Some(BoundaryKind::Trained), Some(BoundaryKind::Skip), Some(BoundaryKind::TokenFeatures)];
@@ -54,6 +55,31 @@ fn two_versions_align_stages_that_no_other_recording_connects() {
             assert_eq!(is_recovered, alignment == Alignment::TwoVersions, "{alignment:?}: {loss}, not {served_loss}");
         }
     }
+}
+
+#[test]
+fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
+    let (config, benchmark, served) = train_model(None);
+    let get_version = |epoch| Version { position: Position { step: 0, epoch }, digest: Digest([0; 32]) };
+    let get_seed = |epoch| Seed::derive_stage_seed(epoch, 0);
+    let rotated = rotate_stages(&rotate_stages(&served, &get_seed(1), false), &get_seed(2), false);
+    let mut holdings = Holdings::new(&config);
+    for stage_index in 0..served.len() {
+        let (epoch, stages) = if stage_index == 0 { (0, &served) } else { (2, &rotated) };
+        let (position, values) = (get_version(epoch).position, stages[stage_index].get_weights().as_slice().to_vec());
+        holdings.add_recording(stage_index, vec![Record::Weights { position, values }]).unwrap();
+    }
+    for (parent_epoch, epoch) in [(0, 1), (1, 2), (0, 2)] {
+        let seed = get_seed(epoch).derive_child("boundary", 1);
+        let (version, parent) = (get_version(epoch), Some(get_version(parent_epoch)));
+        let seed_commitments = vec![Digest(seed.get_commitment())];
+        let fold = VersionRecord { version, parent, attempt: 0, seed_commitments, training_loss: None };
+        let message = Message::Seed(SeedMessage::Seed { epoch, boundary_index: 1, seed });
+        holdings.add_recording(1, vec![Record::Fold(fold), Record::Message { is_sent: false, message }]).unwrap();
+    }
+    let copy = stitch_stages(&holdings, &holdings.select_common_epochs(), Alignment::RecordedTransforms).unwrap();
+    let [loss, served_loss] = [&copy, &served].map(|stages| benchmark.compute_loss(stages).unwrap());
+    assert!((loss - served_loss).abs() < 1e-3, "{loss}, not {served_loss}");
 }
 
 #[test]

@@ -60,6 +60,7 @@ impl Audit {
             // The spare epochs replace those in which a rotation overtook the prompts.
             coalition.record_epochs(stage_count + stage_count / 4).await?;
             coalition.run_strategy(Strategy::Resident, &vec![false; identity_count.max(stage_count)]).await?;
+            coalition.join_missing_stages().await?;
             Ok(coalition.stop_cluster())
         })?;
         let all_recordings: Vec<_> = honest_recordings.iter().chain(&recordings).collect();

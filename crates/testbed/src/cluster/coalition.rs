@@ -157,6 +157,20 @@ impl Coalition {
         self.record_epochs(2).await
     }
 
+    /// Adds an open identity for each stage that the coalition lacks. Without defenses a joiner gets the smallest stage,
+    /// so two can get the same one while a replica is unavailable.
+    pub async fn join_missing_stages(&mut self) -> anyhow::Result<()> {
+        for _ in 0..GROUP_COUNT {
+            let stages: BTreeSet<_> = self.get_coalition_nodes().iter().filter_map(|node| node.stage_index).collect();
+            let missing_count = self.supervisor.cluster.genesis.config.model.stage_count - stages.len();
+            if missing_count == 0 {
+                break;
+            }
+            self.run_strategy(Strategy::Resident, &vec![false; missing_count]).await?;
+        }
+        Ok(())
+    }
+
     /// Sends the prompts in each of the next `epoch_count` epochs.
     pub async fn record_epochs(&mut self, epoch_count: usize) -> anyhow::Result<()> {
         for _ in 0..epoch_count {
