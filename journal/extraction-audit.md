@@ -121,3 +121,11 @@ bound.
   few rotations of 2 s, even when they leave as soon as they can. Alignment makes the difference irrelevant.
 - 200 identities against 96 honest nodes are a majority in the unguarded stages. Their pausing or leaving together
   stopped saves and rotation until they returned, but gave them no further stage.
+
+## Controls that failed under load
+
+Six runs on one busy core passed. Pausing a random node for 0.4 to 2 s at a time failed 2 of 8, for two reasons:
+
+- A replica that has missed a rotation tries the next fold on its old parent, and discards the result. The audit took that
+  record for a shortcut between two epochs. Wrong guess: that the SVD fails on orthogonal matrices; 3,000 had no error.
+- While a replica was unavailable, two of the control's three identities received the same stage.

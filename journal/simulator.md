@@ -47,3 +47,16 @@ Signed ledger entries, pledge quorums and slower ticks changed every seed's hist
   a certificate until its ledger has caught up.
 - **Seed 3634 was a fault of the checker.** The run reached step 163, with a goal of 17. One slow disk was always three
   steps behind, so it never held the newest saved version, never counted as repaired, and the last phase never began.
+
+## Checking quantized steps
+
+With the default codecs an update was up to 0.53 of its length from the exact one, because orthogonalization amplifies
+the rounding of weak directions. Emulating the codecs would need each step's shards and repairs, so the oracle would repeat
+the code under test. The checker instead recovers the gradient from two consecutive momenta. Relative errors in 250 seeds:
+
+| Codecs | Stage updates | Median | 99th percentile | Maximum |
+| --- | --- | --- | --- | --- |
+| Uncompressed | 3,893 | 0 | 0.000005 | 0.0011 |
+| Default | 4,008 | 0.013 | 0.018 | 0.025 |
+
+The tolerance is 0.05.

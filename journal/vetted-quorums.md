@@ -67,4 +67,4 @@ partition gave an identity a second stage.
 
 Half of the seeds use the default 8-bit codecs. At width 8 the distance from the exact update, relative to its length,
 had a median of 0.03, a 99th percentile of 0.26 and a maximum of 0.53 in 7,638 stage updates. Those seeds therefore use a
-tolerance of 0.8, and the uncompressed half keeps 0.02.
+tolerance of 0.8, and the uncompressed half keeps 0.02. All seeds also [compare gradients](simulator.md#checking-quantized-steps).
