@@ -13,46 +13,20 @@ import subprocess
 import time
 
 import torch
-from torch import Tensor, nn
-from torch.nn import functional
+from llama import DEFAULT_CONFIG, Config, LlamaBlock
+from torch import nn
 
 BENCHMARK_PATH = os.path.join(os.environ.get("CARGO_TARGET_DIR", "target"), "release", "examples", "time_passes")
 
 
-class TorchStage(nn.Module):
-    """A Llama block with fused projections and PyTorch's fused attention, followed by the exit matrix."""
-
-    def __init__(self, width: int, ffn_width: int, head_count: int, sequence_length: int) -> None:
-        super().__init__()
-        self.head_count = head_count
-        self.query_key_value = nn.Linear(width, 3 * width, bias=False)
-        self.attention_output = nn.Linear(width, width, bias=False)
-        self.gate_up = nn.Linear(width, 2 * ffn_width, bias=False)
-        self.down = nn.Linear(ffn_width, width, bias=False)
-        self.exit = nn.Linear(width, width, bias=False).requires_grad_(False)
-        head_width = width // head_count
-        angles = torch.outer(torch.arange(sequence_length), 10_000.0 ** (-torch.arange(0, head_width, 2) / head_width))
-        self.cosines = angles.cos().repeat(1, 2)
-        self.signed_sines = torch.cat([-angles.sin(), angles.sin()], dim=-1)
-
-    def rotate_heads(self, heads: Tensor) -> Tensor:
-        return heads * self.cosines + heads.roll(heads.shape[-1] // 2, -1) * self.signed_sines
-
-    def forward(self, residual: Tensor) -> Tensor:
-        width = residual.shape[-1:]
-        projections = self.query_key_value(functional.rms_norm(residual, width, eps=1e-5))
-        queries, keys, values = projections.unflatten(-1, (3, self.head_count, -1)).permute(2, 0, 3, 1, 4)
-        queries, keys = self.rotate_heads(queries), self.rotate_heads(keys)
-        attention = functional.scaled_dot_product_attention(queries, keys, values, is_causal=True)
-        residual = residual + self.attention_output(attention.transpose(1, 2).flatten(2))
-        gate, up = self.gate_up(functional.rms_norm(residual, width, eps=1e-5)).chunk(2, dim=-1)
-        output: Tensor = self.exit(residual + self.down(functional.silu(gate) * up))
-        return output
+def get_model_config(options: argparse.Namespace) -> Config:
+    return {name: getattr(options, name) for name in ("width", "ffn_width", "head_count", "sequence_length")}
 
 
 def time_pytorch(options: argparse.Namespace, precision: str) -> tuple[float, float]:
     """Returns the median and best tokens per second."""
-    stage = TorchStage(options.width, options.ffn_width, options.head_count, options.sequence_length)
+    exit_layer = nn.Linear(options.width, options.width, bias=False).requires_grad_(False)
+    stage = nn.Sequential(LlamaBlock(DEFAULT_CONFIG | get_model_config(options)), exit_layer)
     rows = torch.randn(options.sequence_count, options.sequence_length, options.width)
     durations: list[float] = []
     while len(durations) < 4 or sum(durations[1:]) < options.seconds:
@@ -67,8 +41,7 @@ def time_pytorch(options: argparse.Namespace, precision: str) -> tuple[float, fl
 
 def time_shapeshift(options: argparse.Namespace, precision: str) -> tuple[float, float]:
     """Returns the median and best tokens per second."""
-    config = {name: getattr(options, name) for name in ("width", "ffn_width", "head_count", "sequence_length")}
-    config_json = json.dumps(config | {"training_precision": precision})
+    config_json = json.dumps(get_model_config(options) | {"training_precision": precision})
     command = [BENCHMARK_PATH, config_json, str(options.sequence_count), "1", "best", "1", str(options.seconds)]
     result = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
     return result["median_tokens_per_second"], result["best_tokens_per_second"]

@@ -18,13 +18,13 @@ import numpy
 import pytest
 import torch
 from completion_client import Answer, create_session, request_answer
+from llama import DEFAULT_CONFIG, compute_logits, load_stage
 from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, run_cluster
 from safetensors import safe_open
-from test_model_passes import BASE_CONFIG, compute_logits, load_stage
 
 STAGE_COUNT = 3
 FIRST_STEP = 12
-MODEL_CONFIG = BASE_CONFIG | {"width": 32, "head_count": 2}
+MODEL_CONFIG = DEFAULT_CONFIG | {"width": 32, "head_count": 2}
 TOLERANCE = 1e-3
 # Each member's share of the requests.
 MEMBER_WEIGHTS = {"busy": 10, "limited": 4, "quiet": 1}
@@ -254,7 +254,7 @@ def compute_error(answer: Answer, stages: Stages) -> float:
     prompt, request = answer.request["prompt"], answer.request
     tokens = prompt + answer.tokens[:-1]
     with torch.no_grad():
-        logits = compute_logits({"tokens": tokens}, stages, MODEL_CONFIG | {"sequence_length": len(tokens)})
+        logits = compute_logits(tokens, stages, MODEL_CONFIG)
     log_probabilities = logits[len(prompt) - 1 :].log_softmax(1).numpy()
     rows, columns = numpy.indices(log_probabilities.shape, dtype=numpy.uint64)
     seed_bits = mix_bits(numpy.array([request["seed"]], dtype=numpy.uint64))
