@@ -66,3 +66,17 @@ all would give each member a veto. The coordinator waits for all, but for at mos
 
 The new run ID changed the placement draw in a recovery test, and both replacement voters landed in the last stage. The
 test had passed by luck: right after a restart of all nodes, the draw counted every stage as depleted.
+
+## Sizes on the wire
+
+Control messages and entries are compressed by zstd with a fixed dictionary of field names. Tensors and seeds are not.
+Mean bytes at 32 stages of 20 replicas, from `cargo test --workspace --lib control_bytes -- --nocapture`:
+
+| Item | Postcard, without tags | Sent |
+| --- | --- | --- |
+| Heartbeat | 105 | 124 |
+| Stage report | 307 | 214 |
+| Reply to a report | 6 | 43 |
+| Save entry | 2,530 | 2,646 |
+| Plan entry | 970 | 770 |
+| Ledger snapshot | 87,429 | 57,861 |

@@ -56,3 +56,28 @@ Wrong guess: that activations stay near 1, for which the first default was 1e4. 
 limit of 10 stalled the run within 40 steps, with two stages' replicas reported in turn. Limits of 100, 10 and 100
 (activations, gradients, weight gradients) refused nothing in 32 steps. Long runs were not measured, so the defaults
 are 1e6, 1e4 and 1e5: they stop overflow and corrupted memory, not poisoning.
+
+## Which test checks which claim
+
+`cargo test -p shapeshift-simulator --test scripted` runs whole nodes in one process. The tests are in
+`crates/simulator/tests/scripted/`, and `crates/cli/tests/cluster/founders.rs` repeats the founders' part on real
+processes.
+
+| Claim | Test |
+| --- | --- |
+| With 32 stages and 640 members, 50 or 200 open identities never hold a guarded stage, and receive at most 8 stages in an epoch, under five strategies (ledger only) | `open_coalition_never_holds_a_guarded_stage_and_receives_a_quarter_of_the_stages_an_epoch` |
+| Open members are bounded, and form, save, witness, lead and evict nothing | `open_members::*`, and `crates/cli/tests/cluster/quorums.rs` |
+| Without the defenses, 50 identities hold all 32 stages of one epoch | `without_the_defenses_fifty_identities_hold_every_stage_of_one_epoch` |
+| Restarts, wiped disks and partitions give no second stage | `open_nodes_receive_only_their_own_stage_across_restarts_and_partitions` |
+| A forged ledger or certificate gives no stage | `forged_ledger_does_not_give_a_member_or_the_coordinator_another_stage`, `forged_certificate_is_refused_by_every_sender` |
+| A coordinator that shows each voter another ledger gets one assignment signed, also across partitions, restarts and forged evictions | `equivocation::*` |
+| A founder alone cannot vet an identity or pass a proposal | `certificate_needs_a_voter_majority_an_invitation_and_vetting_for_a_guarded_stage`, `proposal_needs_a_majority_of_this_run_and_executes_once` |
+| A coordinator, gateway or lead that asks for every state and seed gets only its own | `coordinator_gateway_and_stage_lead_receive_nothing_beyond_their_neighbors` |
+| The relay carries only ciphertext | `relay_sees_identities_but_no_plaintext`, in `crates/network` |
+| Forged entries, snapshots, announcements and witness claims are refused, and a withholding lead is replaced | `relaying::*`, and `simulate --byzantine-member` |
+| Replayed, expired, revoked and undersigned invitations are refused | `replayed_expired_revoked_and_undersigned_invitations_are_refused` |
+| Requests for another stage, and from a removed identity, are refused | `request_for_another_stage_is_refused`, `removed_identity_receives_nothing_further` |
+| No seed reaches a disk, an event or an unrestricted message | `seeds_reach_no_disk_event_or_public_message` |
+| On real processes, no file holds a seed or an earlier epoch, and equal options give different seeds | `crates/cli/tests/cluster/secrets.rs` |
+| A surge of 100 is admitted after two rotations, and churn depletes no stage | `surge_of_one_hundred_is_active_after_two_rotations`, `churn_leaves_no_stage_depleted` |
+| Bad tensors are redone elsewhere, and their sender is evicted | `repeat_sender_is_suspended_and_training_is_unaffected` |
