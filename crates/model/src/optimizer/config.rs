@@ -89,7 +89,7 @@ impl OptimizerConfig {
             head_learning_rate: interpolate(short.head_learning_rate, 1.0),
             muon_momentum: interpolate(short.muon_momentum, 0.92),
             warmup_fraction: interpolate(short.warmup_fraction, 0.05),
-            decay_fraction: interpolate(short.decay_fraction, 0.5),
+            decay_fraction: interpolate(short.decay_fraction, 0.8),
             ..short
         }
     }
