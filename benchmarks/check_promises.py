@@ -98,7 +98,8 @@ class Clients:
     def record_accounts(self) -> None:
         start_time = time.time()
         if (result := self.run_cluster_command("usage", "--json")).returncode == 0:
-            self.recorder.add_record("accounts", start_time=start_time, usage=json.loads(result.stdout))
+            usage, is_final = json.loads(result.stdout), "is not final" not in result.stderr
+            self.recorder.add_record("accounts", start_time=start_time, usage=usage, is_final=is_final)
 
     def record_deposit(self) -> None:
         """Make a deposit that equals the previous one, and repeat the command until it reports a commit."""

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from promise_faults import FaultInjector, Node
-from running_cluster import run_command
+from running_cluster import query_status, run_command
 
 HOLDER_DELAY_SECONDS = 25
 VETTED_PAUSE_SECONDS = 4
@@ -74,7 +74,8 @@ class OutageInjector(FaultInjector):
     def restart_after_unwitnessed_commits(self) -> None:
         """A bare majority of stage 0 runs alone. One of its disks is rolled back, and the others return last.
 
-        A failure forks the ledger and ends the run, so this fault is not in `list_faults` and gets a run of its own.
+        The unconfirmed entries may then fork the ledger, and the founders keep the history that lacks them. That
+        recovery begins generation 1, so this fault is not in `list_faults` and runs once.
         """
         lagging_nodes = self.select_minorities(self.nodes)
         restored_node, *holders = [node for node in self.list_stage_nodes(0) if node not in lagging_nodes]
@@ -86,6 +87,19 @@ class OutageInjector(FaultInjector):
         self.stop_nodes(self.nodes)
         restore_disk(restored_node, backup)
         self.start_all_nodes(delayed_nodes=holders)
+
+        def is_forked() -> bool:
+            return "the ledger has forked" in str(query_status(restored_node.directory).get("wait_reasons"))
+
+        self.expect_condition(
+            "a late voter registers or reports a fork",
+            lambda: is_forked() or all(query_status(node.directory).get("is_registered") for node in holders),
+        )
+        if is_forked():
+            self.recorder.add_record("fork")
+            voters = sorted(self.list_stage_nodes(0), key=lambda node: node is not restored_node)
+            options = [f"--voter={node.identity}" for node in voters]
+            run_command("propose", "recover", *options, "--data-dir", self.cluster.directory)
 
     def start_all_nodes(self, delayed_nodes: list[Node]) -> None:
         self.start_nodes([node for node in self.nodes if node not in delayed_nodes])

@@ -208,7 +208,7 @@ class Verdicts:
                     self.require_close("P4: a greedy token is the best", rows.max(-1) - expected, TOLERANCE, answer)
 
     def check_accounts(self) -> None:
-        """Every total that `usage` has shown bounds the reports that start later. One client makes them in order."""
+        """Every total that `usage` has shown as final bounds all later reports. One client makes them in order."""
         highest_totals: dict[tuple[str, str], int] = {}
         for record in self.records["accounts"]:
             members, volunteers = record["usage"]["members"], record["usage"]["volunteers"]
@@ -219,7 +219,9 @@ class Verdicts:
             self.require_condition(
                 "charges, deposits and revenue never go back", not decreases, (record["time"], decreases)
             )
-            highest_totals |= {key: total for key, total in totals.items() if key not in decreases}
+            highest_totals |= {
+                key: total for key, total in totals.items() if record["is_final"] and key not in decreases
+            }
             revenue = sum(row["revenue"] for row in volunteers) + record["usage"]["unallocated_revenue"]
             is_met = revenue == sum(row["charged_amount"] for row in members)
             self.require_condition("the volunteers' revenue equals the charges", is_met, record)
