@@ -28,5 +28,5 @@ pub use error::ConsensusError;
 pub use event::{Event, Role, Status};
 pub use handle::{Consensus, MAX_COMMAND_BYTE_COUNT};
 pub use restart_rule::{LogPosition, LogSummary, RestartDecision, RestartRule, VoteFloor, Witnessed};
-pub use state_machine::{StateMachine, read_stored_state};
+pub use state_machine::StateMachine;
 pub use types::{PeerId, RaftId};

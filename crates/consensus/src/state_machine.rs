@@ -7,15 +7,11 @@ use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use shapeshift_storage::{FileSystem, read_contents};
 
-use crate::durable_state::StoredLog;
 use crate::event::EventHandler;
 use crate::log_store::{LogStore, create_closed_error};
-use crate::types::{
-    Entry, LogId, RaftSnapshot, SnapshotData, SnapshotMeta, StoredMembership, Types, get_term, lock_mutex,
-};
-use crate::{ConsensusError, Event, StoredState};
+use crate::types::{Entry, LogId, RaftSnapshot, SnapshotData, SnapshotMeta, StoredMembership, Types, lock_mutex};
+use crate::{ConsensusError, Event};
 
 /// A deterministic state machine. A member keeps its own instance, from which it takes snapshots.
 pub trait StateMachine: Send + 'static {
@@ -100,24 +96,6 @@ impl Applier {
     fn create_snapshot(&self) -> SnapshotData {
         SnapshotData { command_index: self.command_index, bytes: Bytes::from(self.state_machine.snapshot()) }
     }
-}
-
-/// Replays a stopped member's directory into `state_machine`, without modifying it. Returns `None` if it is empty.
-///
-/// The result includes the entries that the member did not know to be committed. Their commit may have been reported
-/// elsewhere, so a recovery must keep them. Among several members, the highest `(term, index)` is the newest state.
-pub fn read_stored_state(
-    file_system: &impl FileSystem,
-    state_machine: impl StateMachine,
-) -> Result<Option<StoredState>, ConsensusError> {
-    let state = StoredLog::decode_contents(&read_contents(file_system)?)?.state;
-    let Some((meta, data)) = &state.snapshot else { return Ok(None) };
-    let mut applier = Applier::new(Box::new(state_machine), Arc::new(drop));
-    applier.restore_snapshot(meta, data)?;
-    state.get_entries_after_snapshot().try_for_each(|entry| applier.apply_entry(entry.clone()))?;
-    let SnapshotData { command_index: index, bytes: snapshot } = applier.create_snapshot();
-    let term = state.get_last_log_id().as_ref().map_or(0, get_term);
-    Ok(Some(StoredState { index, term, snapshot }))
 }
 
 /// One session's access to the applier.

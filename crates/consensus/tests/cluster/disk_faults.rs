@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shapeshift_consensus::{Consensus, ConsensusError, Generation, Role, read_stored_state};
+use shapeshift_consensus::{Consensus, ConsensusError, Generation, Role, StateMachine, StoredState};
 use shapeshift_storage::{FileSystem, MemoryFileSystem};
 
 use crate::harness::{Cluster, HashChain, Witnesses, get_peer_id};
@@ -259,9 +259,12 @@ async fn start_new_generation_from_surviving_voter() {
     let mut cluster = Cluster::new(6, 3, 0).start_cluster().await;
     cluster.run_load(Duration::from_secs(5)).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
+    let term = cluster.get_status(2).term;
+    let state = {
+        let observation = &cluster.lock_world().observations[2];
+        StoredState { index: observation.index, term, snapshot: observation.state.snapshot().into() }
+    };
     cluster.crash_nodes(0..6);
-    assert_eq!(read_stored_state(&cluster.disks[3], HashChain::default()).unwrap(), None);
-    let state = read_stored_state(&cluster.disks[2], HashChain::default()).unwrap().unwrap();
     assert_eq!(state.index, cluster.get_last_index());
 
     let genesis_config = cluster.configs[2].clone();
