@@ -26,7 +26,7 @@ class AdmissionMonitor:
         self.waiting: dict[str, tuple[int, float]] = {}
         self.waits: list[tuple[int, float]] = []
         self.stage_sizes: list[tuple[int, int]] = []
-        cluster.wait_until(self.poll_status)
+        cluster.wait_until("a status", self.poll_status)
 
     def add_joiner(self, identity: str) -> None:
         self.waiting[identity] = (self.status["rotation_count"], time.time())
@@ -54,9 +54,11 @@ class AdmissionMonitor:
     def measure_phase(self, name: str, seconds: float, is_complete: Callable[[], bool] = lambda: True) -> None:
         """Poll until `is_complete` holds and for `seconds` more, and print the figures of that time."""
         self.waits, self.stage_sizes, start_time = [], [], time.time()
-        self.cluster.wait_until(lambda: self.poll_status() and is_complete())
+        self.cluster.wait_until("all admissions", lambda: self.poll_status() and is_complete())
         end_time = time.time() + seconds
-        self.cluster.wait_until(lambda: self.poll_status() and time.time() > end_time, seconds + 900)
+        self.cluster.wait_until(
+            "the end of the phase", lambda: self.poll_status() and time.time() > end_time, seconds + 900
+        )
         print(f"{name}, {time.time() - start_time:.0f} s:")
         if self.waits:
             epochs, durations = zip(*self.waits, strict=True)
@@ -77,7 +79,7 @@ class AdmissionMonitor:
         name = "vetted" if is_vetted else "open"
         directories = [self.cluster.output_directory / f"{name}-{index}" for index in range(joiner_count)]
         identities = [self.cluster.prepare_joiner(directory, is_vetted) for directory in directories]
-        self.cluster.wait_until(self.poll_status)
+        self.cluster.wait_until("a status", self.poll_status)
         for identity in identities:
             self.add_joiner(identity)
         processes = [self.cluster.spawn_process("node", "--data-dir", directory) for directory in directories]
@@ -97,7 +99,7 @@ def main() -> None:
     arguments = parser.parse_args()
     files = ROOT / "benchmarks/configs/admission.toml", ROOT / "scenarios/admission.toml"
     with start_cluster(arguments.output_directory, *files, "--replicas", arguments.replicas) as cluster:
-        cluster.wait_until(cluster.read_steps)
+        cluster.wait_until("a saved step", cluster.read_steps)
         monitor = AdmissionMonitor(cluster)
         monitor.measure_phase("churn", arguments.churn_seconds)
         for process in monitor.measure_surge(arguments.surge_size, is_vetted=False):

@@ -25,7 +25,7 @@ from promise_faults import FaultInjector, Recorder
 from promise_outages import OutageInjector
 from promise_profiles import PROFILES, Profile
 from promise_verdicts import DEPOSITOR, INITIAL_DEPOSIT, QUOTA_TOKENS, Verdicts
-from running_cluster import BINARY, Record, RunningCluster, create_parser, query_status, run_command
+from running_cluster import BINARY, Record, RunningCluster, create_parser, query_status, run_command, try_command
 from safetensors import safe_open
 
 PROMPTS = ["The ", "One morning, ", "She said that", "a"]
@@ -67,9 +67,8 @@ class Clients:
 
     def record_probe(self, is_cluster: bool) -> None:
         directory, start_time = self.select_directory(is_cluster), time.time()
-        command = [BINARY, "probe", "--json", "--data-dir", str(directory)]
         try:
-            result = subprocess.run(command, capture_output=True, check=True, timeout=PROBE_TIMEOUT_SECONDS)
+            result = run_command("probe", "--json", "--data-dir", directory, timeout_seconds=PROBE_TIMEOUT_SECONDS)
         except subprocess.SubprocessError as error:
             self.recorder.add_record("probe_failure", source=directory.name, error=str(getattr(error, "stderr", "")))
             return
@@ -83,8 +82,7 @@ class Clients:
         if not node.is_running() or not query_status(node.directory).get("is_running"):
             return
         path = self.output_directory / "exports" / f"stage-{stage_index}"
-        command = [BINARY, "export-stage", "--data-dir", str(node.directory), "--output", str(path)]
-        if subprocess.run(command, capture_output=True, check=False).returncode == 0:
+        if try_command("export-stage", "--data-dir", node.directory, "--output", path).returncode == 0:
             with safe_open(path, "numpy") as stage:
                 fields = {name: int(stage.metadata()[name]) for name in ("step", "epoch", "stage_index")}
             digest = hashlib.sha256(path.read_bytes()).hexdigest()
@@ -92,8 +90,7 @@ class Clients:
             self.recorder.add_record("export", identity=node.identity, digest=digest, **fields)
 
     def run_cluster_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        command = [BINARY, *map(str, arguments), "--data-dir", str(self.cluster_directory)]
-        return subprocess.run(command, capture_output=True, check=False, text=True)
+        return try_command(*arguments, "--data-dir", self.cluster_directory)
 
     def record_accounts(self) -> None:
         start_time = time.time()
@@ -177,7 +174,9 @@ def record_control(recorder: Recorder, output_directory: Path, options: list[obj
     """Record the first `step_count` losses of a cluster without faults, rotation or emulated links."""
     with ExitStack() as stack:
         cluster = RunningCluster(output_directory, [*options, "--replicas", 2, "--rotation-interval", "1h"], stack)
-        cluster.wait_until(lambda: any(step["step"] >= step_count for step in cluster.read_steps()[-1:]))
+        cluster.wait_until(
+            "the last step", lambda: any(step["step"] >= step_count for step in cluster.read_steps()[-1:])
+        )
     for step in cluster.read_steps():
         recorder.add_record("control", step=step["step"], loss=step["loss"])
 
@@ -186,7 +185,7 @@ def record_usage(injector: FaultInjector) -> None:
     """Record the accounts once the reservations of lost gateways have been released."""
 
     def read_usage() -> Record:
-        return dict(json.loads(run_command("usage", "--json", "--data-dir", injector.cluster.directory)))
+        return dict(json.loads(run_command("usage", "--json", "--data-dir", injector.cluster.directory).stdout))
 
     injector.expect_condition(
         "reservations are released", lambda: not any(member["reserved_tokens"] for member in read_usage()["members"])
@@ -215,7 +214,7 @@ def record_run(
         cluster, recorder = RunningCluster(output_directory, options, stack), Recorder(output_directory)
         model = tomllib.loads(config_path.read_text())["model"]
         recorder.add_record("config", model=model, loss_tolerance=profile.inexact_loss_tolerance)
-        cluster.wait_until(lambda: (cluster.directory / "nodes.json").exists() and cluster.read_steps())
+        cluster.wait_until("a saved step", lambda: (cluster.directory / "nodes.json").exists() and cluster.read_steps())
         (output_directory / "exports").mkdir()
         for member in [*MEMBERS, TIMEOUT_MEMBER]:
             limits = ["--deposit", INITIAL_DEPOSIT] + (["--quota", QUOTA_TOKENS] if member.startswith("quota") else [])

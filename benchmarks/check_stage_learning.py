@@ -6,12 +6,12 @@ weight decay their scale, so the comparison uses the normalized Gram matrix of t
 
 import argparse
 import json
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 import torch
+from running_cluster import try_command
 from safetensors.torch import load_file
 from torch import Tensor
 
@@ -20,15 +20,14 @@ RESIDUAL_COLUMN_NAMES = ("embedding", "attention_output", "down", "head")
 MAX_SIMILARITY = 0.99
 
 
-def export_stages(binary: Path, cluster_directory: Path) -> dict[int, dict[str, Tensor]]:
+def export_stages(cluster_directory: Path) -> dict[int, dict[str, Tensor]]:
     """Returns the tensors of the replica with the highest saved step in each stage."""
     stages: dict[int, dict[str, Tensor]] = {}
     steps: dict[int, int] = {}
     with tempfile.TemporaryDirectory() as temporary_directory:
         path = Path(temporary_directory) / "stage.safetensors"
         for node in json.loads((cluster_directory / "nodes.json").read_text()):
-            command = [str(binary), "export-stage", "--data-dir", node["data_dir"], "--output", str(path)]
-            result = subprocess.run(command, check=False, capture_output=True, text=True)
+            result = try_command("export-stage", "--data-dir", node["data_dir"], "--output", path)
             if result.returncode == 0 and (step := int(result.stdout.split()[2])) > steps.get(node["stage_index"], -1):
                 steps[node["stage_index"]], stages[node["stage_index"]] = step, load_file(path)
             path.unlink(missing_ok=True)
@@ -48,10 +47,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("initial_directory", type=Path, help="a cluster with the same seed, after `--steps 1`")
     parser.add_argument("trained_directory", type=Path)
-    parser.add_argument("--binary", type=Path, default="shapeshift")
     arguments = parser.parse_args()
-    initial = export_stages(arguments.binary, arguments.initial_directory)
-    trained = export_stages(arguments.binary, arguments.trained_directory)
+    initial = export_stages(arguments.initial_directory)
+    trained = export_stages(arguments.trained_directory)
     if not initial or initial.keys() != trained.keys():
         sys.exit(f"the clusters hold stages {sorted(initial)} and {sorted(trained)}")
 

@@ -38,7 +38,7 @@ def main() -> None:
     with start_cluster(
         arguments.output_directory, ROOT / "benchmarks/configs/peer.toml", scenario, *options
     ) as cluster:
-        cluster.wait_until(report_path.exists, timeout_seconds=60 * arguments.steps)
+        cluster.wait_until("the report", report_path.exists, timeout_seconds=60 * arguments.steps)
         report, steps = json.loads(report_path.read_text()), cluster.read_steps()
         print(cluster.check_history())
     intervals = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in report["save_interval_seconds"].items())

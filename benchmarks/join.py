@@ -31,22 +31,22 @@ def measure_join(cluster: RunningCluster, name: str, is_disturbed: bool) -> None
     directory = cluster.output_directory / name
     # Starting in the middle of a step puts a save and a rotation into the download.
     step_count = len(cluster.read_steps())
-    cluster.wait_until(lambda: len(cluster.read_steps()) > step_count)
+    cluster.wait_until("a saved step", lambda: len(cluster.read_steps()) > step_count)
     time.sleep(cluster.read_steps()[-1]["interval_seconds"] / 2)
     cluster.prepare_joiner(directory)
     sources = [node for node in cluster.read_nodes() if node["stage_index"] == STAGE_INDEX]
     start_time, wire_bytes = time.time(), 0
     process = cluster.spawn_process("node", "--data-dir", directory)
     if is_disturbed:
-        cluster.wait_until(lambda: get_download_fraction(directory) > 0.25)
+        cluster.wait_until("25% of the download", lambda: get_download_fraction(directory) > 0.25)
         source = next(node for node in sources if read_events(Path(node["data_dir"]), "state_sent", start_time))
         os.kill(source["pid"], signal.SIGKILL)
         sources.remove(source)
-        cluster.wait_until(lambda: get_download_fraction(directory) > 0.5)
+        cluster.wait_until("50% of the download", lambda: get_download_fraction(directory) > 0.5)
         wire_bytes = query_status(directory)["downlink_bytes"]
         process.kill()
         process = cluster.spawn_process("node", "--data-dir", directory)
-    cluster.wait_until(lambda: read_events(directory, "caught_up"))
+    cluster.wait_until("a caught_up event", lambda: read_events(directory, "caught_up"))
     wire_bytes += query_status(directory)["downlink_bytes"]
     caught_up, downloads = read_events(directory, "caught_up")[0], read_events(directory, "download_started")
     # The digest covers every weight and all optimizer state.

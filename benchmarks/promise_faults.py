@@ -16,7 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from running_cluster import Record, RunningCluster, query_status, run_command
+from running_cluster import Record, RunningCluster, allocate_http_address, query_status, run_command
 
 RECOVERY_TIMEOUT_SECONDS = 90
 
@@ -94,11 +94,6 @@ class Node:
             self.end_outage("partition")
         else:
             self.begin_outage("partition")
-
-
-def allocate_http_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 class FaultInjector:

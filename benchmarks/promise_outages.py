@@ -116,7 +116,7 @@ class OutageInjector(FaultInjector):
                 break
         identities = {node.identity for node in joiners}
         self.expect_condition("open joiners become replicas", lambda: self.list_members("is_replica") >= identities)
-        usage = json.loads(run_command("usage", "--json", "--data-dir", joiners[0].directory))
+        usage = json.loads(run_command("usage", "--json", "--data-dir", joiners[0].directory).stdout)
         self.recorder.add_record(
             "open_usage", node=joiners[0].directory.name, identity=joiners[0].identity, usage=usage
         )

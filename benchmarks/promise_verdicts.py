@@ -6,10 +6,11 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
+import torch
+from llama import DEFAULT_CONFIG, Weights, compute_logits, load_stage
 from numpy.typing import NDArray
 from promise_billing import count_received_tokens, list_due_answers
 from running_cluster import Record, read_lines
-from safetensors import deserialize
 
 TOLERANCE = 1e-3
 LOSS_TOLERANCE = 0.002
@@ -22,56 +23,17 @@ REQUIRED_PROMISES = [
     "P1: replicas export the same bytes",
     "P2: the loss follows the reference",
     "P3: an identity has one stage",
-    "P4: an answer equals NumPy on the exported step",
+    "P4: an answer equals PyTorch on the exported step",
     "a charge follows the prices",
     "charges, deposits and revenue never go back",
 ]
 Array = NDArray[np.float64]
 
 
-def read_stage(path: Path) -> dict[str, Array]:
-    """Return the matrices of an exported stage, without the `blocks.N.` prefix: a stage has one block."""
-    types = {"F32": "<f4", "F64": "<f8"}
-    return {
-        name.split(".")[-1]: np.frombuffer(tensor["data"], types[tensor["dtype"]]).reshape(tensor["shape"])
-        + np.zeros(1)
-        for name, tensor in deserialize(path.read_bytes())  # type: ignore[no-untyped-call]
-        if len(tensor["shape"]) == 2
-    }
-
-
-def normalize_rows(model: Record, rows: Array) -> Array:
-    return np.asarray(rows / np.sqrt((rows**2).mean(-1, keepdims=True) + model["norm_epsilon"]))
-
-
-def compute_log_softmax(rows: Array) -> Array:
-    return np.asarray(rows - np.logaddexp.reduce(rows, axis=-1, keepdims=True))
-
-
-def apply_rope(model: Record, heads: Array) -> Array:
-    first, second = np.split(heads, 2, axis=-1)
-    frequencies = model["rope_theta"] ** -(np.arange(first.shape[-1]) / first.shape[-1])
-    angles = np.outer(np.arange(heads.shape[1]), frequencies)
-    cosine, sine = np.cos(angles), np.sin(angles)
-    return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
-
-
-def evaluate_model(model: Record, stages: list[dict[str, Array]], tokens: list[int]) -> Array:
-    """Return the next-token log-probabilities after each of `tokens`, in f64, as docs/model.md describes the model."""
-    rows = stages[0]["embedding"][tokens]
-    mask = np.triu(np.full((len(tokens), len(tokens)), -np.inf), 1)
-    for stage in stages:
-        query, key, value = (
-            (normalize_rows(model, rows) @ stage[name]).reshape(len(tokens), model["head_count"], -1).swapaxes(0, 1)
-            for name in ("query", "key", "value")
-        )
-        scores = apply_rope(model, query) @ apply_rope(model, key).swapaxes(1, 2) / np.sqrt(query.shape[-1]) + mask
-        attended = (np.exp(compute_log_softmax(scores)) @ value).swapaxes(0, 1).reshape(rows.shape)
-        rows = rows + attended @ stage["attention_output"]
-        gate, up = normalize_rows(model, rows) @ stage["gate"], normalize_rows(model, rows) @ stage["up"]
-        rows = rows + (gate / (1 + np.exp(-gate)) * up) @ stage["down"]
-        rows = rows @ stage["exit"] if "exit" in stage else rows
-    return compute_log_softmax(normalize_rows(model, rows) @ stages[-1]["head"].T)
+def evaluate_model(model: Record, stages: list[Weights], tokens: list[int]) -> Array:
+    """Return the next-token log-probabilities after each of `tokens`, in f64."""
+    with torch.no_grad():
+        return compute_logits(tokens, stages, DEFAULT_CONFIG | model).log_softmax(-1).numpy()
 
 
 class Verdicts:
@@ -83,6 +45,7 @@ class Verdicts:
         for line in (output_directory / "record.jsonl").read_text().splitlines():
             record = json.loads(line)
             self.records[record["kind"]].append(record)
+        torch.set_num_threads(1)
         self.model = self.records["config"][0]["model"]
         self.counts: Counter[str] = Counter()
         self.violations: dict[str, list[object]] = defaultdict(list)
@@ -150,7 +113,7 @@ class Verdicts:
             is_met = stage_indices.setdefault(identity, stage_index) == stage_index
             self.require_condition("P3: an identity has one stage", is_met, identity)
 
-    def check_exports(self) -> dict[int, list[dict[str, Array]]]:
+    def check_exports(self) -> dict[int, list[Weights]]:
         """Return a whole model, from one epoch, for each step that has one."""
         versions: dict[tuple[int, int], dict[int, Record]] = defaultdict(dict)
         for export in self.records["export"]:
@@ -158,12 +121,12 @@ class Verdicts:
             if first["identity"] != export["identity"]:
                 is_met = first["digest"] == export["digest"]
                 self.require_condition("P1: replicas export the same bytes", is_met, (first, export))
-        models: dict[int, list[dict[str, Array]]] = {}
+        models: dict[int, list[Weights]] = {}
         tokens = list(b"The stages of two epochs")
         for (step, epoch), exports in versions.items():
             if len(exports) < self.model["stage_count"]:
                 continue
-            stages = [read_stage(self.directory / "exports" / exports[index]["digest"]) for index in sorted(exports)]
+            stages = [load_stage(self.directory / "exports" / exports[index]["digest"]) for index in sorted(exports)]
             if (first_stages := models.setdefault(step, stages)) is not stages:
                 expected = evaluate_model(self.model, first_stages, tokens)
                 difference = evaluate_model(self.model, stages, tokens) - expected
@@ -175,7 +138,7 @@ class Verdicts:
                     self.require_condition("stages of two epochs do not fit", error > 0.1, (step, epoch, index))
         return models
 
-    def check_answers(self, models: dict[int, list[dict[str, Array]]]) -> None:
+    def check_answers(self, models: dict[int, list[Weights]]) -> None:
         first_answers: dict[str, Record] = {}
         for answer in self.records["answer"]:
             request, tokens = answer["request"], answer["tokens"]
@@ -203,7 +166,7 @@ class Verdicts:
                 rows = evaluate_model(self.model, stages, prompt + tokens[:-1])[len(prompt) - 1 :]
                 expected = rows[np.arange(len(tokens)), tokens]
                 difference = expected - answer["log_probabilities"]
-                self.require_close("P4: an answer equals NumPy on the exported step", difference, TOLERANCE, answer)
+                self.require_close("P4: an answer equals PyTorch on the exported step", difference, TOLERANCE, answer)
                 if request["temperature"] == 0:
                     self.require_close("P4: a greedy token is the best", rows.max(-1) - expected, TOLERANCE, answer)
 

@@ -48,7 +48,7 @@ def measure_restart(cluster: RunningCluster, stage_index: int) -> float:
     process = cluster.spawn_process("node", "--data-dir", node["data_dir"])
     list_writes = partial(read_events, Path(node["data_dir"]), "version_durable", start_time)
     # Churn may remove the node first.
-    cluster.wait_until(lambda: list_writes() or process.poll() is not None)
+    cluster.wait_until("a write or an exit", lambda: list_writes() or process.poll() is not None)
     return next((event["time"] - start_time for event in list_writes()), 0.0)
 
 
@@ -66,7 +66,9 @@ def main() -> int:
     print("| steps | rotations | identities | " + " | ".join(COLUMNS) + " |")
     with start_cluster(arguments.output_directory, *files) as cluster:
         for index in range(1, CHECKPOINT_COUNT + 1):
-            cluster.wait_until(partial(has_reached_count, cluster, arguments.count * index // CHECKPOINT_COUNT))
+            cluster.wait_until(
+                "the next checkpoint", partial(has_reached_count, cluster, arguments.count * index // CHECKPOINT_COUNT)
+            )
             samples = [sample_nodes(cluster) for _ in range(SAMPLE_COUNT)]
             row = [statistics.median(column) for column in zip(*samples, strict=True)]
             rows.append([*row, max(measure_restart(cluster, stage_index) for stage_index in (0, 1))])

@@ -1,6 +1,6 @@
 """Records a small imported run with the released binary that SHAPESHIFT_BINARY names.
 
-Usage: python tests/python/create_imported_fixture.py tests/fixtures/v1/imported
+Usage: PYTHONPATH=benchmarks python tests/python/create_imported_fixture.py tests/fixtures/v1/imported
 
 Later releases prepare its tokenizer and each of its corpus files differently, and must still resume it.
 """
@@ -11,7 +11,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from imported_models import PARAGRAPH, run_successfully, save_llama_tokenizer, save_model, write_files
+from imported_models import PARAGRAPH, save_llama_tokenizer, save_model, write_files
+from running_cluster import run_command
 
 COMMAND = (
     "local --data-dir cluster --import model --config config.toml --stages 2 --replicas 2 --context-length 16 "
@@ -33,6 +34,6 @@ if __name__ == "__main__":
         shape = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2, "num_hidden_layers": 2}
         save_model(Path("model"), vocab_size=vocabulary_size, **shape)
         write_files(Path(), FILES)
-        run_successfully(*COMMAND.split(), "--report=expected-report.json")
+        run_command(*COMMAND.split(), "--report=expected-report.json")
         Path("cluster/nodes.json").unlink()
         shutil.make_archive(str(archive_path), "gztar")

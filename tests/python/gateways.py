@@ -1,16 +1,15 @@
 """Makes every node of stage 0 a gateway, and creates accounts whose usage a test compares with what it received."""
 
-import json
 import signal
-import subprocess
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import openai
-from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster
-from promise_faults import Node, allocate_http_address
+from local_cluster import TIMEOUT_SECONDS, LocalCluster
+from promise_faults import Node
+from running_cluster import allocate_http_address, run_command
 
 
 @dataclass
@@ -36,16 +35,15 @@ class Account:
 
 def create_account(cluster: LocalCluster, name: str, deposit: int) -> Account:
     """Creates the account `name`, or adds `deposit` to it."""
-    key_file = cluster.data_directory.parent / f"{name}.key"
-    command = [BINARY, "propose", "account", name, "--deposit", str(deposit), "--data-dir", str(cluster.data_directory)]
-    command += [] if key_file.exists() else ["--api-key-file", str(key_file)]
-    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+    key_file = cluster.directory.parent / f"{name}.key"
+    key_options = [] if key_file.exists() else ["--api-key-file", key_file]
+    run_command("propose", "account", name, "--deposit", deposit, "--data-dir", cluster.directory, *key_options)
     return Account(cluster, name, key_file.read_text().strip())
 
 
 def start_gateways(cluster: LocalCluster) -> list[Node]:
     """Restarts the nodes of stage 0 that have no `--http` with it, one at a time."""
-    entries = json.loads((cluster.data_directory / "nodes.json").read_text())
+    entries = cluster.read_nodes()
     return [start_gateway(cluster, entry) for entry in entries if entry["stage_index"] == 0]
 
 

@@ -1,7 +1,6 @@
-"""Small Hugging Face models and tokenizers, and the commands that read them."""
+"""Small Hugging Face models and tokenizers."""
 
 import json
-import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -9,22 +8,10 @@ import numpy as np
 import tokenizers  # type: ignore[import-untyped, unused-ignore]
 import torch
 import transformers
-from local_cluster import BINARY, TIMEOUT_SECONDS
 
 TRANSFORMERS: Any = transformers
 TOKENIZERS: Any = tokenizers
 PARAGRAPH = "A pipeline divides a model into stages.\n\n  1. Each stage isn't whole , and passes  12 activations.\n\n"
-
-
-def run_command(*arguments: object) -> subprocess.CompletedProcess[str]:
-    command = [BINARY, *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
-
-
-def run_successfully(*arguments: object) -> subprocess.CompletedProcess[str]:
-    result = run_command(*arguments)
-    assert result.returncode == 0, result.stderr
-    return result
 
 
 def read_tokens(dataset_directory: Path, split: str) -> list[int]:

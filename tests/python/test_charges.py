@@ -1,6 +1,6 @@
 """Compares charges with what the `openai` client received from three gateways of a training cluster."""
 
-import dataclasses
+import json
 import signal
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -11,6 +11,7 @@ import pytest
 from gateways import Account, create_account, start_gateways
 from local_cluster import LocalCluster, run_cluster
 from promise_faults import Node
+from running_cluster import run_command
 
 PROMPT = "One day"
 
@@ -60,15 +61,18 @@ def start_charged_answer(
     account.wait_for_settlement()
     identity = account.cluster.run_json_command("status", "--json")["coordinator"]
     directory = next(gateway.directory for gateway in gateways if gateway.identity == identity)
-    coordinator = dataclasses.replace(account.cluster, data_directory=directory)
-    previous_revenue = coordinator.run_json_command("usage", "--json")["revenue"]
+
+    def fetch_coordinator_revenue() -> int:
+        return int(json.loads(run_command("usage", "--json", "--data-dir", directory).stdout)["revenue"])
+
+    previous_revenue = fetch_coordinator_revenue()
 
     def read_finish_reason() -> str:
         response = complete_prompt(client.with_options(max_retries=0), 2, stream=is_streaming)
         return str((list(response)[-1] if is_streaming else response).choices[0].finish_reason)
 
     answer = pool.submit(read_finish_reason)
-    while not answer.done() and coordinator.run_json_command("usage", "--json")["revenue"] == previous_revenue:
+    while not answer.done() and fetch_coordinator_revenue() == previous_revenue:
         pass
     return answer
 

@@ -81,7 +81,7 @@ def test_public_data_holds_no_secrets_or_addresses(cluster: LocalCluster) -> Non
     text = json.dumps(cluster.fetch_overview()) + cluster.fetch_text("/metrics")
     assert cluster.read_api_key() not in text
     assert "127.0.0.1" not in text
-    identities = {node["identity"] for node in json.loads((cluster.data_directory / "nodes.json").read_text())}
+    identities = {node["identity"] for node in cluster.read_nodes()}
     assert set(re.findall(r"[0-9a-f]{32,}", text)) == identities
 
 

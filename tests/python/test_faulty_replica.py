@@ -1,18 +1,17 @@
 """Overwrites weights in the memory of the test's own nodes with NaN, as faulty hardware would."""
 
-import dataclasses
 import json
 import math
 import os
 import re
 import struct
-import subprocess
 from pathlib import Path
 from typing import Any
 
 import openai
 import pytest
-from local_cluster import BINARY, TIMEOUT_SECONDS, run_cluster
+from local_cluster import run_cluster
+from running_cluster import run_command
 from safetensors.torch import load_file
 
 STEP_COUNT = 2
@@ -21,8 +20,7 @@ PATTERN_VALUE_COUNT = 4
 
 def corrupt_weights(node: Any, export_file: Path) -> None:
     """Replaces every copy of the first values of the node's query matrix."""
-    command = [BINARY, "export-stage", "--data-dir", node["data_dir"], "--output", str(export_file)]
-    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+    run_command("export-stage", "--data-dir", node["data_dir"], "--output", export_file)
     matrix = next(tensor for name, tensor in load_file(export_file).items() if name.endswith(".query"))
     pattern = matrix.numpy().ravel()[:PATTERN_VALUE_COUNT].astype("<f4").tobytes()
     mappings = [line.split() for line in Path(f"/proc/{node['pid']}/maps").read_text().splitlines()]
@@ -54,12 +52,12 @@ def test_requests_avoid_replicas_that_compute_nan(tmp_path: Path) -> None:
 
         cluster.wait_until("the last step on three replicas of every stage", is_complete)
         expected_choices, expected_probe = complete_prompt().choices, cluster.run_json_command("probe", "--json")
-        nodes = json.loads((cluster.data_directory / "nodes.json").read_text())
+        nodes = cluster.read_nodes()
         # Only one replica of each stage stays healthy. The first node of stage 0 is the gateway itself.
         for stage_index in (1, 2, 0):
             for node in [node for node in nodes if node["stage_index"] == stage_index][:2]:
                 corrupt_weights(node, tmp_path / f"{node['pid']}.safetensors")
                 assert [complete_prompt().choices for _ in range(6)] == [expected_choices] * 6
         assert cluster.run_json_command("probe", "--json") == expected_probe
-        gateway = dataclasses.replace(cluster, data_directory=Path(nodes[0]["data_dir"]))
-        assert gateway.run_json_command("status", "--json")["serving"]["failover_count"] > 0
+        gateway_status = json.loads(run_command("status", "--json", "--data-dir", nodes[0]["data_dir"]).stdout)
+        assert gateway_status["serving"]["failover_count"] > 0

@@ -14,7 +14,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from local_cluster import BINARY
 from namespaces import (
     PUBLIC_ADDRESS,
     Namespace,
@@ -24,6 +23,7 @@ from namespaces import (
     create_namespace,
     create_public_host,
 )
+from running_cluster import BINARY
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 TIMEOUT_SECONDS = 240

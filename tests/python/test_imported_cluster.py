@@ -12,13 +12,12 @@ import torch
 from imported_models import (
     PARAGRAPH,
     TRANSFORMERS,
-    run_command,
-    run_successfully,
     save_llama_tokenizer,
     save_model,
     update_json,
 )
 from local_cluster import SMALL_MODEL_CONFIG, run_cluster
+from running_cluster import run_command, try_command
 
 PROBE_TEXT = b"A pipeline divides a model into stages, and each stage passes its activations"
 PROBE_SHAPE = (2, 32)
@@ -62,30 +61,28 @@ def test_imported_model_is_served_and_trained(tmp_path: Path, monkeypatch: pytes
     with run_cluster(tmp_path, 0, *map(str, options)) as cluster:
         cluster.wait_until("a rotation", lambda: cluster.run_json_command("status", "--json")["rotation_count"])
         # A node outside stage 0 has received its stage over the network, and probes through a gateway.
-        result = run_command("probe", "--json", "--data-dir", cluster.data_directory / "node-008")
+        result = try_command("probe", "--json", "--data-dir", cluster.directory / "node-008")
         assert json.loads(result.stdout)["log_probabilities"] == pytest.approx(expected.tolist(), abs=1e-3)
 
     report_file = tmp_path / "report.json"
-    result = run_command(
-        "local", "--data-dir", cluster.data_directory, *options, "--steps", 20, "--report", report_file
-    )
+    result = try_command("local", "--data-dir", cluster.directory, *options, "--steps", 20, "--report", report_file)
     assert result.returncode == 0, result.stderr
     report = json.loads(report_file.read_text())
     assert report["validation_loss"] < report["loss_curve"][0] - 1
-    usage = json.loads(run_command("usage", "--json", "--data-dir", cluster.data_directory).stdout)
+    usage = json.loads(try_command("usage", "--json", "--data-dir", cluster.directory).stdout)
     assert sum(row["training_tokens"] for row in usage["volunteers"]) == 3 * report["saved_tokens"]
 
 
 def test_import_writes_a_configuration_that_init_accepts(tmp_path: Path) -> None:
     save_model(tmp_path / "model")
-    assert run_command("import", tmp_path / "model", "--stages", 4, "--output", tmp_path / "stages").returncode == 0
-    assert run_command("prepare", "--output", tmp_path / "dataset").returncode == 0
-    keys = [run_command("keygen", "--output", tmp_path / f"{index}.key").stdout.strip() for index in range(6)]
+    assert try_command("import", tmp_path / "model", "--stages", 4, "--output", tmp_path / "stages").returncode == 0
+    assert try_command("prepare", "--output", tmp_path / "dataset").returncode == 0
+    keys = [try_command("keygen", "--output", tmp_path / f"{index}.key").stdout.strip() for index in range(6)]
     arguments = [f"--founder={key}" for key in keys[:3]] + [f"--voter={key}@127.0.0.1:9" for key in keys[3:]]
     arguments += [f"--config={tmp_path}/stages/config.toml", f"--dataset={tmp_path}/dataset"]
-    result = run_command("init", *arguments, "--stages", 5, "--output", tmp_path / "genesis.json")
+    result = try_command("init", *arguments, "--stages", 5, "--output", tmp_path / "genesis.json")
     assert "imported_digests" in result.stderr
-    result = run_command("init", *arguments, "--output", tmp_path / "genesis.json")
+    result = try_command("init", *arguments, "--output", tmp_path / "genesis.json")
     assert result.returncode == 0, result.stderr
     assert len(json.loads((tmp_path / "genesis.json").read_text())["config"]["imported_digests"]) == 4
 
@@ -115,8 +112,8 @@ def test_chat_answers_equal_those_of_transformers(tmp_path: Path) -> None:
     assert 1 < len(answers[0]) <= 6
 
     with run_cluster(tmp_path, 0, "--import", str(directory), "--context-length", "1024") as cluster:
-        options = ["--data-dir", cluster.data_directory, "--temperature", 0, "--max-tokens", 12]
-        assert run_successfully("generate", *options, "--chat", MESSAGES[0]["content"]).stdout == texts[0] + "\n"
+        options = ["--data-dir", cluster.directory, "--temperature", 0, "--max-tokens", 12]
+        assert run_command("generate", *options, "--chat", MESSAGES[0]["content"]).stdout == texts[0] + "\n"
         client = openai.OpenAI(base_url=cluster.url + "/v1", api_key=cluster.read_api_key())
         reply: Any = client.chat.completions.create(
             model="shapeshift", messages=MESSAGES, temperature=0, max_tokens=12, logprobs=True
@@ -139,7 +136,7 @@ def test_import_refuses_a_model_that_would_answer_differently(
 ) -> None:
     save_model(tmp_path / "model", vocab_size=save_llama_tokenizer(tmp_path / "model"))
     update_json(tmp_path / "model" / file_name, **settings)
-    result = run_command(
+    result = try_command(
         "import", tmp_path / "model", "--stages=3", "--context-length=128", f"--output={tmp_path}/stages"
     )
     assert expected_error in result.stderr
@@ -152,7 +149,7 @@ def test_configuration_without_steps_only_serves(tmp_path: Path) -> None:
     options = [f"--import={tmp_path}/model", f"--config={tmp_path}/serving.toml", f"--report={tmp_path}/report.json"]
     # The second command resumes the run.
     for _ in range(2):
-        run_successfully("local", "--data-dir", tmp_path / "data", "--stages=2", "--time-limit=1s", *options)
+        run_command("local", "--data-dir", tmp_path / "data", "--stages=2", "--time-limit=1s", *options)
         assert json.loads((tmp_path / "report.json").read_text())["saved_step"] == 0
     assert json.loads((tmp_path / "data/genesis.json").read_text())["config"]["model"]["sequence_length"] == 48
 
@@ -170,9 +167,9 @@ def test_default_optimizer_improves_a_trained_model(tmp_path: Path) -> None:
     initial_loss = model(sequences, labels=sequences).loss.item()
 
     options = ["--stages=2", "--context-length=32", "--batch-tokens=2048"]
-    run_successfully("import", tmp_path / "model", *options, "--output", tmp_path / "stages")
+    run_command("import", tmp_path / "model", *options, "--output", tmp_path / "stages")
     options += [f"--corpus={tmp_path}/corpus.txt", "--keep-blank-lines", f"--report={tmp_path}/report.json", "--seed=1"]
-    run_successfully("local", "--data-dir", tmp_path / "data", "--import", tmp_path / "model", *options, "--steps=10")
+    run_command("local", "--data-dir", tmp_path / "data", "--import", tmp_path / "model", *options, "--steps=10")
     report = json.loads((tmp_path / "report.json").read_text())
     assert max(report["loss_curve"]) < initial_loss + 0.1
     assert report["validation_loss"] < initial_loss
@@ -180,7 +177,7 @@ def test_default_optimizer_improves_a_trained_model(tmp_path: Path) -> None:
     run_config = json.loads((tmp_path / "data/genesis.json").read_text())["config"]
     for name, value in written_config["optimizer"].items():
         assert value == pytest.approx(run_config["optimizer"][name]), name
-    run_successfully("reference", "--import", tmp_path / "model", *options, "--steps=10")
+    run_command("reference", "--import", tmp_path / "model", *options, "--steps=10")
     reference_report = json.loads((tmp_path / "report.json").read_text())
     assert reference_report["validation_loss"] == pytest.approx(report["validation_loss"], abs=0.01)
 
@@ -191,9 +188,9 @@ def test_run_of_the_first_release_resumes_with_its_original_command(
     shutil.unpack_archive(Path(__file__).parents[1] / "fixtures/v1/imported.tar.gz", tmp_path, filter="data")
     monkeypatch.chdir(tmp_path)
     command = Path("command.txt").read_text().split()
-    run_successfully(*command, "--report=report.json")
+    run_command(*command, "--report=report.json")
     report, expected = (json.loads(Path(name).read_text()) for name in ["report.json", "expected-report.json"])
     assert report["saved_step"] == expected["saved_step"]
     assert report["validation_loss"] == pytest.approx(expected["validation_loss"], abs=1e-3)
     Path("corpus/new.txt").write_text(PARAGRAPH)
-    assert "the tokens differ" in run_command(*command).stderr
+    assert "the tokens differ" in try_command(*command).stderr

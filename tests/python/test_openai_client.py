@@ -133,7 +133,7 @@ def test_names_and_tool_calls_reach_the_prompt(client: openai.OpenAI) -> None:
 
 @pytest.mark.usefixtures("client")
 def test_concurrent_large_prompts_use_bounded_memory(cluster: LocalCluster) -> None:
-    process_id = json.loads((cluster.data_directory / "nodes.json").read_text())[0]["pid"]
+    process_id = cluster.read_nodes()[0]["pid"]
 
     def read_resident_bytes() -> int:
         return 1024 * int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0])

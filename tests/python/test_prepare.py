@@ -10,13 +10,12 @@ from imported_models import (
     PARAGRAPH,
     TRANSFORMERS,
     read_tokens,
-    run_command,
-    run_successfully,
     save_byte_level_tokenizer,
     save_llama_tokenizer,
     update_json,
     write_files,
 )
+from running_cluster import run_command, try_command
 
 DOCUMENTS = [
     PARAGRAPH,
@@ -55,7 +54,7 @@ def prepare_corpus(corpus: Path, *options: object) -> tuple[list[int], str]:
     output_directory, validation_file = corpus.with_name(f"dataset-{corpus.name}"), corpus.with_name("validation.txt")
     validation_file.write_text(PARAGRAPH)
     arguments = ["--corpus", corpus, "--validation-corpus", validation_file, "--output", output_directory, *options]
-    summary = run_successfully("prepare", *arguments).stderr
+    summary = run_command("prepare", *arguments).stderr
     return read_tokens(output_directory, "training"), summary
 
 
@@ -105,7 +104,7 @@ def test_overlapping_corpora_give_disjoint_splits(tmp_path: Path, training: str,
     corpus, output_directory = tmp_path / "corpus", tmp_path / "dataset"
     write_files(corpus, {"a": "training", "b": "validation"})
     options = ["--corpus", corpus / training, "--validation-corpus", corpus / validation]
-    run_successfully("prepare", *options, "--output", output_directory)
+    run_command("prepare", *options, "--output", output_directory)
     for split in ["training", "validation"]:
         assert bytes(read_tokens(output_directory, split)).decode() == split + "\n"
 
@@ -116,15 +115,15 @@ def test_output_replaces_no_foreign_file_or_other_dataset(tmp_path: Path) -> Non
         tmp_path, {"a": PARAGRAPH, "b": PARAGRAPH * 2, "site/manifest.json": "{}", "other/tokenizer.json": "{}"}
     )
     command = ["prepare", "--tokenizer", tmp_path / "model", "--output"]
-    run_successfully(*command, tmp_path / "dataset", "--corpus", tmp_path / "a")
+    run_command(*command, tmp_path / "dataset", "--corpus", tmp_path / "a")
     for name in ["site", "other", "dataset"]:
         files = read_files(tmp_path / name)
-        result = run_command(*command, tmp_path / name, "--corpus", tmp_path / "b")
+        result = try_command(*command, tmp_path / name, "--corpus", tmp_path / "b")
         assert result.returncode == 1
         assert "choose another output directory" in result.stderr
         assert read_files(tmp_path / name) == files
 
     # The same command restores a damaged copy.
     next((tmp_path / "dataset").glob("*.tokens")).write_text("corrupt")
-    run_successfully(*command, tmp_path / "dataset", "--corpus", tmp_path / "a")
+    run_command(*command, tmp_path / "dataset", "--corpus", tmp_path / "a")
     assert read_files(tmp_path / "dataset") == files

@@ -1,12 +1,10 @@
 """Sends skewed, bursty load through rotations and faults, then checks every token and every member's usage."""
 
 import asyncio
-import json
 import os
 import random
 import signal
 import socket
-import subprocess
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -19,7 +17,8 @@ import pytest
 import torch
 from completion_client import Answer, create_session, request_answer
 from llama import DEFAULT_CONFIG, compute_logits, load_stage
-from local_cluster import BINARY, TIMEOUT_SECONDS, LocalCluster, run_cluster
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_cluster
+from running_cluster import run_command, try_command
 from safetensors import safe_open
 
 STAGE_COUNT = 3
@@ -54,22 +53,16 @@ class History:
         return [answer for answers in self.attempts.values() for answer in answers]
 
 
-def run_command(directory: object, *arguments: object) -> subprocess.CompletedProcess[bytes]:
-    command = [BINARY, *map(str, arguments), "--data-dir", str(directory)]
-    return subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS, check=False)
-
-
 class FaultInjector:
     """Alternates between faults and single training steps, and exports every step's weights."""
 
     def __init__(self, cluster: LocalCluster, history: History) -> None:
         self.cluster, self.history = cluster, history
-        nodes = json.loads((cluster.data_directory / "nodes.json").read_text())
+        nodes = cluster.read_nodes()
         self.nodes = [[node for node in nodes if node["stage_index"] == index] for index in range(STAGE_COUNT)]
 
     def propose_action(self, *arguments: object) -> None:
-        result = run_command(self.cluster.data_directory, "propose", *arguments)
-        assert result.returncode == 0, result.stderr
+        run_command("propose", *arguments, "--data-dir", self.cluster.directory)
 
     def kill_nodes(self, nodes: list[Any]) -> None:
         for node in nodes:
@@ -93,14 +86,15 @@ class FaultInjector:
 
     def export_stages(self, step: int, first_epoch: int = 0) -> tuple[int, Stages]:
         """Returns the epoch and the stages of one version of `step`."""
-        paths = [self.cluster.data_directory.parent / f"stage-{index}.safetensors" for index in range(STAGE_COUNT)]
+        paths = [self.cluster.directory.parent / f"stage-{index}.safetensors" for index in range(STAGE_COUNT)]
         versions: set[tuple[int, int]] = set()
 
         def export_one_version() -> bool:
             versions.clear()
             for nodes, path in zip(self.nodes, paths, strict=True):
                 path.unlink(missing_ok=True)
-                if run_command(random.choice(nodes)["data_dir"], "export-stage", "--output", path).returncode != 0:
+                node_directory = random.choice(nodes)["data_dir"]
+                if try_command("export-stage", "--output", path, "--data-dir", node_directory).returncode != 0:
                     return False
                 stage_file: Any = safe_open(path, "pt")
                 metadata = stage_file.metadata()
