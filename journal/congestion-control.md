@@ -83,3 +83,20 @@ loaded machine. BBRv3 never sends parity and tied with the default before, so it
 
 Of the remaining 11 ms, 6 are the parity's own bytes. The rest is probably blocks with two losses and bursts sent before
 the third loss was seen. The gain of parity alone in `uneven` was not measured.
+
+## The resulting controller
+
+The node estimates its uplink from the spacing of acknowledgements on all connections, and keeps the estimate while
+idle. A burst therefore starts at the link's rate, to any peer. Pacing falls when queueing delay exceeds 10 ms or loss
+exceeds 2%. Each path also has a window that shrinks for a slow downlink or a relay. Until the first measurement, 320 KB
+may be unacknowledged.
+
+The same estimate is reported to the planner. It needs one burst of about 20 ms at the link's rate. It is too low while
+a node's only heavy traffic goes to one congested receiver, and too high at gigabit rates.
+
+### Parity
+
+A node that has lost three isolated packets among its last 10,000 adds an XOR stripe of 1,456 bytes to every 32 KiB of a
+`Tensor` message, or of the last 2 MiB of a longer one.
+The receiver rebuilds a lost packet from it instead of waiting for the retransmission. This adds 8% to
+a 17 KB tensor, so it is skipped while more than 1.25 round trips of tensors are queued.

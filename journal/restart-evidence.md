@@ -49,3 +49,9 @@ On the previous release, the real-process test of the scenario resumed below sav
 | The previous rule as a planted bug | Caught in 6 of 60 seeds |
 | 600 consensus schedules, with 1,923 damaged disks | No violation |
 | Without restart notices, or without the joint membership | Its scripted test fails |
+
+## The voting limits after a restart
+
+The member then abstains in every term up to the highest reported one. It refuses to vote for a log, its own included, that is older than a reported commit, than the witnessed index and term, or than the newest reported entry. That entry may be uncommitted and its only holder may fail, so a quorum of witnesses lifts this last limit.
+
+A quorum can form while one of its members restarts. A voter that has answered an inquiry therefore attaches a notice of that restart to its responses. A leader or candidate that is still counting a reply which the restarted disk has lost steps down.

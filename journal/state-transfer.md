@@ -58,3 +58,14 @@ machine: the four sources served the 83 MB snapshot from disk, and the joiner re
 | --- | --- | --- | --- |
 | Undisturbed | 120 MB | 14.1 s | 1.46 |
 | Loses a source, restarts | 108 MB | 13.7 s | 1.59 |
+
+## The resulting transfer
+
+- A lagging node asks up to four peers for the operations after its newest version, up to 64 at a time, and downloads
+  later ones while it applies earlier ones. Near the saved version, one peer pushes new operations, so that the node
+  catches up even if a step is shorter than its round trip.
+- If the peers no longer have those operations, it downloads a snapshot that they pin, resumably, and replays the later
+  updates and folds. Every 256 KiB chunk carries a Merkle proof.
+- A source keeps 64 MiB of pinned snapshots and updates in memory, and the rest as temporary files in `transfer/`, within
+  `--max-disk` and never in the space that its own versions need. Seeds stay in memory. A pin ends 30 s after its last
+  renewal, after 16,384 operations, or when 512 MiB of updates find no room on the disk.
