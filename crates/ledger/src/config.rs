@@ -223,11 +223,6 @@ impl RunConfig {
         if self.training.overlap_steps { count } else { 0 }
     }
 
-    /// The factor on the peak rates of stage `stage_index` at `step`.
-    pub fn get_stage_rate_scale(&self, stage_index: usize, step: u64, total_steps: u64) -> f32 {
-        self.optimizer.get_stage_rate_scale(step, total_steps, stage_index < self.get_stale_stage_count())
-    }
-
     fn get_microbatch_tokens(&self) -> usize {
         self.training.batch_tokens.min(self.training.microbatch_sequences * self.model.sequence_length)
     }

@@ -131,8 +131,7 @@ impl ReferenceTrainer {
         let stages = stages.map(|(stage, sums, residuals)| {
             let (gradient, residuals) = reduce_sums(stage, &self.emulation.codec, &sums, residuals)?;
             drop(sums);
-            let is_stale = stage.get_weights().get_stage_index() < self.emulation.stale_stage_count;
-            let learning_rate_scale = self.optimizer.get_stage_rate_scale(self.step + 1, self.total_steps, is_stale);
+            let learning_rate_scale = self.optimizer.get_learning_rate_scale(self.step + 1, self.total_steps);
             let update = PartialUpdate::new(stage, &self.optimizer, &self.emulation.codec, learning_rate_scale)?;
             Ok((Arc::new(device.finish_update(stage, update, &gradient)?), residuals))
         });

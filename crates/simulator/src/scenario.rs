@@ -83,8 +83,6 @@ impl Scenario {
         if overlaps_steps {
             config.training.overlap_steps = true;
             config.training.max_unsaved_steps += 2;
-            // Consecutive versions must differ enough for the checker to tell them apart.
-            config.optimizer.stale_warmup_steps = 2;
             config.training.stale_stage_fraction = rng.random_range(0.2..=1.0);
         }
         // Half of the scenarios reduce their gradients of seven to nine blocks in stripes.

@@ -18,8 +18,6 @@ muon_momentum = 0.0
 adam_beta1 = 0.0
 muon_learning_rate = 0.02
 head_learning_rate = 1.0
-stale_rate_factor = 1.0
-stale_warmup_steps = 0
 "#;
 
 /// Returns the largest relative difference between the cluster's losses and those of one process.

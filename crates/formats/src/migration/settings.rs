@@ -8,7 +8,7 @@ fn get_later_settings() -> Value {
     json!({
         "config": {
             "model": { "boundary_kind": "trained" },
-            "optimizer": { "stale_rate_factor": 1.0, "stale_warmup_steps": 0 },
+            "optimizer": {},
             "codec": { "whitening_threshold": null, "whitening_step": 1.0 },
             "training": { "stale_stage_fraction": 0.5 },
             "rotation": {},

@@ -43,10 +43,6 @@ pub struct OptimizerConfig {
     pub warmup_fraction: f32,
     /// The final fraction of the run over which rates fall linearly to 0.
     pub decay_fraction: f32,
-    /// With overlapped steps, the factor on all rates of the stale stages (`journal/staleness.md`).
-    pub stale_rate_factor: f32,
-    /// The least number of steps over which the rates of the stale stages rise.
-    pub stale_warmup_steps: u64,
 }
 
 impl Default for OptimizerConfig {
@@ -65,8 +61,6 @@ impl Default for OptimizerConfig {
             max_gradient_norm: 1.0,
             warmup_fraction: 0.02,
             decay_fraction: 0.2,
-            stale_rate_factor: 0.6,
-            stale_warmup_steps: 300,
         }
     }
 }
@@ -109,7 +103,6 @@ impl OptimizerConfig {
             ("optimizer.max_gradient_norm", self.max_gradient_norm, 1e-6..=1e6),
             ("optimizer.warmup_fraction", self.warmup_fraction, 0.0..=1.0),
             ("optimizer.decay_fraction", self.decay_fraction, 0.0..=1.0),
-            ("optimizer.stale_rate_factor", self.stale_rate_factor, 0.0..=1.0),
         ] {
             let requirement = format!("must be between {} and {}", range.start(), range.end());
             ModelError::check_config(range.contains(&value), parameter, value, requirement)?;
@@ -122,13 +115,6 @@ impl OptimizerConfig {
             iteration_count,
             format!("must be between 1 and {MAX_ITERATION_COUNT}"),
         )
-    }
-
-    /// Returns [`Self::get_learning_rate_scale`] for one stage, which is lower if the stage's gradients are stale.
-    pub fn get_stage_rate_scale(&self, step: u64, total_steps: u64, is_stale: bool) -> f32 {
-        let scale = self.get_learning_rate_scale(step, total_steps);
-        let stale_ramp = step as f32 / self.stale_warmup_steps.max(1) as f32;
-        if is_stale { self.stale_rate_factor * scale.min(stale_ramp) } else { scale }
     }
 
     /// Returns the factor in `0..=1` on all peak rates at the 1-based `step` of a run of `total_steps`.

@@ -322,9 +322,9 @@ impl Reduction {
         (parent, state): (Version, &StateId),
         shards: Vec<Bytes>,
     ) -> (UpdateInputs, UpdateId) {
-        let Context { ledger, stage_index, .. } = *context;
+        let optimizer = &context.ledger.get_config().optimizer;
         let learning_rate_scale =
-            ledger.get_config().get_stage_rate_scale(stage_index, scope.tag.position.step, ledger.total_steps);
+            optimizer.get_learning_rate_scale(scope.tag.position.step, context.ledger.total_steps);
         let key = (parent.digest, learning_rate_scale);
         self.update.take_if(|(_, previous_key)| *previous_key != key);
         let (progress, _) = self.update.get_or_insert_with(|| (UpdateId::default(), key));
