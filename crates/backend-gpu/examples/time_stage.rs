@@ -13,14 +13,20 @@ use shapeshift_backend_gpu::{
     GpuDevice, compute_relative_error, create_benchmark_stage, find_adapter, generate_values,
 };
 use shapeshift_model::compute::{Device, JobError, StageConfig};
-use shapeshift_model::{CodecConfig, GradientCodec, InferenceRequest, Seed, StageInput, StageState};
+use shapeshift_model::{InferenceRequest, Seed, StageInput, StageState};
 
+/// The allocator of a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SHARD_COUNT: usize = 64;
 const PROMPT_LENGTH: usize = 1024;
 
 #[derive(Default)]
 struct StageResults {
     seconds: Value,
     input_gradient: Vec<f32>,
+    weight_gradient: Vec<f32>,
     encoded_gradient: Vec<u8>,
     digest: [u8; 32],
     inference_outputs: Vec<Vec<f32>>,
@@ -42,7 +48,7 @@ fn run_steps(
     given_gradient: Option<&[u8]>,
 ) -> Result<StageResults, JobError> {
     let (mut results, codec, width) =
-        (StageResults::default(), GradientCodec::new(config.model, 1, config.codec), config.model.get_boundary_width());
+        (StageResults::default(), config.create_gradient_codec(), config.model.get_boundary_width());
     let [input, output_gradient] = [1, 2].map(|seed| generate_values(config.model.sequence_length * width, seed));
     let seconds = &mut results.seconds;
     for step in 0..3 {
@@ -58,8 +64,14 @@ fn run_steps(
                 device.complete_values(&mut sum, codec.get_value_indices(0..codec.get_block_count()))
             })?;
             if step == 0 {
-                (results.input_gradient, results.encoded_gradient) =
-                    (input_gradient.to_vec(), codec.encode(gradient, 0..codec.get_block_count()));
+                (results.input_gradient, results.weight_gradient) =
+                    (input_gradient.to_vec(), gradient.as_slice().to_vec());
+                let encode_shard = |index: usize| {
+                    let [start, end] = [index, index + 1].map(|index| index * codec.get_block_count() / SHARD_COUNT);
+                    codec.encode(&state, gradient, &Default::default(), start..end).0
+                };
+                results.encoded_gradient =
+                    time_job(seconds, "encode", || Ok((0..SHARD_COUNT).flat_map(encode_shard).collect()))?;
             }
         }
         let gradient = given_gradient.unwrap_or(&results.encoded_gradient);
@@ -80,18 +92,16 @@ fn run_steps(
 
 fn compare_stage(device: &GpuDevice, state: Arc<StageState>) -> anyhow::Result<Value> {
     let (model, optimizer, containment) = (state.get_weights().get_config(), &Default::default(), &Default::default());
-    let codec = &CodecConfig { reduction_bits: 8, ..CodecConfig::UNCOMPRESSED };
+    let codec = &Default::default();
     let config = StageConfig { model, optimizer, codec, containment, batch_tokens: 1, stage_index: 1 };
     let actual = run_steps(device, config, state.clone(), None)?;
     device.check_exactness()?;
     let expected = run_steps(&CpuDevice, config, state.clone(), Some(&actual.encoded_gradient))?;
-    let decode_gradient =
-        |results: &StageResults| GradientCodec::new(config.model, 1, config.codec).decode(&results.encoded_gradient);
     Ok(json!({
         "gpu_seconds": actual.seconds,
         "cpu_seconds": expected.seconds,
         "input_gradient_error": compute_relative_error(&actual.input_gradient, &expected.input_gradient),
-        "weight_gradient_error": compute_relative_error(&decode_gradient(&actual)?, &decode_gradient(&expected)?),
+        "weight_gradient_error": compute_relative_error(&actual.weight_gradient, &expected.weight_gradient),
         "has_equal_digest": actual.digest == expected.digest,
         "has_equal_inference": actual.inference_outputs == expected.inference_outputs,
     }))

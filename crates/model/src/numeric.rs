@@ -1,5 +1,6 @@
 //! Element-wise helpers whose results do not depend on the instruction set or the thread count.
 
+use rayon::prelude::*;
 use shapeshift_kernels::run_vectorized;
 
 /// The number of values below which handing work to another thread costs more than it saves.
@@ -102,6 +103,16 @@ pub fn compute_squared_norm(values: &[f32]) -> f64 {
             sums.iter().sum::<f64>() + remainder.iter().map(|&value| f64::from(value) * f64::from(value)).sum::<f64>()
         },
     )
+}
+
+/// Copies large `values` on all threads, because one thread's page faults would outlast a GPU's whole update.
+pub(crate) fn copy_in_parallel<T: Element>(values: &[T]) -> Vec<T> {
+    const TASK_LENGTH: usize = 4 << 20;
+    if values.len() <= TASK_LENGTH {
+        values.to_vec()
+    } else {
+        values.par_iter().with_min_len(TASK_LENGTH).copied().collect()
+    }
 }
 
 /// Multiplies every value by `factor`.

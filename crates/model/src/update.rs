@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use crate::digest::{MatrixDigest, compute_matrix_digest};
-use crate::numeric::{get_min_task_length, split_buffer};
+use crate::numeric::{copy_in_parallel, get_min_task_length, split_buffer};
 use crate::optimizer::{MatrixUpdate, OptimizerState, Step, get_second_moment_count};
 use crate::{CodecConfig, ModelError, OptimizerConfig, ReductionCodec, StageState, StageWeights};
 
@@ -44,7 +44,7 @@ impl PartialUpdate {
             config: optimizer_config.clone(),
             codec,
             learning_rate_scale,
-            weights: StageWeights::new(model, stage_index, weights.as_slice().to_vec())?,
+            weights: StageWeights::new(model, stage_index, copy_in_parallel(weights.as_slice()))?,
             optimizer,
             data_seed: parent.get_data_seed(),
             matrix_digests: Vec::new(),

@@ -8,7 +8,7 @@ mod orthogonalization;
 use shapeshift_kernels::run_vectorized;
 
 use crate::codec::whitened::Subspace;
-use crate::numeric::{Bf16, compute_squared_norm};
+use crate::numeric::{Bf16, compute_squared_norm, copy_in_parallel};
 use crate::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use config::OptimizerConfig;
 use kernels::HostKernels;
@@ -39,7 +39,12 @@ pub(crate) fn get_second_moment_count(matrix: &MatrixLayout) -> usize {
 impl OptimizerState {
     /// Returns the state from which the next step starts: the same moments and a higher update count.
     pub(crate) fn start_step(&self, layout: &Layout) -> Self {
-        let mut state = Self { update_count: self.update_count.saturating_add(1), ..self.clone() };
+        let mut state = Self {
+            update_count: self.update_count.saturating_add(1),
+            momentum: copy_in_parallel(&self.momentum),
+            second_moments: self.second_moments.clone(),
+            subspaces: self.subspaces.clone(),
+        };
         state.momentum.resize(layout.get_trainable_value_count(), Bf16::default());
         state.second_moments.resize(layout.get_matrices().iter().map(get_second_moment_count).sum(), 0.0);
         state
