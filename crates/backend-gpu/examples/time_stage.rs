@@ -20,7 +20,6 @@ use shapeshift_model::{InferenceRequest, Seed, StageInput, StageState};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SHARD_COUNT: usize = 64;
-const PROMPT_LENGTH: usize = 1024;
 
 #[derive(Default)]
 struct StageResults {
@@ -81,8 +80,8 @@ fn run_steps(
     let seed = Seed::derive_stage_seed(1, 1);
     state = time_job(seconds, "fold", || device.fold_state(&state, &seed, Some(&seed), false))?;
     results.digest = state.get_digest();
-    let cache = &mut device.create_cache(&state);
-    for (name, row_count) in [("prefill", PROMPT_LENGTH), ("prefill", PROMPT_LENGTH), ("decode", 1), ("decode", 1)] {
+    let (cache, prompt_length) = (&mut device.create_cache(&state), config.model.sequence_length / 4);
+    for (name, row_count) in [("prefill", prompt_length), ("prefill", prompt_length), ("decode", 1), ("decode", 1)] {
         let input = StageInput::Activations(&input[..row_count * width]);
         let request = InferenceRequest { cache, input, parents: None, first_output_row: 0 };
         results.inference_outputs.extend(time_job(seconds, name, || device.run_inference(&state, &mut [request]))?);
