@@ -1,5 +1,5 @@
-// What the three kernels of fused causal grouped-query attention share. Each group keeps one tile row of queries or
-// keys in registers, and the workgroup streams the other side through shared memory in two blocks, such as keys and
+// What the three kernels of fused causal grouped-query attention share. Each group owns one tile row of queries or
+// keys, and the workgroup streams the other side through shared memory in two blocks, such as keys and
 // values. Scores never reach device memory, and no sum uses atomics, so results are reproducible.
 
 #include "tile.glsl"
@@ -19,17 +19,21 @@ layout(push_constant) uniform Arguments {
 const uint PADDED_WIDTH = HEAD_TILE_COUNT * TILE_SIZE;
 const uint OWNED_ROW_COUNT = WORKGROUP_SIZE / GROUP_SIZE * TILE_SIZE;
 const uint STREAM_TILE_COUNT = STREAM_ROW_COUNT / TILE_SIZE;
-const uint STREAM_STRIDE = GET_BLOCK_STRIDE(PADDED_WIDTH);
-// Shared memory holds the two blocks, one vector of statistics for each streamed row, and an f32 tile for each group.
-const uint FIRST_BLOCK = 0, SECOND_BLOCK = STREAM_ROW_COUNT * STREAM_STRIDE, STATISTICS_OFFSET = 2 * SECOND_BLOCK;
 const uint SCRATCH_STRIDE = TILE_SIZE / 4;
+// After the stream, shared memory holds one vector of statistics for each streamed row, and an f32 tile for each group.
+#define STATISTICS_OFFSET STREAM_VECTOR_COUNT
+#define SCRATCH_OFFSET (STATISTICS_OFFSET + STREAM_ROW_COUNT + GROUP_INDEX * TILE_SIZE * SCRATCH_STRIDE)
 
-uvec4 first_registers[COUNT_BLOCK_REGISTERS(STREAM_ROW_COUNT, PADDED_WIDTH)];
-uvec4 second_registers[COUNT_BLOCK_REGISTERS(STREAM_ROW_COUNT, PADDED_WIDTH)];
+#if defined(WARPGROUPS)
+#include "stream_warpgroups.cuh"
+#else
+#include "stream_tiles.glsl"
+#endif
 
-uint get_scratch_offset() {
-    return STATISTICS_OFFSET + STREAM_ROW_COUNT + GROUP_INDEX * TILE_SIZE * SCRATCH_STRIDE;
-}
+#define VISIT_STEPS(step) UNROLL(step, STREAM_TILE_COUNT / STEP_TILE_COUNT)
+#define VISIT_SCORES(tile, index) UNROLL(tile, STEP_TILE_COUNT) UNROLL(index, COMPONENT_COUNT)
+
+SumTile diagonal_offsets;
 
 // Returns one head of one sequence. `head_index` counts the heads of all sequences.
 Matrix select_head(uint64_t address, uint head_index, uint heads_per_row) {
@@ -44,17 +48,6 @@ Matrix select_query_head(uint64_t address, uint head_index) {
 
 Matrix select_key_head(uint64_t address, uint query_head_index) {
     return select_head(address, query_head_index / heads_per_key, head_count / heads_per_key);
-}
-
-void fetch_blocks(Matrix first, Matrix second, uint row, bool has_second) {
-    FETCH_BLOCK(first_registers, STREAM_ROW_COUNT, PADDED_WIDTH, first, uvec2(row, 0), 0)
-    if (has_second) { FETCH_BLOCK(second_registers, STREAM_ROW_COUNT, PADDED_WIDTH, second, uvec2(row, 0), 0) }
-}
-
-void share_blocks(bool has_second) {
-    barrier();
-    SHARE_BLOCK(first_registers, STREAM_ROW_COUNT, PADDED_WIDTH, FIRST_BLOCK)
-    if (has_second) { SHARE_BLOCK(second_registers, STREAM_ROW_COUNT, PADDED_WIDTH, SECOND_BLOCK) }
 }
 
 // Passes the workgroup's own rows of two matrices through the blocks. Each group runs `statement` once, while its
@@ -83,36 +76,7 @@ void share_blocks(bool has_second) {
     } \
 }
 
-uint get_tile_offset(uint block, uint tile_row, uint tile_column) {
-    return block + tile_row * TILE_SIZE * STREAM_STRIDE + tile_column * TILE_VECTOR_COUNT;
-}
-
-void load_tile_row(inout LeftTile tiles[HEAD_TILE_COUNT], uint block, uint tile_row) {
-    UNROLL(index, HEAD_TILE_COUNT) LOAD_TILE(tiles[index], get_tile_offset(block, tile_row, index), STREAM_STRIDE, false);
-}
-
-// Returns the dot products of the rows in `tiles` with the rows at `tile_row` of `block`.
-SumTile compute_dot_products(LeftTile tiles[HEAD_TILE_COUNT], uint block, uint tile_row) {
-    SumTile sum = fill_tile(0);
-    UNROLL(index, HEAD_TILE_COUNT) {
-        RightTile right;
-        LOAD_TILE(right, get_tile_offset(block, tile_row, index), STREAM_STRIDE, true);
-        sum = multiply_tiles(tiles[index], right, sum);
-    }
-    return sum;
-}
-
-// Adds the product of `weights` and the rows at `tile_row` of `block` to `sums`.
-void add_weighted_rows(inout SumTile sums[HEAD_TILE_COUNT], SumTile weights, uint block, uint tile_row) {
-    LeftTile left = convert_to_left(weights, get_scratch_offset());
-    UNROLL(index, HEAD_TILE_COUNT) {
-        RightTile right;
-        LOAD_TILE(right, get_tile_offset(block, tile_row, index), STREAM_STRIDE, false);
-        sums[index] = multiply_tiles(left, right, sums[index]);
-    }
-}
-
-// Writes the group's rows, which start `first_row` after the workgroup's, times `factors`.
+// Writes the group's rows times `factors`. The workgroup's rows start at `first_row`.
 void store_tile_row(Matrix matrix, uint first_row, SumTile sums[HEAD_TILE_COUNT], SumTile factors) {
     UNROLL(column, HEAD_TILE_COUNT) {
         SumTile tile = sums[column];
@@ -123,21 +87,19 @@ void store_tile_row(Matrix matrix, uint first_row, SumTile sums[HEAD_TILE_COUNT]
 
 // Returns each component's column minus its row.
 SumTile compute_diagonal_offsets() {
-    SumTile tile = load_positions();
+    SumTile tile = fill_tile(0);
     UNROLL(index, COMPONENT_COUNT) {
-        uint position = uint(COMPONENT(tile, index));
-        COMPONENT(tile, index) = float(position % TILE_SIZE) - float(position / TILE_SIZE);
+        COMPONENT(tile, index) = float(get_component_column(index)) - float(get_component_row(index));
     }
     return tile;
 }
 
 // Replaces each component with the maximum or the sum of its row.
 SumTile reduce_rows(SumTile tile, bool is_maximum) {
-    SumTile positions = load_positions();
-    share_sums(tile, get_scratch_offset(), SCRATCH_STRIDE);
+    share_sums(tile, SCRATCH_OFFSET, SCRATCH_STRIDE);
     synchronize_group();
     LOOP(index, COMPONENT_COUNT) {
-        uint row_offset = get_scratch_offset() + uint(COMPONENT(positions, index)) / TILE_SIZE * SCRATCH_STRIDE;
+        uint row_offset = SCRATCH_OFFSET + get_component_row(index) * SCRATCH_STRIDE;
         float result = is_maximum ? LOWEST_FLOAT : 0;
         UNROLL(vector, SCRATCH_STRIDE) {
             vec4 terms = uintBitsToFloat(shared_vectors[row_offset + vector]);
@@ -163,6 +125,12 @@ void store_statistic(uint head_index, uint statistic_index, uint first_query, Su
 // The last queries see the most keys, so their workgroups start first.
 uint get_first_query() {
     return (gl_NumWorkGroups.y - 1 - gl_WorkGroupID.y) * OWNED_ROW_COUNT;
+}
+
+// Returns the value of `diagonal_offsets` at which a tile's streamed row is its own row. `distance` is the group's first
+// row minus the block's.
+float find_diagonal(int distance, uint step, uint tile) {
+    return float(distance) - float((step * STEP_TILE_COUNT + tile) * TILE_SIZE);
 }
 
 float compute_probability(float score, float log_denominator, bool is_visible) {

@@ -3,35 +3,45 @@
 
 #include "attention.glsl"
 
-LeftTile key_tiles[HEAD_TILE_COUNT], value_tiles[HEAD_TILE_COUNT];
 SumTile key_sums[HEAD_TILE_COUNT], value_sums[HEAD_TILE_COUNT];
-SumTile positions, diagonal_offsets;
-uvec4 fetched_statistics;
+// The statistics in shared memory alternate between two halves of each vector, so that writing needs no barrier before it.
+uint fetched_statistics[2], statistics_lane = 0;
 
 void fetch_queries(uint head_index, uint first_query) {
     fetch_blocks(select_query_head(queries, head_index), select_query_head(output_gradients, head_index), first_query, true);
     uint query = first_query + INVOCATION_INDEX;
-    fetched_statistics = uvec4(0);
-    if (INVOCATION_INDEX < STREAM_ROW_COUNT && query < sequence_length) {
-        UNROLL(index, 2) fetched_statistics[index] = Words(statistics).values[2 * (head_index * sequence_length + query) + index];
+    UNROLL(index, 2) {
+        fetched_statistics[index] = 0;
+        if (INVOCATION_INDEX < STREAM_ROW_COUNT && query < sequence_length) {
+            fetched_statistics[index] = Words(statistics).values[2 * (head_index * sequence_length + query) + index];
+        }
     }
 }
 
-// `distance` is the group's first key minus the block's first query.
+void share_statistics() {
+    statistics_lane = 2 - statistics_lane;
+    if (INVOCATION_INDEX >= STREAM_ROW_COUNT) return;
+    UNROLL(index, 2) shared_vectors[STATISTICS_OFFSET + INVOCATION_INDEX][statistics_lane + index] = fetched_statistics[index];
+}
+
+float get_statistic(uint query, uint index) {
+    return uintBitsToFloat(shared_vectors[STATISTICS_OFFSET + query][(statistics_lane & 2) + index]);
+}
+
 void add_queries(int distance) {
-    UNROLL(tile_row, STREAM_TILE_COUNT) {
-        SumTile probabilities = compute_dot_products(key_tiles, FIRST_BLOCK, tile_row);
-        SumTile weights = compute_dot_products(value_tiles, SECOND_BLOCK, tile_row);
-        UNROLL(index, COMPONENT_COUNT) {
-            uint offset = STATISTICS_OFFSET + tile_row * TILE_SIZE + uint(COMPONENT(positions, index)) % TILE_SIZE;
-            vec4 query_statistics = uintBitsToFloat(shared_vectors[offset]);
-            bool is_visible = COMPONENT(diagonal_offsets, index) >= float(distance) - float(tile_row * TILE_SIZE);
-            float probability = compute_probability(COMPONENT(probabilities, index), query_statistics[0], is_visible);
-            COMPONENT(probabilities, index) = probability;
-            COMPONENT(weights, index) = probability * (COMPONENT(weights, index) - query_statistics[1]);
+    VISIT_STEPS(step) {
+        SumTile probabilities[STEP_TILE_COUNT], weights[STEP_TILE_COUNT];
+        compute_dot_products(probabilities, FIRST_BLOCK, FIRST_BLOCK, step);
+        compute_dot_products(weights, SECOND_BLOCK, SECOND_BLOCK, step);
+        VISIT_SCORES(tile, index) {
+            uint query = (step * STEP_TILE_COUNT + tile) * TILE_SIZE + get_component_column(index);
+            bool is_visible = COMPONENT(diagonal_offsets, index) >= find_diagonal(distance, step, tile);
+            float probability = compute_probability(COMPONENT(probabilities[tile], index), get_statistic(query, 0), is_visible);
+            COMPONENT(probabilities[tile], index) = probability;
+            COMPONENT(weights[tile], index) = probability * (COMPONENT(weights[tile], index) - get_statistic(query, 1));
         }
-        add_weighted_rows(value_sums, probabilities, SECOND_BLOCK, tile_row);
-        add_weighted_rows(key_sums, weights, FIRST_BLOCK, tile_row);
+        add_weighted_rows(value_sums, probabilities, SECOND_BLOCK, step);
+        add_weighted_rows(key_sums, weights, FIRST_BLOCK, step);
     }
 }
 
@@ -39,17 +49,16 @@ void main() {
     initialize_tiles();
     uint first_head = gl_WorkGroupID.x * heads_per_key, first_key = gl_WorkGroupID.y * OWNED_ROW_COUNT;
     VISIT_OWNED_ROWS(select_key_head(keys, first_head), select_key_head(values, first_head), first_key, true, {
-        load_tile_row(key_tiles, FIRST_BLOCK, tile_row);
-        load_tile_row(value_tiles, SECOND_BLOCK, tile_row);
+        keep_rows(FIRST_BLOCK, tile_row);
+        keep_rows(SECOND_BLOCK, tile_row);
     })
-    positions = load_positions();
     diagonal_offsets = compute_diagonal_offsets();
     UNROLL(index, HEAD_TILE_COUNT) key_sums[index] = value_sums[index] = fill_tile(0);
     for (uint head_index = first_head; head_index < first_head + heads_per_key; head_index++) {
         fetch_queries(head_index, first_key);
         for (uint first_query = first_key; first_query < sequence_length; first_query += STREAM_ROW_COUNT) {
             share_blocks(true);
-            if (INVOCATION_INDEX < STREAM_ROW_COUNT) shared_vectors[STATISTICS_OFFSET + INVOCATION_INDEX] = fetched_statistics;
+            share_statistics();
             barrier();
             if (first_query + STREAM_ROW_COUNT < sequence_length) fetch_queries(head_index, first_query + STREAM_ROW_COUNT);
             int distance = int(first_key + GROUP_INDEX * TILE_SIZE - first_query);

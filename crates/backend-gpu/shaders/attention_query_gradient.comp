@@ -2,20 +2,33 @@
 
 #include "attention.glsl"
 
-LeftTile query_tiles[HEAD_TILE_COUNT], gradient_tiles[HEAD_TILE_COUNT];
 SumTile gradient_sums[HEAD_TILE_COUNT];
-SumTile diagonal_offsets, log_denominators, output_products;
+SumTile log_denominators, output_products;
 
 void add_keys(int distance) {
-    UNROLL(tile_row, STREAM_TILE_COUNT) {
-        SumTile scores = compute_dot_products(query_tiles, FIRST_BLOCK, tile_row);
-        SumTile weights = compute_dot_products(gradient_tiles, SECOND_BLOCK, tile_row);
-        UNROLL(index, COMPONENT_COUNT) {
-            bool is_visible = COMPONENT(diagonal_offsets, index) <= float(distance) - float(tile_row * TILE_SIZE);
-            float probability = compute_probability(COMPONENT(scores, index), COMPONENT(log_denominators, index), is_visible);
-            COMPONENT(weights, index) = probability * (COMPONENT(weights, index) - COMPONENT(output_products, index));
+    VISIT_STEPS(step) {
+        SumTile scores[STEP_TILE_COUNT], weights[STEP_TILE_COUNT];
+        compute_dot_products(scores, FIRST_BLOCK, FIRST_BLOCK, step);
+        compute_dot_products(weights, SECOND_BLOCK, SECOND_BLOCK, step);
+        VISIT_SCORES(tile, index) {
+            bool is_visible = COMPONENT(diagonal_offsets, index) <= find_diagonal(distance, step, tile);
+            float score = COMPONENT(scores[tile], index), weight = COMPONENT(weights[tile], index);
+            float probability = compute_probability(score, COMPONENT(log_denominators, index), is_visible);
+            COMPONENT(weights[tile], index) = probability * (weight - COMPONENT(output_products, index));
         }
-        add_weighted_rows(gradient_sums, weights, FIRST_BLOCK, tile_row);
+        add_weighted_rows(gradient_sums, weights, FIRST_BLOCK, step);
+    }
+}
+
+// The blocks hold the outputs and their gradients.
+void keep_output_gradients(uint tile_row) {
+    keep_rows(SECOND_BLOCK, tile_row);
+    SumTile products[STEP_TILE_COUNT];
+    compute_dot_products(products, SECOND_BLOCK, FIRST_BLOCK, tile_row / STEP_TILE_COUNT);
+    output_products = fill_tile(0);
+    VISIT_SCORES(tile, index) {
+        bool is_diagonal = tile == tile_row % STEP_TILE_COUNT && COMPONENT(diagonal_offsets, index) == 0;
+        COMPONENT(output_products, index) += is_diagonal ? COMPONENT(products[tile], index) : 0;
     }
 }
 
@@ -23,16 +36,12 @@ void main() {
     initialize_tiles();
     uint head_index = gl_WorkGroupID.x, first_query = get_first_query();
     Matrix query_head = select_query_head(queries, head_index), output_head = select_query_head(outputs, head_index);
-    VISIT_OWNED_ROWS(query_head, query_head, first_query, false, { load_tile_row(query_tiles, FIRST_BLOCK, tile_row); })
-    VISIT_OWNED_ROWS(select_query_head(output_gradients, head_index), output_head, first_query, true, {
-        load_tile_row(gradient_tiles, FIRST_BLOCK, tile_row);
-        output_products = compute_dot_products(gradient_tiles, SECOND_BLOCK, tile_row);
-    })
+    Matrix gradient_head = select_query_head(output_gradients, head_index);
     diagonal_offsets = compute_diagonal_offsets();
-    SumTile positions = load_positions();
+    VISIT_OWNED_ROWS(query_head, query_head, first_query, false, { keep_rows(FIRST_BLOCK, tile_row); })
+    VISIT_OWNED_ROWS(output_head, gradient_head, first_query, true, { keep_output_gradients(tile_row); })
     UNROLL(index, COMPONENT_COUNT) {
-        if (COMPONENT(diagonal_offsets, index) != 0) COMPONENT(output_products, index) = 0;
-        uint query = first_query + GROUP_INDEX * TILE_SIZE + uint(COMPONENT(positions, index)) / TILE_SIZE;
+        uint query = first_query + GROUP_INDEX * TILE_SIZE + get_component_row(index);
         uint offset = 2 * (head_index * sequence_length + min(query, sequence_length - 1));
         COMPONENT(log_denominators, index) = Floats(statistics).values[offset];
     }

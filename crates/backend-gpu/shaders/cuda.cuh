@@ -36,7 +36,7 @@ using Words = Pointer<uint>;
 using HalfWords = Pointer<uint16_t>;
 using Vectors = Pointer<uvec4>;
 
-extern __shared__ uvec4 shared_vectors[];
+extern __shared__ __align__(1024) uvec4 shared_vectors[];
 extern __shared__ float shared_floats[];
 
 uint floatBitsToUint(float value) { return __float_as_uint(value); }
@@ -80,14 +80,11 @@ using SumTile = Vector<float, 8>;
 #define initialize_tiles()
 #define synchronize_group __syncwarp
 
-uint get_pair_offset(uint quadrant, uint stride) {
-    return (threadIdx.x % 32 / 4 + quadrant % 2 * 8) * stride + threadIdx.x % 4 * 2 + quadrant / 2 * 8;
-}
+uint get_component_row(uint index) { return threadIdx.x % 32 / 4 + index / 2 % 2 * 8; }
+uint get_component_column(uint index) { return threadIdx.x % 4 * 2 + index % 2 + index / 4 * 8; }
 
-SumTile load_positions() {
-    SumTile positions;
-    UNROLL(index, 8) positions[index] = get_pair_offset(index / 2, 16) + index % 2;
-    return positions;
+uint get_pair_offset(uint quadrant, uint stride) {
+    return get_component_row(2 * quadrant) * stride + get_component_column(2 * quadrant);
 }
 
 template <bool IS_RIGHT> void load_tile(OperandTile<IS_RIGHT>& tile, uint offset, uint stride, bool is_transposed) {

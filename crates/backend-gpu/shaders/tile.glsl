@@ -39,10 +39,8 @@ uvec4 load_vector(Matrix matrix, uint row, uint column, uint padding) {
 
 // Runs `statement` with the `index` in the tile and the `offset` in `matrix` of each component that lies within it.
 #define VISIT_COMPONENTS(matrix, row, column, statement) { \
-    SumTile positions = load_positions(); \
     LOOP(index, COMPONENT_COUNT) { \
-        uint position = uint(COMPONENT(positions, index)); \
-        uint component_row = row + position / TILE_SIZE, component_column = column + position % TILE_SIZE; \
+        uint component_row = row + get_component_row(index), component_column = column + get_component_column(index); \
         uint offset = component_row * matrix.stride + component_column; \
         if (component_row < matrix.row_count && component_column < matrix.column_count) statement; \
     } \

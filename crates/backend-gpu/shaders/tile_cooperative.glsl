@@ -23,20 +23,19 @@ void synchronize_group() {
 }
 
 shared float shared_positions[TILE_SIZE * TILE_SIZE];
+// The row-major position of each component, since the driver chooses which invocation holds it.
+SumTile positions;
 
 void initialize_tiles() {
     for (uint index = INVOCATION_INDEX; index < TILE_SIZE * TILE_SIZE; index += WORKGROUP_SIZE) {
         shared_positions[index] = float(index);
     }
     barrier();
+    coopMatLoad(positions, shared_positions, 0, TILE_SIZE, ROW_MAJOR);
 }
 
-// Returns the row-major position of each component, since the driver chooses which invocation holds it.
-SumTile load_positions() {
-    SumTile positions;
-    coopMatLoad(positions, shared_positions, 0, TILE_SIZE, ROW_MAJOR);
-    return positions;
-}
+#define get_component_column(index) (uint(positions[index]) % TILE_SIZE)
+#define get_component_row(index) (uint(positions[index]) / TILE_SIZE)
 
 // Rounds `tile` to the element type. The group must own the shared memory at `scratch_offset`.
 LeftTile convert_to_left(SumTile tile, uint scratch_offset) {

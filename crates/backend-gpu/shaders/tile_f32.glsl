@@ -8,6 +8,8 @@
 #define COMPONENT(tile, index) tile[(index) / 4][(index) % 4]
 #define LOAD_TILE(tile, offset, stride, is_transposed) tile = load_tile(offset, stride, is_transposed)
 #define convert_to_left(tile, scratch_offset) (tile)
+#define get_component_column(index) ((index) % 4)
+#define get_component_row(index) ((index) / 4)
 #define initialize_tiles()
 #define synchronize_group()
 #define write_tile write_sums
@@ -15,12 +17,6 @@
 mat4 fill_tile(float value) {
     mat4 tile;
     UNROLL(index, 16) COMPONENT(tile, index) = value;
-    return tile;
-}
-
-mat4 load_positions() {
-    mat4 tile;
-    UNROLL(index, 16) COMPONENT(tile, index) = float(index);
     return tile;
 }
 

@@ -45,11 +45,11 @@ pub fn create_random_state(config: &ModelConfig, stage_index: usize) -> StageSta
     StageState::from_weights(weights, &Seed::derive_stage_seed(0, stage_index))
 }
 
-/// Returns a whole model in one stage, and one sequence for it.
-fn create_example() -> (StageState, Vec<u32>) {
+/// Returns a whole model in one stage, and one sequence for it. The head width selects the fastest kernels.
+fn create_example(context: &Context) -> (StageState, Vec<u32>) {
     let config = ModelConfig {
         stage_count: 1,
-        width: 32,
+        width: if context.properties.has_warpgroups { 128 } else { 32 },
         ffn_width: 48,
         head_count: 2,
         key_value_head_count: Some(1),
@@ -72,7 +72,7 @@ fn check_condition(
 
 /// Checks that the weight gradients, which depend on every kernel of the passes, are near the CPU's.
 pub fn check_passes(context: &Context, operand_type: ElementType) -> Result<(), DeviceError> {
-    let (state, tokens) = create_example();
+    let (state, tokens) = create_example(context);
     let (weights, input) = (state.get_weights(), StageInput::Tokens(&tokens));
     let (layout, mut expected) = (weights.get_layout(), GradientSum::new(weights));
     weights.accumulate_gradient(weights.compute_loss(input, &tokens, 1.0)?.2, &mut expected);
@@ -93,7 +93,7 @@ pub fn check_passes(context: &Context, operand_type: ElementType) -> Result<(), 
 
 /// Checks that an update has the CPU's bits, also where values are subnormal.
 pub fn check_exact_update(context: &mut Context) -> Result<(), DeviceError> {
-    let (state, _) = create_example();
+    let (state, _) = create_example(context);
     let (weights, optimizer, codec_config) =
         (state.get_weights(), OptimizerConfig::default(), CodecConfig::UNCOMPRESSED);
     let mut gradient = GradientSum::new(weights);
@@ -123,7 +123,7 @@ pub fn check_exact_update(context: &mut Context) -> Result<(), DeviceError> {
 
 /// Checks that an inference has the CPU's bits.
 pub fn check_exact_inference(context: &Context) -> Result<(), DeviceError> {
-    let (state, tokens) = create_example();
+    let (state, tokens) = create_example(context);
     let weights = state.get_weights();
     let (input, parents, first_output_row) = (StageInput::Tokens(&tokens), None, 0);
     let cache = &mut KeyValueCache::new(weights);

@@ -21,6 +21,8 @@ pub struct Program {
     pub shared_vector_count: usize,
     /// The specialization constants from ID 3 on.
     pub constants: Vec<usize>,
+    /// Selects `stream_warpgroups.cuh`. On one device, the other fields determine it.
+    pub uses_warpgroups: bool,
 }
 
 /// The kernel's name, the element type and all specialization constants.
@@ -29,7 +31,14 @@ pub type ProgramKey = (&'static str, ElementType, Vec<u32>);
 impl Program {
     /// Returns a program without shared memory or constants of its own.
     pub fn new(kernel: &'static Kernel, element_type: ElementType) -> Self {
-        Self { kernel, element_type, workgroup_size: 256, shared_vector_count: 1, constants: Vec::new() }
+        Self {
+            kernel,
+            element_type,
+            workgroup_size: 256,
+            shared_vector_count: 1,
+            constants: Vec::new(),
+            uses_warpgroups: false,
+        }
     }
 
     pub fn get_key(&self, flushes_subnormals: bool) -> ProgramKey {

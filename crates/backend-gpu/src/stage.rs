@@ -74,6 +74,11 @@ impl<'a> Stage<'a> {
         self.context.round_tensor(rows.rounded.as_ref().unwrap_or(&rows.tensor), self.operand_type)
     }
 
+    /// Adds the copy in the operand type, for rows that several products read.
+    pub fn round_rows(&self, rows: Rows) -> Rows {
+        Rows { rounded: Some(self.get_operand(&rows)), ..rows }
+    }
+
     pub fn read_input(&self, input: StageInput) -> StageRows {
         let (weights, config) = (self.weights, self.weights.get_config());
         let upload_rows =

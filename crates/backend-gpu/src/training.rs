@@ -100,11 +100,12 @@ impl Stage<'_> {
     pub fn backpropagate_blocks(
         &self,
         tape: DeviceTape,
-        mut gradient: Rows,
+        gradient: Rows,
         mut records: Vec<ProductRecord<Rows>>,
         gradient_scale: f32,
     ) -> Gradients {
         let (context, config, rope_table) = (self.context, self.weights.get_config(), &self.tensors.rope_table);
+        let mut gradient = self.round_rows(gradient);
         for (block, (block_tape, statistics)) in self.weights.list_blocks().rev().zip(tape.blocks.into_iter().rev()) {
             let backpropagate = |projections: [Rows; 3], output: &Rows, output_gradient: Rows| {
                 let (projections, results) = (get_tensors(&projections), [&output.tensor, &statistics]);

@@ -18,6 +18,7 @@ use crate::{DeviceError, ElementType};
 
 /// The first architecture with bf16 matrix instructions.
 pub const MIN_ARCHITECTURE: i32 = 80;
+pub const HOPPER_ARCHITECTURE: i32 = 90;
 /// The tiles of `cuda.cuh`.
 pub const MATRIX_UNITS: MatrixUnits = MatrixUnits { element_type: ElementType::Bf16, tile_size: 16, group_size: 32 };
 
@@ -54,6 +55,7 @@ pub fn list_adapters() -> Result<Vec<Adapter>, DeviceError> {
             // SAFETY: as above.
             memory_bytes: unsafe { result::device::total_mem(device)? },
             matrix_units: Some(MATRIX_UNITS),
+            has_warpgroups: architecture == HOPPER_ARCHITECTURE,
             shared_memory_bytes: shared_memory_bytes as usize,
         };
         if architecture >= MIN_ARCHITECTURE {

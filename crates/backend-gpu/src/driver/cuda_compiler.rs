@@ -38,8 +38,9 @@ fn translate_source(program: &Program) -> String {
     };
     let body: String = before.lines().chain(after.lines()).map(translate_line).collect();
     let (type_name, workgroup_size) = (format!("{element_type:?}").to_uppercase(), program.workgroup_size);
+    let extension = if program.uses_warpgroups { "#define WARPGROUPS\n" } else { "" };
     format!(
-        "#define CUDA\n#define {type_name}\n#define WORKGROUP_SIZE {workgroup_size}u\n{PRELUDE}
+        "{extension}#define CUDA\n#define {type_name}\n#define WORKGROUP_SIZE {workgroup_size}u\n{PRELUDE}
         struct Arguments {{ {arguments} }};
         struct Kernel : Arguments {{\n{body}}};
         extern \"C\" __global__ __launch_bounds__(WORKGROUP_SIZE) void {}(Arguments arguments) {{
@@ -54,7 +55,8 @@ fn translate_source(program: &Program) -> String {
 /// Returns the machine code of `program` for an `architecture` such as 90. NVRTC must be installed.
 pub fn compile_program(program: &Program, architecture: i32) -> Result<Vec<u8>, DeviceError> {
     let source = CString::new(translate_source(program)).expect("a kernel has no zero byte");
-    let architecture_option = format!("--gpu-architecture=sm_{architecture}");
+    let architecture_option =
+        format!("--gpu-architecture=sm_{architecture}{}", if program.uses_warpgroups { "a" } else { "" });
     let options = [&architecture_option, "--std=c++20", "--fmad=false", "--device-as-default-execution-space"];
     let handle = result::create_program(&source, None)?;
     // SAFETY: the handle is destroyed once, after its last use, and the code's buffer has the size that NVRTC reports.

@@ -46,6 +46,9 @@ pub struct DeviceProperties {
     pub matrix_units: Option<MatrixUnits>,
     #[serde(skip)]
     pub(crate) shared_memory_bytes: usize,
+    /// Whether kernels can use Hopper's `wgmma` instruction.
+    #[serde(skip)]
+    pub(crate) has_warpgroups: bool,
 }
 
 type DriverFactory = dyn Fn() -> Result<Box<dyn Driver>, DeviceError> + Send + Sync;

@@ -54,7 +54,9 @@ impl Context {
             [[row_count, config.width], key_shape, key_shape]
         );
         let MatrixUnits { tile_size, group_size, .. } = self.get_tile_format(element_type);
+        let uses_warpgroups = self.properties.has_warpgroups && group_size > 1 && [64, 128].contains(&shape.head_width);
         let (group_count, mut stream_tile_count) = match (group_size, self.is_software()) {
+            _ if uses_warpgroups => (8, 4),
             (1, true) => (8, 1),
             (1, false) => (32, 1),
             (_, true) => (4, 2),
@@ -63,9 +65,11 @@ impl Context {
         let padded_width = shape.head_width.next_multiple_of(tile_size);
         let count_shared_vectors = |stream_row_count| {
             let scratch_vector_count = group_count * tile_size * tile_size / 4;
-            2 * count_block_vectors(element_type, stream_row_count, padded_width)
-                + stream_row_count
-                + scratch_vector_count
+            let stream_vector_count = match uses_warpgroups {
+                true => (2 + group_count / 4) * 2 * stream_row_count * padded_width / element_type.get_vector_length(),
+                false => 2 * count_block_vectors(element_type, stream_row_count, padded_width),
+            };
+            stream_vector_count + stream_row_count + scratch_vector_count
         };
         let max_vector_count = (self.properties.shared_memory_bytes - POSITION_TABLE_BYTE_COUNT) / 16;
         while stream_tile_count > 1 && count_shared_vectors(stream_tile_count * tile_size) > max_vector_count {
@@ -79,6 +83,7 @@ impl Context {
             workgroup_size: group_count * group_size,
             shared_vector_count: count_shared_vectors(stream_row_count),
             constants: [[tile_size, group_size], flags, [padded_width / tile_size, stream_row_count]].concat(),
+            uses_warpgroups,
             ..Program::new(kernel, element_type)
         };
         let arguments = Arguments {

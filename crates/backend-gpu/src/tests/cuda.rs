@@ -12,7 +12,7 @@ use crate::{DeviceError, DeviceKind, DeviceProperties, ElementType};
 /// Compiles each kernel once for each element type, and runs nothing. Every value reads as 0.75.
 struct CompilingDriver {
     staging_memory: Vec<f32>,
-    compiled_kernels: HashSet<(&'static str, ElementType)>,
+    compiled_kernels: HashSet<(&'static str, ElementType, bool)>,
 }
 
 impl Driver for CompilingDriver {
@@ -27,8 +27,9 @@ impl Driver for CompilingDriver {
     }
 
     fn launch_program(&mut self, program: &Program, _: [u32; 2], _: &ArgumentBytes) -> Result<(), DeviceError> {
-        if self.compiled_kernels.insert((program.kernel.name, program.element_type)) {
-            cuda_compiler::compile_program(program, cuda::MIN_ARCHITECTURE)?;
+        if self.compiled_kernels.insert((program.kernel.name, program.element_type, program.uses_warpgroups)) {
+            let architecture = if program.uses_warpgroups { cuda::HOPPER_ARCHITECTURE } else { cuda::MIN_ARCHITECTURE };
+            cuda_compiler::compile_program(program, architecture)?;
         }
         Ok(())
     }
@@ -44,6 +45,7 @@ fn compile_every_kernel_for_cuda() {
     let properties = DeviceProperties {
         kind: DeviceKind::Discrete,
         matrix_units: Some(cuda::MATRIX_UNITS),
+        shared_memory_bytes: 227 << 10,
         ..get_test_adapter().properties
     };
     let open_driver = Arc::new(|| {
@@ -53,9 +55,12 @@ fn compile_every_kernel_for_cuda() {
         }) as _)
     });
     let mut context = Context::open(&Adapter { properties, open_driver }).unwrap();
-    for result in
-        [check_passes(&context, ElementType::Bf16), check_exact_update(&mut context), check_exact_inference(&context)]
-    {
+    let mut results = vec![check_exact_update(&mut context), check_exact_inference(&context)];
+    for has_warpgroups in [false, true] {
+        context.properties.has_warpgroups = has_warpgroups;
+        results.push(check_passes(&context, ElementType::Bf16));
+    }
+    for result in results {
         let error = result.unwrap_err();
         assert!(matches!(error, DeviceError::SelfTest(_)), "{error}");
     }

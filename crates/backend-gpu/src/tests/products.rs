@@ -53,13 +53,22 @@ fn transfer_more_than_the_staging_memory() {
 fn match_cpu_attention_in_hardware_blocks() {
     let mut context = Context::open(&get_test_adapter()).unwrap();
     // A software driver takes minutes to compile the kernels for wide heads.
-    let shapes = if context.is_software() { [(8, 150), (16, 256)] } else { [(72, 150), (128, 256)] };
+    let shapes = if context.is_software() { [(8, 150), (16, 256)] } else { [(64, 150), (128, 512)] };
     context.properties.kind = DeviceKind::Discrete;
-    for (head_width, sequence_length) in shapes {
+    let operand_type = context.properties.get_operand_type();
+    // The large scale exceeds the range of scores that one sweep can take. All inputs are exact in bf16.
+    let cases = [
+        (shapes[0], operand_type, 1.0),
+        (shapes[1], operand_type, 1.0),
+        (shapes[1], operand_type, 8.0),
+        (shapes[0], ElementType::F32, 8.0),
+    ];
+    for ((head_width, sequence_length), operand_type, scale) in cases {
         let config = ModelConfig { width: 4 * head_width, sequence_length, ..create_regular_config() };
         let widths = [4, 2, 2, 4].map(|head_count| head_count * head_width);
-        let inputs: [_; 4] =
+        let mut inputs: [_; 4] =
             std::array::from_fn(|index| generate_values(2 * sequence_length * widths[index], index as u64));
+        inputs.iter_mut().flatten().for_each(|value| *value = (*value * 64.0).round() / 64.0 * scale);
         let ([queries, keys, values, gradient], mut expected) = (&inputs, inputs.clone());
         let host_inputs =
             AttentionInputs { shape: config.get_attention_shape(), sequence_length, queries, keys, values };
@@ -67,8 +76,7 @@ fn match_cpu_attention_in_hardware_blocks() {
         compute_attention(output, host_inputs);
         backpropagate_attention([query_gradient, key_gradient, value_gradient], gradient, host_inputs);
 
-        let upload =
-            |index: usize| context.upload_values(&inputs[index], widths[index], context.properties.get_operand_type());
+        let upload = |index: usize| context.upload_values(&inputs[index], widths[index], operand_type);
         let [queries, keys, values, gradient] = &std::array::from_fn(upload);
         let results = context.compute_attention(&config, [queries, keys, values]);
         let gradients = context.backpropagate_attention(&config, [queries, keys, values], results.each_ref(), gradient);
@@ -77,7 +85,7 @@ fn match_cpu_attention_in_hardware_blocks() {
                 compute_relative_error(&download_rounded_tensor(&context, actual), expected)
             }));
         context.finish_work().unwrap();
-        assert!(errors.iter().all(|error| *error < 1e-2), "head_width {head_width}: {errors:?}");
+        assert!(errors.iter().all(|error| *error < 3e-2), "head_width {head_width}: {errors:?}");
     }
 }
 

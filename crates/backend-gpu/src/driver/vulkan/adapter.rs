@@ -77,6 +77,7 @@ impl PhysicalDevice {
             },
             memory_bytes: local_heaps.map(|heap| heap.size as usize).max().unwrap_or(0),
             matrix_units,
+            has_warpgroups: false,
             shared_memory_bytes: properties.limits.max_compute_shared_memory_size as usize,
         }
     }
