@@ -167,7 +167,7 @@ fn pass_activations_beyond_the_range_of_f16() {
 }
 
 #[test]
-fn run_unsupported_stages_on_the_cpu() {
+fn use_the_cpu_for_unsupported_stages_and_missing_devices() {
     let config = ModelConfig {
         width: 258,
         head_count: 1,
@@ -176,6 +176,8 @@ fn run_unsupported_stages_on_the_cpu() {
     };
     let state = create_state(&config, 0);
     assert!(run_training(&*SHARED_DEVICE, &state).unwrap() == run_training(&CpuDevice, &state).unwrap());
+    let (device, state) = (GpuDevice::new(DeviceSelection::Gpu(99)), create_state(&create_irregular_config(), 0));
+    assert!(run_training(&device, &state).unwrap() == run_training(&CpuDevice, &state).unwrap());
 }
 
 #[test]

@@ -65,7 +65,10 @@ fn format_report(DeviceReport { device, properties, self_test, teraflops, error,
         format!("{device}  {name} ({api}, {} GiB, {features})", memory_bytes >> 30),
         format!("self-test: {self_test}"),
     ];
-    lines.extend(teraflops.map(|teraflops| format!("speed: {:.1} GFLOP/s in a block's passes", 1e3 * teraflops)));
+    if let Some(teraflops) = *teraflops {
+        let (speed, unit) = if teraflops < 1.0 { (1e3 * teraflops, "GFLOP/s") } else { (teraflops, "TFLOP/s") };
+        lines.push(format!("speed: {speed:.1} {unit} in a block's passes"));
+    }
     lines.extend(error.iter().map(|error| format!("error: {error}")));
     lines.join("\n       ")
 }

@@ -1,0 +1,45 @@
+# The GPU backend
+
+Volunteers have GPUs of several vendors and only their graphics drivers. CI has no GPU and two cores. A stage needs
+25 TFLOP/s to fill its link, and GPU and CPU replicas must keep equal digests.
+
+## The stack
+
+The plan was CubeCL with cubek. An earlier trial had found a cold build of 24 CPU-minutes, no grouped-query attention
+and a CUDA runtime that does not build. Attention, the exact products and the CUDA path would all have been ours anyway,
+so it was not built. The kernels are GLSL, compiled by the `glslang` crate and launched through `ash`. They take buffer
+addresses as push constants, which needs no descriptors and is also CUDA's calling convention.
+
+One product of 4,096 x 4,096 x 14,336 on an H200 (driver 580) decided the rest. TFLOP/s, for row-major operands:
+
+| Kernel | Block, tiles a subgroup, shared buffers | bf16 | Right transposed | Left transposed |
+| --- | --- | --- | --- | --- |
+| `KHR_cooperative_matrix` | 128 x 128 x 32, 4 x 4, 2 | 146 | 141 | 134 |
+| | 128 x 128 x 64, 4 x 4, 1 | 211 | 251 | 186 |
+| | 128 x 128 x 64, 4 x 2, 1 | 242 | 204 | 188 |
+| | **128 x 256 x 32, 4 x 4, 1** | 251 | 226 | 211 |
+| `NV_cooperative_matrix2` | best of eight | 241 | 237 | 224 |
+| f32 chains, same source | 128 x 128 x 16, 2 x 2, 2 | 34 | 25 | 44 |
+
+The guess that NVIDIA's second extension would reach Hopper's `wgmma` was wrong. cuBLAS reaches about three times these
+figures, so there is a CUDA path. It compiles the same files with NVRTC at run time. Committed PTX would have spared users
+that library, but every combination of constants would be a generated file, and the fast products need cuBLAS anyway.
+Without the libraries a node uses Vulkan, which is far above the link's need.
+
+## The CPU's bits
+
+- `fma`, and division and square roots through f64, matched the CPU on 65,536 random cases on both lavapipe and NVIDIA.
+- Both flush f32 subnormals. With the `DenormPreserve` mode, NVIDIA keeps them in sums and products but still flushes
+  them in `fma` (61,770 of 65,536 cases wrong). Flushing on the CPU too would change how stored updates replay.
+  Element-wise kernels therefore go through f64, with no case wrong. A product tracks its operands' smallest exponents,
+  and repeats a block in f64 only if a partial sum could be subnormal.
+- Inference could have used matrix units, at the price of probes that depend on the route. It uses the exact kernels,
+  since a stage's decoding time is small beside one network hop.
+- Folds stay on the CPU: a driver may copy a transform to memory that cannot be zeroized.
+
+## Traps
+
+- lavapipe treats a subgroup's control barrier as the workgroup's. Attention, whose subgroups skip different blocks, was
+  wrong by 50% until narrow subgroups used a memory barrier instead.
+- lavapipe needed over 90 s to compile attention with hardware's block sizes and heads of 128.
+- NVRTC 13.0 never finished a kernel whose pointers came from `__cvta_global_to_generic`. A cast works.
