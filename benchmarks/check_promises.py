@@ -95,7 +95,8 @@ class Clients:
     def record_accounts(self) -> None:
         start_time = time.time()
         if (result := self.run_cluster_command("usage", "--json")).returncode == 0:
-            usage, is_final = json.loads(result.stdout), "is not final" not in result.stderr
+            # An unconfirmed ledger and a stopped run each get a notice.
+            usage, is_final = json.loads(result.stdout), not result.stderr
             self.recorder.add_record("accounts", start_time=start_time, usage=usage, is_final=is_final)
 
     def record_deposit(self) -> None:

@@ -80,7 +80,8 @@ PROFILES = {
         {
             "model": {"stage_count": 8, "width": 64, "training_precision": "bf16"},
             **DEFAULT_CODECS_AND_MOMENTUM,
-            "training": STRIPES | {"batch_tokens": 1024},
+            # `reference` is synchronous, and the tolerance covers only the codecs.
+            "training": STRIPES | {"batch_tokens": 1024, "overlap_steps": False},
         },
         inexact_loss_tolerance=0.004,
     ),

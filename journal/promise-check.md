@@ -199,10 +199,83 @@ completed only 8 faults and 48 steps. The clients made 18,810 completion attempt
 
 The models are small, so this round does not cover the purge of freed memory in a node above 1 GiB.
 
+## Round six
+
+A third model, which also wrote none of the product, repeated the check after the changes to restarts, quorums and
+billing. Five rounds had passed a build that rolled back saved steps, because they damaged a disk only while a majority
+kept running, started all nodes at once, and had no client that gave up.
+
+```sh
+SHAPESHIFT_BINARY=target/release/shapeshift benchmarks/promise_round.sh out
+```
+
+### Further promises
+
+| Source | Promise | Fault or client |
+| --- | --- | --- |
+| P1, `consensus.md` | A restart with one old disk in each stage loses nothing | `restart_holders_last`: a minority misses saves, all nodes are killed, one disk a stage is rolled back, and the current disks start 25 s late. `restart_in_random_order` staggers the starts. `restart_after_unwitnessed_commits` lets stage 0 commit alone first. |
+| P1, `security.md` | Open members decide nothing | `remove_open_majority`: they outnumber a stage's vetted replicas, run alone for 4 s, and leave. Every minority also includes all open members. |
+| `volunteer.md` | Exit code 0 means that others hold the stage | `terminate_stage`: SIGTERM to a whole stage. Nodes that exit with 0 delete their state. |
+| `serving.md`, `api.md` | Only written tokens are charged, and a key buys one answer a step | A non-streaming client with timeouts of 0.1 to 3 s and two retries; a client that reuses one key beyond its quota |
+| `billing.md` | A repeated deposit counts once and two equal ones twice; revenue never decreases and equals the charges | A client that deposits continuously, and one that polls `usage` |
+| `billing.md` | A volunteer sees no account | An open member's `usage` and files |
+| `formats.md` | Earlier releases' data opens, and builds mix | Not checked here |
+
+On the released build, `restart_holders_last` with 3 x 3 nodes gave 24 probes that went back, 8 versions with two
+outputs, lost deposits, and wrong usage in all 8 accounts.
+
+A finished answer may now be free if its gateway is lost before the charge commits. The verdict had inferred that from the
+absence of a later answer, with no need for a fault. It now requires that the injector stopped that gateway, or cut it off
+for a whole lease, and that the gateway granted no reservation in between. A stream that broke may no longer be charged.
+
+### Results
+
+The first build is commit b20428f, with eight runs. The second is a development build with the fixes for the first three
+findings below, with the seven runs of `promise_round.sh`. Up to four clusters shared four cores of an overloaded machine.
+
+| Violations of comparisons | First build: 80 faults | Second build: 77 faults |
+| --- | --- | --- |
+| P1: a probe is at least as new as every earlier report | 0 of 5,171 | 0 of 5,150 |
+| P1: probes of one version are bit-identical | 0 of 3,154 | 0 of 2,997 |
+| P1: replicas export the same bytes | 0 of 8,579 | 0 of 4,608 |
+| The cluster's `status` never goes back | 0 of 7,401 | 0 of 5,316 |
+| P2: a step's loss equals the control's | 0 of 301 | 0 of 348 |
+| P2: a step's loss follows `reference` | 0 of 2,410 | **225** of 2,153; see below |
+| P3: an identity has one stage | 0 of 286,302 | 0 of 219,475 |
+| P4: an answer equals its recomputation | 0 of 4,190 | 0 of 2,373 |
+| P5: two rotations commit with minorities down | 0 of 27 | 0 of 26 |
+| Charges, deposits and revenue never go back | **885** of 6,637 | 0 of 2,818 |
+| Usage is within the clients' bounds, and deposits count once | 0 of 56 | 0 of 56 |
+| Whole answers that the lower bound requires to be charged | 5,456 of 5,837 | 3,125 of 3,565 |
+| Runs that forked | **1** | **1**, continued by a recovery |
+
+The check changed three times after it had failed on the second build:
+
+- `restart_after_unwitnessed_commits` still forks, although no confirmed entry is lost. The documents now say so, and the
+  fault signs the recovery.
+- A `usage` report with a notice, from an unconfirmed ledger or a stopped run, no longer bounds later ones. A stopped
+  run had shown a deposit that was never reported as committed.
+- `compressed` left `reference` by up to 0.031, against a limit of 0.004. Overlapped steps had become the default, and a
+  cluster without faults drifted equally: 0.0268 at step 450, against 0.0269. The profile turns overlap off again and
+  keeps its limit. The table shows the run from before that change.
+
+| Finding | Cause |
+| --- | --- |
+| With one old disk in the whole cluster, 11 deposits that had been reported as committed vanished, and the ledger later forked | No witness had the entries. `consensus.md` excluded this case and the simulator avoided it, but `guarantees.md` did not. |
+| While the current disks were down, `usage` showed an old disk's charges and balances as current | It asked any running node, registered or not. The totals after the restart were right. |
+| An imported chat template that prints a list or a message gave other log-probabilities than `transformers`, by up to 1.0 | Not traced. `title` after an apostrophe, `indent` with CRLF, `find` after a non-ASCII character, `round` of 2.5 and `1e21` differed too; 17 other expressions agreed. |
+| A replacement voter caught up in 3 s, but became a replica only 31 s later, and `status` gave no reason | Probably the promotion rule: with two of three voters alive, a learner must be reported as a holder before the next save. |
+| SIGTERM ended a gateway's stream without an error event | Not traced. The answer was free. |
+
+Single trials found nothing in these cases: a recovery after two stages had lost three of five replicas, with a pending
+deposit; misspelled names; concurrent, overflowing and interrupted deposits; repeated and excessive payouts; a relay that
+only a peer names; nine unsupported model configurations; `end-training` followed by a restart; nine invalid run
+settings; and NaN or infinity in a replica's weights while rotation continues.
+
 ## Not checked
 
 Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, NAT and relays, separate machines, lying
-members, chat and non-streaming requests, volunteers' credit, and the founders' recovery. P2 is checked only through
+members, upgrades, chat requests, the division of revenue among volunteers, and the founders' recovery under load. P2 is checked only through
 losses and outputs, and with 8-bit codecs or overlapped steps too coarsely to show one wrong microbatch. P3 is checked
 only through `status` and exports, not on the wire. Probes are compared with each other, not with NumPy. The number of
 durable copies at a save is checked only by surviving the loss of a minority's disks.
@@ -252,3 +325,27 @@ The replacement accepts any of the last 8 saved versions that the node has held 
 version after a simulated power loss, and its timeout and goals are unchanged. It no longer requires that a repaired
 disk ever holds the newest version. Otherwise it is stricter: a damaged disk counts as a copy in the durability check and
 blocks further disk faults in its stage, and both exemptions now end sooner.
+
+### From 9c0113a to b019ebd
+
+The review compared every test function of the two commits by name, and read the changes to the harnesses and checkers.
+
+| Change | As strict? |
+| --- | --- |
+| A restarted bare majority needs witnesses, which the consensus tests lacked | No, although most tests did not change. Nobody could be elected, so five tests of wiped disks, corrupt disks, witnessed indices and terms passed for that reason alone. They now have witnesses that confirm anything, which equals the former timeout. With the witnessed index or term set to 0, those two tests fail again. |
+| The random consensus schedules and `restart_with_bare_majority` got witnesses that know every commit | No: those could do the work of the voters' inquiry. Every schedule now also runs with uninformed witnesses. |
+| `assert_failure` accepted exit codes 10 to 13 | No. It accepts 1 and 2 again, and the three refusals name their code. |
+| The formation test lost its assertion on the exposure record's vetting | No. It is back, with an open joiner. |
+| `test_serving_faults.py` exempted every answer near the coordinator's crash from its charge | No. Only the answers of the crashed gateway in its last second are exempt now. |
+| Half of the simulator's seeds use the default codecs, with an update tolerance of 0.8 instead of 0.02 | No: only half as many seeds could show a wrong microbatch. A check of every gradient was added after this review. |
+| A fifth of its seeds lose majorities instead of minorities | No: P5 had about 800 of the 1,000 seeds. There are now 1,250. |
+| Its liveness phase kills minorities only once every voter is current | Intended. The wait is under the same 90 s deadline, so it hides no stall. P5 no longer holds for a bare majority of every stage after a restart of all nodes, which `guarantees.md` says. |
+| Planted bugs and decoder samples | Yes. The six bugs still need 3 of 10 seeds, and the new one 3 of 120. The samples gained uncompressed messages and keep their bounds. |
+| Durability counts only vetted replicas, in the simulator and the history checker | Intended; an open copy no longer counts. |
+| Runs form from vetted nodes, in the placement, founders', disk, scripted and guide tests | Intended, with the same assertions. No stage of the guide test is now certain to need the relay for its majority, but all relayed nodes must become available. |
+| Blank lines are kept, a null text is skipped, and `prepare` overwrites no other dataset | Intended. The former assertion remains for `keep_blank_lines = false`. |
+| The imported model's test sets the former learning rates | Yes. Its weights are random, and a new test covers the defaults on a trained model. |
+| The gateway tests dropped the refused settlement, charge a cancelled non-streaming answer nothing, and accept the role `tool` | Intended: the charge follows the response. Cases and header checks were added. |
+| `share_quota_between_gateways` waits before it refuses; the metering tests pin a step | Intended. The refusal still has exact numbers, and the former rules are tested as those of version 1. |
+| The CSV test uses its own columns | Yes for quoting. It no longer pins the columns of `usage`. |
+| Model and audit tests cover three kinds of boundary | Yes. The former shapes keep their limits, and the new default meets the 0.5% bound. |
