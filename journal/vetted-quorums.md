@@ -55,6 +55,9 @@ partition gave an identity a second stage.
 | Any silent voter sends a pledge to the witnesses | Not built. At 20 voters one is often down, and each pledge would reach 620 replicas |
 | A floor of a third of the recent peak, and a strict quorum that shares two voters with that floor | Chosen. Up to six voters it is unanimity; at 20 it is 15 |
 
+The larger strict quorum stalled 1 of 1,250 simulator seeds: the voters shrank before any other stage had a replica to act as
+a witness. Until the first save, vetted members without a certificate are therefore witnesses too.
+
 ## What the simulator found
 
 | Finding | Fix |

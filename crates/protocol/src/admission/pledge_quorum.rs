@@ -53,9 +53,14 @@ fn get_strict_quorum_size(voter_count: usize) -> usize {
     (voter_count + 2 - get_witnessed_quorum_floor(voter_count)).min(voter_count)
 }
 
-/// Returns the quorum replicas of all stages but the first.
+/// Returns the quorum replicas of all stages but the first. While the run forms, their vetted members count too, because
+/// none of them can become a replica without a certificate.
 pub(super) fn list_witnesses(ledger: &Ledger) -> impl Iterator<Item = MemberId> + '_ {
-    (1..ledger.get_stage_count()).flat_map(|stage_index| ledger.get_quorum_replicas(stage_index))
+    let member_ids = ledger.members.iter().filter(|(_, member)| member.stage_index > 0).map(|(id, _)| *id);
+    member_ids.filter(|id| {
+        ledger.is_quorum_replica(*id)
+            || (ledger.saved.is_none() && ledger.admission.is_vetted(*id) && ledger.admission.is_active(*id))
+    })
 }
 
 impl PledgeQuorum {
@@ -87,7 +92,8 @@ impl PledgeQuorum {
             (self.voter_count.size, self.witness_count.size) = (0, 0);
         }
         let cached = self.available_witness_count.filter(|(index, _)| *index == ledger.index);
-        let count_available = || (ledger.index, list_witnesses(ledger).filter(|id| ledger.is_available(*id)).count());
+        let is_present = |id: &MemberId| ledger.is_available(*id) || !ledger.is_replica(*id);
+        let count_available = || (ledger.index, list_witnesses(ledger).filter(is_present).count());
         let (_, witness_count) = *self.available_witness_count.insert(cached.unwrap_or_else(count_available));
         self.voter_count.observe_size(now, voter_set.voters.len());
         self.witnessed_quorum_size =

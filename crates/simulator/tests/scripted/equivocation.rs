@@ -203,6 +203,15 @@ fn joiner_is_certified_after_a_transient_fourth_voter_with_one_of_three_down() {
 }
 
 #[test]
+fn first_members_witness_their_own_certificates_while_a_voter_is_down() {
+    let mut cluster = TestCluster::start(create_config(3, 3));
+    cluster.wait_until(|cluster| cluster.is_serving(2));
+    cluster.stop_node(2);
+    let joiners = [(); 6].map(|()| cluster.invite_node(true));
+    cluster.wait_until(|cluster| joiners.iter().all(|index| cluster.is_serving(*index)));
+}
+
+#[test]
 fn witnesses_remember_a_pledge_across_a_restart_and_another_partition() {
     let mut attack = Attack::start(3);
     attack.partition_network(21);
