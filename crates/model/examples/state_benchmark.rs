@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
 use shapeshift_model::{
-    CodecConfig, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, Seed, StageState, decode_rows, encode_rows,
+    CodecConfig, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, RowCodec, RowCoding, Seed, StageState,
 };
 
 /// Prints the fastest and the median of at least three runs.
@@ -28,11 +28,13 @@ fn run_benchmark(model: &ModelConfig) -> anyhow::Result<()> {
     let (seed, optimizer, codec_config) =
         (Seed::from_bytes([1; 32]), OptimizerConfig::default(), CodecConfig::default());
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    let rows: Vec<f32> = (0..512 * model.width).map(|_| random.random_range(-1.0..1.0)).collect();
-    for bits in [8, 6, 4] {
-        let bytes = encode_rows(&rows, model.width, bits);
-        measure_operation(&format!("encode 512 rows, {bits} bits"), || encode_rows(&rows, model.width, bits));
-        measure_operation(&format!("decode 512 rows, {bits} bits"), || decode_rows(&bytes, 512, model.width, bits));
+    let row_count = model.sequence_length;
+    let rows = Vec::from_iter((0..row_count * model.get_boundary_width()).map(|_| random.random_range(-1.0..1.0)));
+    for (row_coding, gradient_bits) in [(RowCoding::Fixed, 8), (RowCoding::Fixed, 6), (RowCoding::Whitened, 5)] {
+        let codec = RowCodec::for_gradients(model, &CodecConfig { gradient_bits, row_coding, ..codec_config });
+        let (bytes, name) = (codec.encode(&rows), format!("{row_count} rows, {row_coding:?}, {gradient_bits} bits"));
+        measure_operation(&format!("encode {name}"), || codec.encode(&rows));
+        measure_operation(&format!("decode {name}"), || codec.decode(&bytes, row_count));
     }
 
     measure_operation("initialize", || StageState::initialize(model, 1, &seed));

@@ -24,6 +24,9 @@ pub enum ModelError {
     /// A stage file is malformed or belongs to another stage or model shape.
     #[error("invalid stage file: {reason}")]
     InvalidSnapshot { reason: String },
+    /// An entropy-coded tensor that cannot be decompressed.
+    #[error("invalid encoding of {row_count} rows of width {row_width}: {reason}")]
+    InvalidEncoding { row_count: usize, row_width: usize, reason: String },
 }
 
 impl ModelError {

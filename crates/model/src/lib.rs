@@ -24,7 +24,7 @@ mod weights;
 
 pub use codec::whitened::{Residual, WhitenedCodec};
 pub use codec::{
-    CodecConfig, GradientCodec, ReductionCodec, RowCodec, decode_rows, decode_rows_with, encode_rows,
+    CodecConfig, GradientCodec, ReductionCodec, RowCodec, RowCoding, decode_rows, decode_rows_with, encode_rows,
     get_encoded_byte_count,
 };
 pub use config::{BoundaryKind, ModelConfig, TrainingPrecision};

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use shapeshift_model::{CodecConfig, GradientCodec, StageState, decode_rows};
+use shapeshift_model::{CodecConfig, GradientCodec, RowCodec, RowCoding, StageState, decode_rows};
 use shapeshift_protocol::compression::decompress_record;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal};
 use shapeshift_protocol::message::FeedMessage;
@@ -57,6 +57,7 @@ pub fn run_decoders(bytes: &[u8]) -> usize {
     let mut ledger = FIXTURE.0.clone();
     let (model, text) = (ledger.get_config().model.clone(), String::from_utf8_lossy(bytes));
     let codec = GradientCodec::new(&model, 1, &CodecConfig::default());
+    let whitened_config = CodecConfig { row_coding: RowCoding::Whitened, ..CodecConfig::default() };
     let has_commands = ledger.apply_entry(ledger.index + 1, bytes).is_ok_and(|results| !results.is_empty());
     let results = [
         has_commands && Status::from_ledger(&ledger).is_initialized,
@@ -67,6 +68,7 @@ pub fn run_decoders(bytes: &[u8]) -> usize {
         text.parse::<Proposal>().is_ok(),
         (0..model.stage_count).any(|stage_index| StageState::from_safetensors(&model, stage_index, bytes).is_ok()),
         [4, 8, 32].into_iter().any(|bits| decode_rows(bytes, 4, model.width, bits).is_ok()),
+        RowCodec::for_activations(&model, &whitened_config).decode(bytes, 4).is_ok(),
         codec.decode(bytes).is_ok(),
         decode_ledger_log(bytes),
     ];

@@ -9,7 +9,7 @@ fn get_later_settings() -> Value {
         "config": {
             "model": { "boundary_kind": "trained" },
             "optimizer": {},
-            "codec": { "whitening_threshold": null, "whitening_step": 1.0 },
+            "codec": { "row_coding": "fixed", "whitening_threshold": null, "whitening_step": 1.0 },
             "training": { "stale_stage_fraction": 0.5 },
             "rotation": {},
             "membership": {},

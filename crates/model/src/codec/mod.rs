@@ -5,6 +5,7 @@ mod quantize;
 mod reduction;
 mod rows;
 pub(crate) mod whitened;
+mod whitened_rows;
 
 use std::ops::DerefMut;
 
@@ -14,7 +15,7 @@ use crate::ModelError;
 pub use gradient::GradientCodec;
 use quantize::{UNCOMPRESSED_BITS, dequantize_rows, get_row_byte_count, is_supported, quantize_rows};
 pub use reduction::ReductionCodec;
-pub use rows::RowCodec;
+pub use rows::{RowCodec, RowCoding};
 
 const DEFAULT_WHITENING_STEP: f32 = 1.0;
 
@@ -27,6 +28,8 @@ pub struct CodecConfig {
     pub activation_bits: u8,
     /// Activation gradients sent to the previous stage.
     pub gradient_bits: u8,
+    /// The format of activations and their gradients.
+    pub row_coding: RowCoding,
     /// Weight gradients exchanged within a stage.
     pub reduction_bits: u8,
     /// A stage with more trained values than this whitens its weight gradients and sends under 2 bits a value, unless
@@ -41,6 +44,7 @@ impl Default for CodecConfig {
         Self {
             activation_bits: 8,
             gradient_bits: 8,
+            row_coding: RowCoding::Fixed,
             reduction_bits: 8,
             whitening_threshold: Some(1 << 20),
             whitening_step: DEFAULT_WHITENING_STEP,
@@ -53,6 +57,7 @@ impl CodecConfig {
     pub const UNCOMPRESSED: Self = Self {
         activation_bits: UNCOMPRESSED_BITS,
         gradient_bits: UNCOMPRESSED_BITS,
+        row_coding: RowCoding::Fixed,
         reduction_bits: UNCOMPRESSED_BITS,
         whitening_threshold: None,
         whitening_step: DEFAULT_WHITENING_STEP,

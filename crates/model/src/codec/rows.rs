@@ -1,30 +1,48 @@
 //! The encoding of one microbatch's activations or activation gradients.
 
+use serde::{Deserialize, Serialize};
 use shapeshift_kernels::Buffer;
 
+use super::whitened_rows::{decode_whitened, encode_whitened};
 use super::{CodecConfig, decode_rows_with, encode_rows};
 use crate::{ModelConfig, ModelError};
 
 /// Holds any token ID, because `vocabulary_size` is at most 2^20.
 const TOKEN_BYTE_COUNT: usize = 3;
 
+/// The format of activations and activation gradients of at most 8 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RowCoding {
+    /// Codes of a fixed length, with one scale a row.
+    Fixed,
+    /// Decorrelated and entropy-coded, with the bit width as the codes' entropy. It saves about a bit a value at equal
+    /// loss. It is off because it takes CPU time; turn it on when activations fill the uplink (`journal/row-codec.md`).
+    Whitened,
+}
+
 /// The codec of one direction of a boundary. It has no state, so every message can be decoded alone.
 #[derive(Clone, Copy)]
 pub struct RowCodec<'a> {
     model: &'a ModelConfig,
     bits: u8,
+    is_whitened: bool,
     is_gradient: bool,
 }
 
 impl<'a> RowCodec<'a> {
     /// Returns the codec of activations.
     pub fn for_activations(model: &'a ModelConfig, codec: &CodecConfig) -> Self {
-        Self { model, bits: codec.activation_bits, is_gradient: false }
+        Self::new(model, codec.row_coding, codec.activation_bits, false)
     }
 
     /// Returns the codec of activation gradients.
     pub fn for_gradients(model: &'a ModelConfig, codec: &CodecConfig) -> Self {
-        Self { model, bits: codec.gradient_bits, is_gradient: true }
+        Self::new(model, codec.row_coding, codec.gradient_bits, true)
+    }
+
+    fn new(model: &'a ModelConfig, coding: RowCoding, bits: u8, is_gradient: bool) -> Self {
+        Self { model, bits, is_whitened: coding == RowCoding::Whitened && bits <= 8, is_gradient }
     }
 
     fn has_token_column(&self) -> bool {
@@ -58,10 +76,16 @@ impl<'a> RowCodec<'a> {
     }
 
     fn encode_channels(&self, values: &[f32]) -> Vec<u8> {
-        encode_rows(values, self.model.get_boundary_width(), self.bits)
+        let width = self.model.get_boundary_width();
+        if self.is_whitened { encode_whitened(values, width, self.bits) } else { encode_rows(values, width, self.bits) }
     }
 
     fn decode_channels(&self, bytes: &[u8], row_count: usize) -> Result<Buffer, ModelError> {
-        decode_rows_with(bytes, row_count, self.model.get_boundary_width(), self.bits, Buffer::allocate)
+        let width = self.model.get_boundary_width();
+        if self.is_whitened {
+            decode_whitened(bytes, row_count, width)
+        } else {
+            decode_rows_with(bytes, row_count, width, self.bits, Buffer::allocate)
+        }
     }
 }

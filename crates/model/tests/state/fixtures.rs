@@ -63,9 +63,14 @@ pub fn create_batch(seed: u64, sequence_count: usize) -> (Vec<u32>, Vec<u32>) {
 pub fn train_model(config: &ModelConfig, emulation: ClusterEmulation, steps: u64) -> (ReferenceTrainer, Vec<f64>) {
     let trainer = ReferenceTrainer::new(config, &OptimizerConfig::default(), 7, steps).unwrap();
     let mut trainer = trainer.with_emulation(emulation).unwrap();
-    let batches = (0..steps).map(|step| create_batch(step, 72));
-    let losses = batches.map(|(inputs, targets)| trainer.train_step(&inputs, &targets).unwrap()).collect();
+    let losses = run_steps(&mut trainer, steps);
     (trainer, losses)
+}
+
+/// Returns the loss of each step.
+pub fn run_steps(trainer: &mut ReferenceTrainer, steps: u64) -> Vec<f64> {
+    let batches = (0..steps).map(|step| create_batch(step, 72));
+    batches.map(|(inputs, targets)| trainer.train_step(&inputs, &targets).unwrap()).collect()
 }
 
 pub fn train_stages(config: &ModelConfig, steps: u64) -> Vec<Arc<StageState>> {

@@ -5,6 +5,7 @@ mod determinism;
 mod fixtures;
 mod pipelining;
 mod rotation;
+mod row_codec;
 mod snapshot;
 mod training;
 mod whitening;
