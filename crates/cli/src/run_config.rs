@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use shapeshift_model::OptimizerConfig;
+use shapeshift_model::{CodecConfig, OptimizerConfig};
 use shapeshift_protocol::config::RunConfig;
 
 /// Overlap raises the loss of a shorter run by more than the codecs leave of the 2% bound (`journal/staleness.md`).
@@ -39,12 +39,16 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
-    /// Returns the validated configuration of a new run, whose defaults depend on its length and its stage count.
+    /// Returns the validated configuration of a new run, whose defaults depend on its length and its shape.
     pub fn build_config(&self) -> anyhow::Result<RunConfig> {
         let mut defaults = RunConfig::default();
-        let RunConfig { model, training, imported_digests, .. } = self.apply_options(defaults.clone())?;
+        let RunConfig { model, codec, training, imported_digests, .. } = self.apply_options(defaults.clone())?;
         if imported_digests.is_empty() {
             defaults.optimizer = OptimizerConfig::create_for_length(training.steps);
+            let model_codec = CodecConfig::create_for_model(&model);
+            if codec.row_coding == model_codec.row_coding || !self.has_file_setting("codec", "row_coding")? {
+                defaults.codec = model_codec;
+            }
             defaults.training.overlap_steps = training.steps >= MIN_OVERLAP_STEP_COUNT
                 && model.stage_count >= MIN_OVERLAP_STAGE_COUNT
                 && (training.max_unsaved_steps > 2 || !self.has_file_setting("training", "max_unsaved_steps")?);
@@ -153,6 +157,8 @@ fn collect_differences(path: &str, stored: &Value, requested: &Value, difference
 
 #[cfg(test)]
 mod tests {
+    use shapeshift_model::RowCoding;
+
     use super::*;
 
     #[test]
@@ -179,6 +185,24 @@ mod tests {
         assert!(build_config("steps = 1000").optimizer.muon_momentum > OptimizerConfig::default().muon_momentum);
         let resumed = options.override_config(RunConfig::default()).unwrap();
         assert_eq!((resumed.optimizer, resumed.training.overlap_steps), (OptimizerConfig::default(), false));
+    }
+
+    #[test]
+    fn only_wide_boundaries_are_whitened_by_default() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let options = RunOptions { config: Some(file.path().into()), ..RunOptions::default() };
+        for (settings, expected) in [
+            ("model.width = 1024", (RowCoding::Fixed, 8, 8)),
+            ("model = { width = 2048, boundary_width = 256 }", (RowCoding::Fixed, 8, 8)),
+            ("model = { width = 2048, stage_count = 4 }", (RowCoding::Whitened, 5, 4)),
+            ("model = { width = 2048, stage_count = 16 }", (RowCoding::Whitened, 6, 5)),
+            ("model.width = 2048\ncodec.gradient_bits = 8", (RowCoding::Whitened, 7, 8)),
+            ("model.width = 2048\ncodec.row_coding = 'fixed'", (RowCoding::Fixed, 8, 8)),
+        ] {
+            std::fs::write(&file, settings).unwrap();
+            let codec = options.build_config().unwrap().codec;
+            assert_eq!((codec.row_coding, codec.activation_bits, codec.gradient_bits), expected, "{settings}");
+        }
     }
 
     #[test]

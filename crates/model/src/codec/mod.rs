@@ -11,12 +11,13 @@ use std::ops::DerefMut;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ModelError;
+use crate::{ModelConfig, ModelError};
 pub use gradient::GradientCodec;
 use quantize::{UNCOMPRESSED_BITS, dequantize_rows, get_row_byte_count, is_supported, quantize_rows};
 pub use reduction::ReductionCodec;
 pub use rows::{RowCodec, RowCoding};
 
+const MIN_WHITENED_BOUNDARY_WIDTH: usize = 2048;
 const DEFAULT_WHITENING_STEP: f32 = 1.0;
 
 /// Bits per value on each kind of link: 2 to 8, 16, or 32 for uncompressed f32. `journal/codecs.md` gives the cost in
@@ -62,6 +63,21 @@ impl CodecConfig {
         whitening_threshold: None,
         whitening_step: DEFAULT_WHITENING_STEP,
     };
+
+    /// Returns the defaults of a new run. Bytes limit the step of a wide model, so its rows are whitened.
+    pub fn create_for_model(model: &ModelConfig) -> Self {
+        if model.get_boundary_width() < MIN_WHITENED_BOUNDARY_WIDTH {
+            return Self::default();
+        }
+        // The boundaries' noise variances add up, so four times as many boundaries need one more bit.
+        let activation_bits = match model.stage_count {
+            ..=4 => 5,
+            5..=16 => 6,
+            17..=64 => 7,
+            _ => 8,
+        };
+        Self { activation_bits, gradient_bits: activation_bits - 1, row_coding: RowCoding::Whitened, ..Self::default() }
+    }
 
     /// Checks that every bit width is supported.
     pub fn validate(&self) -> Result<(), ModelError> {

@@ -17,7 +17,8 @@ pub enum RowCoding {
     /// Codes of a fixed length, with one scale a row.
     Fixed,
     /// Decorrelated and entropy-coded, with the bit width as the codes' entropy. It saves about a bit a value at equal
-    /// loss. It is off because it takes CPU time; turn it on when activations fill the uplink (`journal/row-codec.md`).
+    /// loss. It takes CPU time, so only wide models have it by default; turn it on when activations fill the uplink
+    /// (`journal/row-codec.md`).
     Whitened,
 }
 
