@@ -65,4 +65,6 @@ fn init_refuses_runs_that_cannot_train_and_accepts_eight_billion_parameters() {
     let deployment = "codec.activation_bits = 16\ntraining.batch_tokens = 8388608\nplacement.formation_size = 64";
     workspace.write_file("config.toml", &format!("{large_model}\n{deployment}"));
     workspace.run_successfully(&command);
+    workspace.write_file("config.toml", include_str!("../../../../configs/dorado-8b.toml"));
+    workspace.run_successfully(&format!("{command} --output dorado-8b.json"));
 }
