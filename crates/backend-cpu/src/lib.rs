@@ -48,7 +48,7 @@ impl Device for CpuDevice {
         parent: &Self::State,
         learning_rate_scale: f32,
     ) -> Result<PartialUpdate, JobError> {
-        Ok(PartialUpdate::new(parent, config.optimizer, config.codec, learning_rate_scale)?)
+        Ok(PartialUpdate::new(parent, &config.get_stage_optimizer(), config.codec, learning_rate_scale)?)
     }
 
     fn apply_prefix(&self, update: &mut PartialUpdate, encoded_prefix: &[u8]) -> Result<(), JobError> {

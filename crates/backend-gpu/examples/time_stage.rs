@@ -92,7 +92,7 @@ fn run_steps(
 fn compare_stage(device: &GpuDevice, state: Arc<StageState>) -> anyhow::Result<Value> {
     let (model, optimizer, containment) = (state.get_weights().get_config(), &Default::default(), &Default::default());
     let codec = &Default::default();
-    let config = StageConfig { model, optimizer, codec, containment, batch_tokens: 1, stage_index: 1 };
+    let config = StageConfig { model, optimizer, codec, containment, batch_tokens: 1, stage_index: 1, is_stale: false };
     let actual = run_steps(device, config, state.clone(), None)?;
     device.check_exactness()?;
     let expected = run_steps(&CpuDevice, config, state.clone(), Some(&actual.encoded_gradient))?;

@@ -134,7 +134,8 @@ impl RunConfig {
     /// Returns the settings under which the jobs of stage `stage_index` run.
     pub fn get_stage_config(&self, stage_index: usize) -> StageConfig<'_> {
         let Self { model, optimizer, codec, containment, training, .. } = self;
-        StageConfig { model, optimizer, codec, containment, batch_tokens: training.batch_tokens, stage_index }
+        let is_stale = stage_index < self.get_stale_stage_count();
+        StageConfig { model, optimizer, codec, containment, batch_tokens: training.batch_tokens, stage_index, is_stale }
     }
 
     /// Checks every section and the constraints between sections.

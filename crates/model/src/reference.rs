@@ -132,7 +132,9 @@ impl ReferenceTrainer {
             let (gradient, residuals) = reduce_sums(stage, &self.emulation.codec, &sums, residuals)?;
             drop(sums);
             let learning_rate_scale = self.optimizer.get_learning_rate_scale(self.step + 1, self.total_steps);
-            let update = PartialUpdate::new(stage, &self.optimizer, &self.emulation.codec, learning_rate_scale)?;
+            let optimizer =
+                self.optimizer.with_staleness(stage.get_weights().get_stage_index() < self.emulation.stale_stage_count);
+            let update = PartialUpdate::new(stage, &optimizer, &self.emulation.codec, learning_rate_scale)?;
             Ok((Arc::new(device.finish_update(stage, update, &gradient)?), residuals))
         });
         let (stages, residuals) = stages.collect::<Result<_, D::Error>>()?;

@@ -48,6 +48,10 @@ impl MuonKernels for Context {
         Box::new(self.allocate_zeros([size, size]))
     }
 
+    fn create_zeros_like(&self, values: &Tensor) -> Box<Tensor> {
+        Box::new(self.allocate_zeros(values.get_shape()))
+    }
+
     fn compute_squared_norm(&self, values: &Tensor) -> f64 {
         let mut sums = [0f64; 33];
         let device_sums = self.allocate_tensor(F32, [sums.len(), 2]);

@@ -16,7 +16,8 @@ pub fn run_updates(
 ) -> Result<Vec<[u8; 32]>, JobError> {
     let (model, stage_index) = (&state.get_weights().get_config().clone(), state.get_weights().get_stage_index());
     let (codec, containment) = (&CodecConfig::UNCOMPRESSED, &Default::default());
-    let config = StageConfig { model, optimizer, codec, containment, batch_tokens: 1, stage_index };
+    let config =
+        StageConfig { model, optimizer, codec, containment, batch_tokens: 1, stage_index, is_stale: stage_index == 0 };
     let patterns: [fn(usize, f32) -> f32; 5] = [
         |_, value| 1e-39 * value,
         |_, _| 0.0,

@@ -37,9 +37,16 @@ pub struct StageConfig<'a> {
     pub containment: &'a ContainmentConfig,
     pub batch_tokens: usize,
     pub stage_index: usize,
+    /// Whether overlapped steps delay the stage's gradients.
+    pub is_stale: bool,
 }
 
 impl StageConfig<'_> {
+    /// Returns the settings of the stage's updates.
+    pub fn get_stage_optimizer(&self) -> OptimizerConfig {
+        self.optimizer.with_staleness(self.is_stale)
+    }
+
     /// Returns the codec of the stage's weight gradient.
     pub fn create_gradient_codec(&self) -> ReductionCodec {
         ReductionCodec::new(self.model, self.stage_index, self.codec)

@@ -90,7 +90,7 @@ impl StoredState {
         drop(snapshot);
         check_digest(&state, self.snapshot_digest)?;
         for LoggedUpdate { learning_rate_scale, gradient, digest } in self.updates {
-            state = state.apply_update(config.optimizer, config.codec, learning_rate_scale, &gradient)?;
+            state = state.apply_update(&config.get_stage_optimizer(), config.codec, learning_rate_scale, &gradient)?;
             check_digest(&state, digest)?;
         }
         Ok(state)

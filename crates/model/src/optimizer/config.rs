@@ -43,6 +43,12 @@ pub struct OptimizerConfig {
     pub warmup_fraction: f32,
     /// The final fraction of the run over which rates fall linearly to 0.
     pub decay_fraction: f32,
+    /// In a stale stage, the weight of the newest gradient beside Muon's momentum; Nesterov's is 1. A higher weight
+    /// compensates for part of the delay (`journal/staleness.md`).
+    pub stale_gradient_weight: f32,
+    /// Not a setting: see [`Self::with_staleness`].
+    #[serde(skip)]
+    pub is_stale: bool,
 }
 
 impl Default for OptimizerConfig {
@@ -61,6 +67,8 @@ impl Default for OptimizerConfig {
             max_gradient_norm: 1.0,
             warmup_fraction: 0.02,
             decay_fraction: 0.2,
+            stale_gradient_weight: 4.0,
+            is_stale: false,
         }
     }
 }
@@ -88,6 +96,11 @@ impl OptimizerConfig {
         }
     }
 
+    /// Returns the settings of one stage. `is_stale` says whether overlapped steps delay its gradients.
+    pub fn with_staleness(&self, is_stale: bool) -> Self {
+        Self { is_stale, ..self.clone() }
+    }
+
     /// Checks every parameter.
     pub fn validate(&self) -> Result<(), ModelError> {
         let below_one = 0.9999;
@@ -103,6 +116,7 @@ impl OptimizerConfig {
             ("optimizer.max_gradient_norm", self.max_gradient_norm, 1e-6..=1e6),
             ("optimizer.warmup_fraction", self.warmup_fraction, 0.0..=1.0),
             ("optimizer.decay_fraction", self.decay_fraction, 0.0..=1.0),
+            ("optimizer.stale_gradient_weight", self.stale_gradient_weight, 0.0..=100.0),
         ] {
             let requirement = format!("must be between {} and {}", range.start(), range.end());
             ModelError::check_config(range.contains(&value), parameter, value, requirement)?;

@@ -44,6 +44,8 @@ pub trait MuonKernels {
 
     fn create_zero_matrix(&self, size: usize) -> Self::Buffer;
 
+    fn create_zeros_like(&self, values: &Self::Values) -> Self::Buffer;
+
     /// See [`crate::compute_squared_norm`].
     fn compute_squared_norm(&self, values: &Self::Values) -> f64;
 
@@ -94,6 +96,10 @@ impl MuonKernels for HostKernels {
 
     fn create_zero_matrix(&self, size: usize) -> Buffer {
         Buffer::allocate_zeroed(size * size)
+    }
+
+    fn create_zeros_like(&self, values: &[f32]) -> Buffer {
+        Buffer::allocate_zeroed(values.len())
     }
 
     fn compute_squared_norm(&self, values: &[f32]) -> f64 {

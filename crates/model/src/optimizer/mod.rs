@@ -118,7 +118,15 @@ impl Step<'_> {
         momentum: &mut K::Momentum,
     ) {
         self.clip_gradient(kernels, gradient);
+        let stale_gradient = (self.config.is_stale && self.config.stale_gradient_weight != 1.0).then(|| {
+            let mut copy = kernels.create_zeros_like(gradient);
+            kernels.add_scaled(&mut copy, 1.0, gradient);
+            copy
+        });
         kernels.advance_momentum(gradient, momentum, self.config.muon_momentum);
+        if let Some(stale_gradient) = stale_gradient {
+            kernels.add_scaled(gradient, self.config.stale_gradient_weight - 1.0, &stale_gradient);
+        }
         let (row_count, column_count) = (matrix.row_count, matrix.column_count);
         // The root mean square of the update's entries.
         let entry_step_size = if matches!(matrix.role, MatrixRole::Entry | MatrixRole::Exit) {

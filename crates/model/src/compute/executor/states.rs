@@ -36,7 +36,12 @@ impl<D: Device> Executor<D> {
                 let update = self.resume_update(config, &inputs, progress.update);
                 let result = update.and_then(|update| device.finish_update(update, &gradient));
                 let state = self.retry_on_host(result, &self.get_state(&inputs.parent)?, |parent| {
-                    parent.apply_update(config.optimizer, config.codec, inputs.learning_rate_scale, &gradient)
+                    parent.apply_update(
+                        &config.get_stage_optimizer(),
+                        config.codec,
+                        inputs.learning_rate_scale,
+                        &gradient,
+                    )
                 })?;
                 D::get_host_state(&state).residual.get_or_init(|| inputs.residual);
                 state
