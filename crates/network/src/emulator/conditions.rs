@@ -33,6 +33,12 @@ pub struct LinkConditions {
     /// nodes saturate one machine's cores (journal/link-emulator.md).
     #[serde(with = "humantime_serde")]
     pub coalescing_delay: Duration,
+    /// A constant extra delay on sent datagrams.
+    #[serde(with = "humantime_serde")]
+    pub send_delay: Duration,
+    /// A constant extra delay on received datagrams.
+    #[serde(with = "humantime_serde")]
+    pub receive_delay: Duration,
     /// Datagrams pass only between nodes with the same value.
     pub partition: u32,
 }
@@ -48,6 +54,8 @@ impl Default for LinkConditions {
             jitter: Duration::ZERO,
             loss_probability: 0.0,
             coalescing_delay: Duration::ZERO,
+            send_delay: Duration::ZERO,
+            receive_delay: Duration::ZERO,
             partition: 0,
         }
     }
@@ -81,6 +89,8 @@ impl LinkConditions {
             ("buffer_duration", self.buffer_duration),
             ("jitter", self.jitter),
             ("coalescing_delay", self.coalescing_delay),
+            ("send_delay", self.send_delay),
+            ("receive_delay", self.receive_delay),
         ]);
         match durations.find(|(_, duration)| *duration > MAX_DURATION) {
             Some((name, duration)) => fail(format!("{name} has the value {duration:?}, above {MAX_DURATION:?}")),

@@ -143,7 +143,7 @@ impl Downlink {
         if self.held_bytes > MAX_HELD_BYTES {
             return;
         }
-        let mut arrival_time = departure_time + conditions.get_one_way_delay(region);
+        let mut arrival_time = departure_time + conditions.get_one_way_delay(region) + conditions.receive_delay;
         if !conditions.jitter.is_zero() {
             if self.last_arrival_times.len() >= MAX_SOURCE_COUNT {
                 self.last_arrival_times.clear();

@@ -106,7 +106,7 @@ impl Emulator {
                 partition: conditions.partition,
                 segment_size: segment_size as u16,
                 send_time,
-                queueing_delay: (departure.last_time - now).as_micros() as u32,
+                queueing_delay: (departure.last_time - now + conditions.send_delay).as_micros() as u32,
                 duration: (departure.last_time - departure.first_time).as_micros() as u16,
             };
             let mut buffer = [0; 32];

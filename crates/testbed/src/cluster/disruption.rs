@@ -44,6 +44,17 @@ impl Disruption {
             Self::WipeCoalition => (Action::Wipe, coalition),
         };
         let duration = (action == Action::Partition).then_some(partition_duration);
-        Fault { action, at: None, on: None, after_fault: None, duration, target }
+        let (send_delay, receive_delay) = Default::default();
+        Fault {
+            action,
+            at: None,
+            on: None,
+            after_fault: None,
+            duration,
+            period: None,
+            send_delay,
+            receive_delay,
+            target,
+        }
     }
 }

@@ -27,6 +27,12 @@ enum Task {
     FireFault(usize),
     Start(usize),
     Resume(usize),
+    /// Stops or continues the targets of an intermittent pause, after `elapsed` of it.
+    TogglePause {
+        fault_index: usize,
+        elapsed: Duration,
+        is_stopped: bool,
+    },
     Heal(Vec<usize>),
     Depart(usize),
     Replace(usize),
@@ -56,8 +62,12 @@ impl FaultSchedule {
 
     /// A delay that no `Instant` can represent never ends.
     fn add_task(&mut self, delay: Duration, task: Task) {
+        self.add_task_after(Instant::now(), delay, task);
+    }
+
+    fn add_task_after(&mut self, start_time: Instant, delay: Duration, task: Task) {
         self.task_count += 1;
-        self.tasks.extend(Instant::now().checked_add(delay).map(|time| ((time, self.task_count), task)));
+        self.tasks.extend(start_time.checked_add(delay).map(|time| ((time, self.task_count), task)));
     }
 
     /// Schedules the timed faults that count from `after_fault`, or from the start of training.
@@ -100,8 +110,8 @@ impl Supervisor {
             }
         }
         while let Some(entry) = self.schedule.tasks.first_entry().filter(|entry| entry.key().0 <= Instant::now()) {
-            let task = entry.remove();
-            self.run_task(task).await?;
+            let ((due_time, _), task) = entry.remove_entry();
+            self.run_task(task, due_time).await?;
         }
         Ok(())
     }
@@ -115,7 +125,7 @@ impl Supervisor {
         Ok(self.schedule.fired_faults.get(&fault_index).map_or(0, |record| record.node_indices.len()))
     }
 
-    async fn run_task(&mut self, task: Task) -> anyhow::Result<()> {
+    async fn run_task(&mut self, task: Task, due_time: Instant) -> anyhow::Result<()> {
         let churn = self.cluster.scenario.churn.clone().unwrap_or_default();
         match task {
             Task::FireFault(fault_index) => self.fire_faults(&[fault_index], None).await,
@@ -124,7 +134,19 @@ impl Supervisor {
             }
             Task::Start(node_index) => self.nodes[node_index].start_process(&self.cluster)?,
             Task::Resume(node_index) => self.nodes[node_index].send_signal(Signal::CONT),
-            Task::Heal(node_indices) => self.set_partition(&node_indices, 0).await,
+            Task::TogglePause { fault_index, elapsed, is_stopped } => {
+                let Fault { period, duration, .. } = self.cluster.scenario.faults[fault_index];
+                let period = period.filter(|_| duration.is_none_or(|duration| elapsed < duration));
+                let signal = if is_stopped && period.is_some() { Signal::STOP } else { Signal::CONT };
+                let node_indices = &self.schedule.fired_faults[&fault_index].node_indices;
+                node_indices.iter().for_each(|index| self.nodes[*index].send_signal(signal));
+                if let Some(period) = period {
+                    let task =
+                        Task::TogglePause { fault_index, elapsed: elapsed + period / 2, is_stopped: !is_stopped };
+                    self.schedule.add_task_after(due_time, period / 2, task);
+                }
+            }
+            Task::Heal(node_indices) => self.change_links(&node_indices, |link| link).await,
             Task::Depart(node_index) => self.remove_node(node_index, &churn),
             Task::Replace(node_index) => self.replace_node(node_index, &churn)?,
         }
@@ -160,9 +182,11 @@ impl Supervisor {
             self.apply_action(action, &node_indices, fault_index).await;
             self.display
                 .show_message(&format!("fault {fault_index}: {action:?} on nodes {node_indices:?}").to_lowercase());
-            if let Some(delay) = fault.get_undo_delay() {
+            if let Some(elapsed) = fault.period.map(|period| period / 2) {
+                self.schedule.add_task(elapsed, Task::TogglePause { fault_index, elapsed, is_stopped: false });
+            } else if let Some(delay) = fault.get_undo_delay() {
                 let tasks = match action {
-                    Action::Partition => vec![Task::Heal(node_indices.clone())],
+                    Action::Partition | Action::Delay => vec![Task::Heal(node_indices.clone())],
                     Action::Pause => node_indices.iter().copied().map(Task::Resume).collect(),
                     _ => node_indices.iter().copied().map(Task::Start).collect(),
                 };
@@ -188,8 +212,18 @@ impl Supervisor {
     }
 
     async fn apply_action(&mut self, action: Action, node_indices: &[usize], fault_index: usize) {
+        let Fault { send_delay, receive_delay, .. } = self.cluster.scenario.faults[fault_index];
+        // Side 0 of a partition is everyone else.
+        let partition = fault_index as u32 + 1;
         let signal = match action {
-            Action::Partition => return self.set_partition(node_indices, fault_index as u32 + 1).await,
+            Action::Partition => {
+                return self.change_links(node_indices, |link| LinkConditions { partition, ..link }).await;
+            }
+            Action::Delay => {
+                return self
+                    .change_links(node_indices, |link| LinkConditions { send_delay, receive_delay, ..link })
+                    .await;
+            }
             Action::Pause => Signal::STOP,
             Action::Leave => Signal::TERM,
             Action::Kill | Action::Restart | Action::Wipe => Signal::KILL,
@@ -212,12 +246,11 @@ impl Supervisor {
         }
     }
 
-    /// Moves nodes to a side of a partition; side 0 is everyone else. The side is stored, so that a restart keeps it.
-    async fn set_partition(&mut self, node_indices: &[usize], partition: u32) {
+    /// Gives nodes the result of `change` on their profile's link. It is stored, so that a restart keeps it.
+    async fn change_links(&mut self, node_indices: &[usize], change: impl Fn(LinkConditions) -> LinkConditions) {
         let mut requests = JoinSet::new();
         for &node_index in node_indices {
-            let link =
-                LinkConditions { partition, ..self.cluster.get_profile(node_index).link.clone().unwrap_or_default() };
+            let link = change(self.cluster.get_profile(node_index).link.clone().unwrap_or_default());
             let directory = self.nodes[node_index].directory.clone();
             if let Ok(mut settings) = shapeshift_node::NodeSettings::read(&directory) {
                 settings.supervision.iter_mut().for_each(|supervision| supervision.link = Some(link.clone()));

@@ -7,7 +7,11 @@ use anyhow::{bail, ensure};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use shapeshift_network::LinkConditions;
 use shapeshift_node::EventFilter;
+
+/// Two ticks of the supervisor for each half.
+const MIN_PAUSE_PERIOD: Duration = Duration::from_millis(400);
 
 /// One `[[faults]]` entry.
 #[derive(Clone, Debug, Deserialize)]
@@ -24,6 +28,15 @@ pub struct Fault {
     /// Time until the action is undone. See [`Action`] for the meaning of its absence.
     #[serde(default, with = "humantime_serde")]
     pub duration: Option<Duration>,
+    /// Makes a pause intermittent: the node is stopped for the first half of each period.
+    #[serde(default, with = "humantime_serde")]
+    pub period: Option<Duration>,
+    /// For [`Action::Delay`].
+    #[serde(default, with = "humantime_serde")]
+    pub send_delay: Duration,
+    /// For [`Action::Delay`].
+    #[serde(default, with = "humantime_serde")]
+    pub receive_delay: Duration,
     pub target: Target,
 }
 
@@ -43,6 +56,8 @@ pub enum Action {
     Pause,
     /// Drops all datagrams between the target and the other nodes. Without a duration it never heals.
     Partition,
+    /// Delays the target's datagrams. Without a duration the delay stays.
+    Delay,
 }
 
 /// Selects nodes. The filters are intersected, then `per_stage` and `count` limit the result.
@@ -97,6 +112,16 @@ impl Fault {
     pub(super) fn validate(&self, fault_index: usize, stage_count: usize, node_count: usize) -> anyhow::Result<()> {
         ensure!(self.at.is_some() != self.on.is_some(), "exactly one of `at` and `on` is required");
         ensure!(self.target.role != Role::Emitter || self.on.is_some(), "target.role = \"emitter\" requires `on`");
+        if let Some(period) = self.period {
+            ensure!(self.action == Action::Pause, "`period` requires action = \"pause\"");
+            ensure!(period >= MIN_PAUSE_PERIOD, "period is {period:?}, but must be at least {MIN_PAUSE_PERIOD:?}");
+        }
+        let Self { send_delay, receive_delay, .. } = *self;
+        ensure!(
+            (self.action == Action::Delay) != (send_delay.is_zero() && receive_delay.is_zero()),
+            "action = \"delay\" requires `send_delay` or `receive_delay`, and no other action accepts them"
+        );
+        LinkConditions { send_delay, receive_delay, ..LinkConditions::default() }.validate()?;
         if let Some(filter) = &self.on {
             filter.validate()?;
         }

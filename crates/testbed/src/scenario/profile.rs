@@ -139,7 +139,7 @@ impl Scenario {
     pub fn has_emulated_links(&self) -> bool {
         !self.links.is_empty()
             || self.regions != Regions::default()
-            || self.faults.iter().any(|fault| fault.action == Action::Partition)
+            || self.faults.iter().any(|fault| matches!(fault.action, Action::Partition | Action::Delay))
     }
 
     /// Returns the profiles of the first `node_count` nodes. They depend only on the scenario.
