@@ -19,6 +19,7 @@ const INPUT_QUEUE_CAPACITY: usize = 4096;
 pub(crate) enum Input {
     Message(PeerId, Bytes),
     Proposal(Bytes),
+    Transfer(PeerId),
 }
 
 /// A running member. No method blocks. Dropping the handle stops the member and waits for its thread.
@@ -93,6 +94,11 @@ impl Consensus {
         } else {
             self.queue_input(Input::Proposal(command));
         }
+    }
+
+    /// Makes `successor` campaign at once, if this member leads and `successor` is a voter that has caught up.
+    pub fn transfer_leadership(&self, successor: PeerId) {
+        self.queue_input(Input::Transfer(successor));
     }
 
     /// Delivers the bytes of an [`Event::Send`]. The caller authenticates `peer` and checks that it may be a member.

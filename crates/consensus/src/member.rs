@@ -38,6 +38,8 @@ pub(crate) enum Interruption {
     OutdatedDisk(RaftId),
     #[error("peer {0} has lost writes that this member may have counted")]
     RevertedPeer(RaftId),
+    #[error("this member leads term {0}, but cannot commit")]
+    StalledLeader(u64),
     #[error(transparent)]
     Failure(#[from] ConsensusError),
 }
@@ -45,6 +47,7 @@ pub(crate) enum Interruption {
 /// An input that needs more than [`Member::handle_input`] does in every phase.
 pub(crate) enum Incoming {
     Proposal(bytes::Bytes),
+    Transfer(PeerId),
     Request { sender: RaftId, request_id: u64, request: Request },
     Inquiry(PeerId, Inquiry),
     Report(RaftId, Report),
@@ -119,7 +122,9 @@ impl<F: FileSystem> Member<F> {
                     tracing::warn!("rejoining consensus as a learner: {interruption}");
                     outdated_nonce = Some(self.transport.get_position().nonce);
                 }
-                Interruption::RevertedPeer(_) => tracing::warn!("restarting consensus: {interruption}"),
+                Interruption::RevertedPeer(_) | Interruption::StalledLeader(_) => {
+                    tracing::warn!("restarting consensus: {interruption}")
+                }
                 Interruption::Failure(error) => {
                     if !matches!(self.status.borrow().role, Role::Suspended(_)) {
                         tracing::warn!(%error, "suspended consensus");
@@ -173,6 +178,7 @@ impl<F: FileSystem> Member<F> {
     pub fn handle_input(&mut self, input: Input, first_pending_index: u64) -> Result<Option<Incoming>, Interruption> {
         let (sender, body) = match input {
             Input::Proposal(command) => return Ok(Some(Incoming::Proposal(command))),
+            Input::Transfer(successor) => return Ok(Some(Incoming::Transfer(successor))),
             Input::Message(peer, bytes) => match self.transport.receive_message(peer, &bytes, first_pending_index)? {
                 Some(message) => message,
                 None => return Ok(None),

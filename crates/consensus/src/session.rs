@@ -36,6 +36,9 @@ const MAX_PENDING_REQUEST_COUNT: usize = 1024;
 const MAX_VOTER_LAG: u64 = 64;
 /// Ticks between the leader's requests for the Raft IDs of desired voters that are not yet members.
 const TICKS_PER_DISCOVERY: u64 = 10;
+/// A leader that cannot commit for this many ticks starts a new session as a follower. Otherwise one that sends but does
+/// not receive would prevent elections, and one whose transfer has failed would refuse commands forever.
+const MAX_STALLED_TICK_COUNT: u64 = 3 * TICKS_PER_TIMEOUT as u64;
 
 /// A request that openraft has answered.
 struct Reply {
@@ -63,6 +66,10 @@ struct Session<'a, F> {
     tick_count: u64,
     /// The leader's latest quorum acknowledgement and the tick at which it was seen.
     quorum_acknowledgement: Option<(openraft::TokioInstant, u64)>,
+    /// The tick since which this member has led other voters.
+    leadership_start_tick: u64,
+    /// The tick at which this leader began to transfer its leadership.
+    transfer_tick: Option<u64>,
 }
 
 /// Runs openraft on `state` until a write fails, openraft stops, or a peer finds the disk outdated.
@@ -124,6 +131,8 @@ async fn run_raft<F: FileSystem>(
         proposals: Vec::new(),
         tick_count: 0,
         quorum_acknowledgement: None,
+        leadership_start_tick: 0,
+        transfer_tick: None,
     };
     session.run_event_loop().await
 }
@@ -145,6 +154,7 @@ impl<F: FileSystem> Session<'_, F> {
                 _ = ticks.tick() => {
                     let current_metrics = metrics.borrow_watched().clone();
                     self.handle_tick(&current_metrics).await?;
+                    self.check_leader_progress(&current_metrics)?;
                     if lock_mutex(&self.member.applier).take_compaction_request() {
                         self.raft.trigger().snapshot().await.map_err(ConsensusError::from_runtime_error)?;
                     }
@@ -157,6 +167,10 @@ impl<F: FileSystem> Session<'_, F> {
                 }
                 Some(input) = self.member.inputs.recv() => match self.member.handle_input(input, self.get_first_pending_index())? {
                     Some(Incoming::Proposal(command)) => self.queue_proposal(command),
+                    Some(Incoming::Transfer(successor)) => {
+                        let current_metrics = metrics.borrow_watched().clone();
+                        self.transfer_leadership(&current_metrics, successor).await?;
+                    }
                     Some(Incoming::Request { sender, request_id, request }) => self.handle_request(sender, request_id, request),
                     Some(Incoming::Inquiry(peer, inquiry)) => {
                         self.log_store.read_state(|state| self.member.answer_inquiry(peer, inquiry, state));
@@ -211,6 +225,26 @@ impl<F: FileSystem> Session<'_, F> {
             for command in std::mem::take(&mut self.proposals) {
                 self.raft.client_write_ff(Command(command), None).await.map_err(ConsensusError::from_runtime_error)?;
             }
+        }
+        Ok(())
+    }
+
+    async fn transfer_leadership(&mut self, metrics: &Metrics, successor: PeerId) -> Result<(), ConsensusError> {
+        let target = metrics.membership_config.voter_ids().find(|id| id.peer == successor && *id != self.own_id);
+        if let Some(target) = target.filter(|id| self.is_leader() && self.get_current_ids(metrics).contains(id)) {
+            self.transfer_tick.get_or_insert(self.tick_count);
+            self.raft.trigger().transfer_leader(target).await.map_err(ConsensusError::from_runtime_error)?;
+        }
+        Ok(())
+    }
+
+    fn check_leader_progress(&mut self, metrics: &Metrics) -> Result<(), Interruption> {
+        if metrics.state != ServerState::Leader || self.is_sole_voter(metrics) {
+            (self.leadership_start_tick, self.transfer_tick) = (self.tick_count, None);
+        }
+        let contact_tick = self.quorum_acknowledgement.map_or(0, |(_, tick)| tick).max(self.leadership_start_tick);
+        if self.tick_count - self.transfer_tick.unwrap_or(contact_tick) > MAX_STALLED_TICK_COUNT {
+            return Err(Interruption::StalledLeader(metrics.current_term));
         }
         Ok(())
     }

@@ -87,6 +87,7 @@ pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {
     match request {
         ConsensusRequest::Propose(command) => consensus.propose(command),
         ConsensusRequest::SetVoters(voters) => consensus.set_voters(voters.iter().map(|voter| voter.0).collect()),
+        ConsensusRequest::TransferLeadership(successor) => consensus.transfer_leadership(successor.0),
         ConsensusRequest::SetWitnessedIndex(index) => consensus.set_witnessed_index(index),
         ConsensusRequest::SetWitnessedTerm(term) => consensus.set_witnessed_term(term),
         ConsensusRequest::ConfirmWitnessQuorum => consensus.confirm_witness_quorum(),

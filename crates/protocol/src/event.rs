@@ -124,7 +124,7 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum QuarantineCause {
-    /// Its oldest job is a whole step late.
+    /// Its oldest job is a whole step late, or its heartbeats are delayed or intermittent.
     Straggler,
     /// It has reported links as broken, and more of them than peers have reported to it.
     UnreachablePeers,

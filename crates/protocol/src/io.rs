@@ -156,6 +156,8 @@ pub enum ConsensusEvent {
 pub enum ConsensusRequest {
     Propose(Bytes),
     SetVoters(BTreeSet<PublicKey>),
+    /// Ignored unless this node leads and the named voter has caught up.
+    TransferLeadership(PublicKey),
     /// Some node has applied the entry with this index.
     SetWitnessedIndex(u64),
     /// Some node has received a coordinator announcement for this term, so an entry of this term is committed.

@@ -105,6 +105,8 @@ impl World {
             ConsensusRequest::Propose(bytes) => {
                 self.consensus.proposals.push_back((self.now + 2 * self.network.one_way_delay, bytes));
             }
+            // The next election may choose any voter, as it does after a failed transfer.
+            ConsensusRequest::TransferLeadership(_) => self.consensus.leader = None,
             ConsensusRequest::SetVoters(keys) => {
                 self.consensus.requested_voters =
                     keys.iter().map(|key| self.machine_indices.get(key).copied()).collect();

@@ -113,6 +113,8 @@ pub struct World {
     pub observations: Vec<Observation>,
     /// Nodes exchange messages only if their partition numbers are equal.
     pub partitions: Vec<usize>,
+    /// This node sends, but receives nothing.
+    pub unreachable_node: Option<usize>,
     pub loss_probability: f64,
     /// Added to the delay of every message.
     pub extra_delay: Duration,
@@ -195,6 +197,7 @@ impl Cluster {
             checker: Checker::default(),
             observations: vec![Observation::default(); node_count],
             partitions: vec![0; node_count],
+            unreachable_node: None,
             loss_probability: 0.0,
             extra_delay: Duration::ZERO,
             recorded_messages: None,
@@ -283,7 +286,10 @@ impl Cluster {
             let link = (node, usize::from(peer[0] - 1));
             world.sent_byte_counts[node] += bytes.len();
             world.recorded_messages.iter_mut().for_each(|messages| messages.push((link, bytes.clone())));
-            if world.partitions[node] == world.partitions[link.1] && !world.rng.random_bool(world.loss_probability) {
+            if world.partitions[node] == world.partitions[link.1]
+                && world.unreachable_node != Some(link.1)
+                && !world.rng.random_bool(world.loss_probability)
+            {
                 let queue = world.links.entry(link).or_insert_with(|| {
                     let (sender, receiver) = mpsc::unbounded_channel();
                     runtime.spawn(run_link(shared_world.clone(), link, receiver));

@@ -89,6 +89,41 @@ async fn withdraw_leader_without_quorum() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replace_leader_that_sends_but_does_not_receive() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    let leader = cluster.find_leader().unwrap();
+    cluster.lock_world().unreachable_node = Some(leader);
+    cluster.wait_until(|cluster| cluster.find_leader().is_some_and(|node| node != leader)).await;
+    cluster.wait_for_commit((0..3).filter(|node| *node != leader)).await;
+    cluster.lock_world().unreachable_node = None;
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_leadership_to_the_named_voter() {
+    let mut cluster = Cluster::new(5, 5, 0).start_cluster().await;
+    for _ in 0..5 {
+        let leader = cluster.find_leader().unwrap();
+        let successor = (leader + 3) % 5;
+        cluster.propose_commands();
+        cluster.get_handle(leader).unwrap().transfer_leadership(get_peer_id(successor));
+        cluster.wait_until(|cluster| cluster.find_leader() == Some(successor)).await;
+        cluster.wait_for_commit(0..5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_after_a_transfer_to_a_crashed_voter() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    let leader = cluster.find_leader().unwrap();
+    let successor = (leader + 1) % 3;
+    cluster.crash_nodes([successor]);
+    cluster.get_handle(leader).unwrap().transfer_leadership(get_peer_id(successor));
+    cluster.run_load(Duration::from_secs(1)).await;
+    cluster.wait_for_commit((0..3).filter(|node| *node != successor)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn keep_disk_and_task_count_flat() {
     let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
     cluster.command_byte_count = 4096;

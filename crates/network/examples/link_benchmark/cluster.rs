@@ -67,7 +67,7 @@ impl LinkOptions {
             jitter: Duration::from_millis(self.jitter),
             loss_probability: self.loss / 100.0,
             coalescing_delay: Duration::from_millis(self.coalescing),
-            partition: 0,
+            ..LinkConditions::default()
         }
     }
 }

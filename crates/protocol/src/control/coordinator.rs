@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use super::certificates::CertificatePool;
 use super::membership::{Membership, ReceivedReport};
 use super::schedule::Schedule;
+use super::succession::Succession;
 use super::upgrade::Upgrade;
 use crate::context::Context;
 use crate::encoding::encode_versioned;
@@ -34,6 +35,7 @@ pub(crate) struct Coordinator {
     schedule: Schedule,
     planner: Planner,
     upgrade: Upgrade,
+    succession: Succession,
     lead_report_times: BTreeMap<MemberId, Instant>,
     registrations: BTreeMap<MemberId, Registration>,
     queued_commands: Vec<Command>,
@@ -52,6 +54,7 @@ impl Coordinator {
             schedule: Schedule::new(ledger, now, last_rotation_time),
             planner: Planner::default(),
             upgrade: Upgrade::default(),
+            succession: Succession::default(),
             lead_report_times: BTreeMap::new(),
             registrations: BTreeMap::new(),
             queued_commands: Vec::new(),
@@ -160,6 +163,10 @@ impl Coordinator {
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
             let request = ConsensusRequest::Propose(ledger.encode_entry(&entry).into());
+            context.environment.outbox.request_consensus(request);
+        }
+        if let Some(successor) = self.succession.choose_successor(context, &self.membership) {
+            let request = ConsensusRequest::TransferLeadership(ledger.members[&successor].public_key);
             context.environment.outbox.request_consensus(request);
         }
     }

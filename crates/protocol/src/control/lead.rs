@@ -7,6 +7,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::HEARTBEAT_INTERVAL;
 use super::announcement::AnnouncementTracker;
+use super::responsiveness::LinkMonitor;
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::message::{ControlMessage, MemberReport, MemberSummary, Message, SeedName, StageReport, VersionCertificate};
@@ -26,11 +27,13 @@ const MIN_MEMBERSHIP_REPORT_INTERVAL: Duration = Duration::from_millis(40);
 pub(super) struct StageView<'a> {
     pub reports: BTreeMap<MemberId, &'a MemberReport>,
     pub silent_members: Vec<MemberId>,
+    pub slow_members: Vec<MemberId>,
 }
 
 pub(super) struct Lead {
     start_time: Instant,
     contact_time: Option<Instant>,
+    coordinator_link: LinkMonitor,
     demotion_deadline: Instant,
     report_time: Option<Instant>,
     last_report: StageReport,
@@ -45,6 +48,7 @@ impl Lead {
         Self {
             start_time: now,
             contact_time: None,
+            coordinator_link: LinkMonitor::default(),
             demotion_deadline: now + DEMOTION_TIMEOUT,
             report_time: None,
             last_report: StageReport::default(),
@@ -59,10 +63,17 @@ impl Lead {
 
     pub fn extend_deadlines(&mut self, duration: Duration) {
         self.demotion_deadline += duration;
+        self.coordinator_link.discount_pause(duration);
     }
 
     pub fn record_coordinator_contact(&mut self, now: Instant) {
         (self.contact_time, self.demotion_deadline) = (Some(now), now + DEMOTION_TIMEOUT);
+        self.coordinator_link.record_arrival(now);
+    }
+
+    /// The score of the link to the coordinator, whose `round_trip_time` the transport has measured.
+    pub fn get_coordinator_score(&self, now: Instant, round_trip_time: Duration) -> f64 {
+        self.coordinator_link.get_score(round_trip_time.max(now - self.contact_time.unwrap_or(self.start_time)))
     }
 
     pub fn has_coordinator_contact(&self, now: Instant) -> bool {
@@ -133,6 +144,7 @@ fn summarize_stage(context: &mut Context, view: &StageView) -> StageReport {
         ledger_index: ledger.index,
         saved_position: ledger.get_saved_position(),
         silent_members: view.silent_members.clone(),
+        slow_members: view.slow_members.clone(),
         ..StageReport::default()
     };
     let mut replica_reports = Vec::new();

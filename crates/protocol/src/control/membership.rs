@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::slow_members::SlowMembers;
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
 use crate::ledger::admission::{AdmissionCommand, MINIMUM_VOTER_COUNT};
@@ -30,6 +31,7 @@ pub(super) struct Membership {
     /// When each member last reported a working disk.
     contact_times: BTreeMap<MemberId, Instant>,
     quarantine_deadlines: BTreeMap<MemberId, Instant>,
+    pub slow_members: SlowMembers,
     /// Since when each silent learner has been silent.
     learner_silence_times: BTreeMap<MemberId, Instant>,
     learner_check_time: Instant,
@@ -43,6 +45,7 @@ impl Membership {
             reports,
             contact_times,
             quarantine_deadlines,
+            slow_members: SlowMembers::default(),
             learner_silence_times,
             learner_check_time: now,
         }
@@ -55,6 +58,7 @@ impl Membership {
 
     pub fn record_report(&mut self, ledger: &Ledger, stage_index: usize, mut received: ReceivedReport) {
         received.report.members.retain(|member| ledger.get_member_stage(member.member_id) == Some(stage_index));
+        received.report.slow_members.retain(|member_id| ledger.get_member_stage(*member_id) == Some(stage_index));
         // A member without access to its stage is neither promoted nor available, whatever it reports.
         for member in &mut received.report.members {
             member.health.is_current &= ledger.admission.is_active(member.member_id);
@@ -64,7 +68,9 @@ impl Membership {
         let supersedes = self.reports.get(&stage_index).is_none_or(|previous| {
             previous.lead_id == received.lead_id
                 || received.time - previous.time > REPORT_PRECEDENCE
-                || received.report.members.len() >= previous.report.members.len()
+                // A delayed lead's reports describe the past.
+                || (received.report.ledger_index >= previous.report.ledger_index.min(ledger.index)
+                    && received.report.members.len() >= previous.report.members.len())
         });
         if supersedes {
             self.reports.insert(stage_index, received);
@@ -96,6 +102,12 @@ impl Membership {
             if self.quarantine_deadlines.insert(member_id, now + QUARANTINE_DURATION).is_none() {
                 context.emit_event(Event::Quarantined { member: ledger.members[&member_id].public_key, cause });
             }
+        }
+        let reported = self.get_reports(now).flat_map(|(_, received)| &received.report.slow_members).copied().collect();
+        for member_id in self.slow_members.record_reports(now, reported) {
+            let member = ledger.members.get(&member_id).map(|member| member.public_key);
+            let event = member.map(|member| Event::Quarantined { member, cause: QuarantineCause::Straggler });
+            event.into_iter().for_each(|event| context.emit_event(event));
         }
         self.expire_learners(ledger, now, commands);
         for stage_index in 0..ledger.get_stage_count() {
@@ -158,11 +170,40 @@ impl Membership {
             let is_quarantined = self.quarantine_deadlines.contains_key(member_id);
             (*member_id, health.is_current && !health.is_leaving && !health.has_storage_failed && !is_quarantined)
         });
-        for (member_id, is_available) in silent.chain(heard) {
+        let working = heard.clone().filter(|(id, is_working)| *is_working && replicas.contains(id)).map(|(id, _)| id);
+        let excluded = self.choose_excluded_members(ledger, now, stage_index, working.collect());
+        for (member_id, is_working) in silent.chain(heard) {
+            let is_available = is_working && !excluded.contains(&member_id);
             if replicas.contains(&member_id) && ledger.is_available(member_id) != is_available {
                 commands.push(set_availability(ledger, member_id, is_available));
             }
         }
+    }
+
+    /// Returns as many of the slow members among `working` as leave the stage a quorum.
+    fn choose_excluded_members(
+        &self,
+        ledger: &Ledger,
+        now: Instant,
+        stage_index: usize,
+        working: Vec<MemberId>,
+    ) -> Vec<MemberId> {
+        let suspects = working.iter().copied().filter(|id| self.slow_members.is_suspected(*id, now));
+        let mut excluded: Vec<_> =
+            suspects.filter(|id| self.slow_members.is_quarantined(*id, now) || !ledger.is_available(*id)).collect();
+        if excluded.is_empty() {
+            return excluded;
+        }
+        excluded.sort_by_key(|member_id| ledger.is_available(*member_id));
+        let (mut remaining_count, quorum_size) =
+            (ledger.count_quorum_members(&working), ledger.get_quorum_size(stage_index));
+        excluded.retain(|member_id| {
+            let vote_count = usize::from(ledger.is_quorum_member(*member_id));
+            let is_spare = remaining_count >= quorum_size + vote_count;
+            remaining_count -= if is_spare { vote_count } else { 0 };
+            is_spare
+        });
+        excluded
     }
 
     /// A new replica set with its holders of the saved version: learners that caught up join, absent replicas leave.

@@ -13,8 +13,11 @@ mod lead;
 mod lead_monitor;
 mod membership;
 mod outage;
+mod responsiveness;
 mod schedule;
+mod slow_members;
 mod stage_group;
+mod succession;
 mod upgrade;
 mod witnesses;
 

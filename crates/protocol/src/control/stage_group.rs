@@ -12,6 +12,7 @@ use super::announcement::AnnouncementTracker;
 use super::failure_detector::FailureDetector;
 use super::lead::{Lead, StageView};
 use super::lead_monitor::LeadMonitor;
+use super::responsiveness::{CONFIRMATION_DURATION, LinkMonitor, OutageFraction, find_outliers};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ledger::MemberId;
@@ -33,10 +34,13 @@ const PEER_RETENTION: Duration = Duration::from_secs(60);
 
 struct Peer {
     detector: FailureDetector,
+    link: LinkMonitor,
     heartbeat: Heartbeat,
     arrival_time: Instant,
     /// The peer failed while it was this node's lead, so it needs no `TAKEOVER_GRACE_PERIOD`.
     has_failed_as_lead: bool,
+    /// The peer has once timed out as this node's lead. Its heartbeats may now be old, so it leads only while available.
+    has_timed_out_as_lead: bool,
 }
 
 pub(crate) struct StageGroup {
@@ -47,6 +51,11 @@ pub(crate) struct StageGroup {
     own_reporter: Option<Lead>,
     demotion_count: u32,
     lead_monitor: LeadMonitor,
+    own_pauses: OutageFraction,
+    /// Empty unless this node leads.
+    slow_members: BTreeSet<MemberId>,
+    /// Since when this node has been too slow to lead.
+    slowness_start_time: Option<Instant>,
     pub announcements: AnnouncementTracker,
     own_report: MemberReport,
     heartbeat_time: Option<Instant>,
@@ -63,6 +72,9 @@ impl StageGroup {
             own_reporter: None,
             demotion_count: 0,
             lead_monitor: LeadMonitor::default(),
+            own_pauses: OutageFraction::default(),
+            slow_members: BTreeSet::new(),
+            slowness_start_time: None,
             announcements: AnnouncementTracker::default(),
             own_report: MemberReport::default(),
             heartbeat_time: None,
@@ -109,12 +121,22 @@ impl StageGroup {
         let previous = self.peers.remove(&sender);
         let is_urgent =
             previous.as_ref().is_none_or(|peer| has_urgent_change(&peer.heartbeat.report, &heartbeat.report));
+        let is_returning = previous.as_ref().is_none_or(|peer| !peer.detector.is_alive(context.now, Duration::ZERO));
+        let has_timed_out_as_lead = previous.as_ref().is_some_and(|peer| peer.has_timed_out_as_lead);
+        let mut link = previous.as_ref().map(|peer| peer.link).unwrap_or_default();
         let mut detector = previous.map_or_else(|| FailureDetector::new(context.now), |peer| peer.detector);
-        detector.record_arrival(context.now);
-        self.peers.insert(sender, Peer { detector, heartbeat, arrival_time: context.now, has_failed_as_lead: false });
+        let arrival_time = context.now;
+        detector.record_arrival(arrival_time);
+        link.record_arrival(arrival_time);
+        let peer = Peer { detector, link, heartbeat, arrival_time, has_failed_as_lead: false, has_timed_out_as_lead };
+        self.peers.insert(sender, peer);
         // An immediate reply carries the transport's acknowledgement, and the lead reads all replies in one wakeup.
         let is_reply_due = self.lead_id == Some(sender)
             && self.heartbeat_time.take_if(|time| context.now - *time >= MIN_REPLY_INTERVAL).is_some();
+        // A member that returns with a long round trip must not be reported as healthy first.
+        if is_returning {
+            self.update_slow_members(context);
+        }
         if is_urgent || is_reply_due {
             self.update_group(context);
         }
@@ -148,8 +170,12 @@ impl StageGroup {
     /// Extends every deadline by a pause of this process, during which it could not receive heartbeats.
     fn extend_deadlines_after_pause(&mut self, now: Instant) {
         let pause = now - std::mem::replace(&mut self.poll_time, now);
+        self.own_pauses.record_interval(pause, pause > STALL_THRESHOLD);
         if pause > STALL_THRESHOLD {
-            self.peers.values_mut().for_each(|peer| peer.detector.extend_deadline(pause));
+            for peer in self.peers.values_mut() {
+                peer.detector.extend_deadline(pause);
+                peer.link.discount_pause(pause);
+            }
             self.lead.iter_mut().for_each(|lead| lead.extend_deadlines(pause));
             self.lead_monitor.extend_deadline(pause);
         }
@@ -173,14 +199,59 @@ impl StageGroup {
         let interval = if is_follower { MAX_REPLY_INTERVAL } else { HEARTBEAT_INTERVAL };
         let may_report = self.lead.as_ref().is_some_and(|lead| self.may_report(context, lead));
         if self.heartbeat_time.is_none_or(|time| context.now - time >= interval) {
+            self.update_slow_members(context);
             self.send_heartbeats(context, may_report);
         }
         if let Some(mut lead) = self.lead.take_if(|_| may_report) {
-            let view = self.get_stage_view(context, lead.get_age(context.now));
+            let view = self.get_stage_view(context, &lead);
             lead.send_due_report(context, &view, &self.announcements);
             self.lead = Some(lead);
         }
         self.report_without_lead(context);
+    }
+
+    /// As lead, flags the slow members, and ranks itself below another replica if it is slow itself.
+    fn update_slow_members(&mut self, context: &Context) {
+        let Context { ledger, now, member_id: own_id, .. } = *context;
+        let Some(lead) = self.lead.as_ref().filter(|_| ledger.saved.is_some()) else {
+            (self.slow_members, self.slowness_start_time) = Default::default();
+            return;
+        };
+        // The round trip at `time` is the age of the newest ping that the peer has answered.
+        let get_link_score = |peer: &Peer, time: Instant| {
+            let ping_time = peer.heartbeat.pong.map_or(Duration::MAX, Duration::from_millis);
+            peer.link.get_score((time - self.start_time).saturating_sub(ping_time).min(lead.get_age(time)))
+        };
+        let get_pause_score = |peer: &Peer| OutageFraction::from_percent(peer.heartbeat.pause_percent).get_score();
+        let find_slow_members = |own_score: f64, get_score: &dyn Fn(&Peer) -> f64| {
+            let peers = self.get_live_peers(context).filter(|(id, _)| ledger.is_replica(*id));
+            let scores = peers.map(|(member_id, peer)| (member_id, get_score(peer)));
+            find_outliers(scores.chain([(own_id, own_score)]).collect())
+        };
+        let coordinator = self.announcements.get_announcement().map(|announcement| announcement.member_id);
+        let round_trip_time = coordinator.map(|member_id| context.get_round_trip_time(member_id));
+        let coordinator_score = lead.get_coordinator_score(now, round_trip_time.unwrap_or_default());
+        let own_pause_score = self.own_pauses.get_score();
+
+        let mut slow_members = find_slow_members(own_pause_score, &get_pause_score);
+        let is_pausing = slow_members.contains(&own_id);
+        // If every link is slow, the fault may be this node's. The next lead finds that out.
+        let has_only_slow_links = self.peers.values().all(|peer| get_link_score(peer, now) > 1.0);
+        if !has_only_slow_links {
+            let get_score = |peer: &Peer| get_pause_score(peer).max(get_link_score(peer, peer.arrival_time));
+            let outliers = find_slow_members(own_pause_score.max(coordinator_score), &get_score);
+            slow_members.extend(outliers.into_iter().filter(|member_id| *member_id != own_id));
+        }
+        self.slow_members = slow_members;
+
+        let is_slow = is_pausing || (has_only_slow_links && coordinator_score > 1.0);
+        self.slowness_start_time = is_slow.then(|| self.slowness_start_time.unwrap_or(now));
+        if self.slowness_start_time.is_some_and(|time| now - time >= CONFIRMATION_DURATION) {
+            let successors =
+                self.peers.iter().filter(|(id, peer)| ledger.is_quorum_replica(**id) && get_pause_score(peer) < 1.0);
+            let best_count = successors.filter_map(|(_, peer)| peer.heartbeat.demotion_count.checked_add(1)).min();
+            self.demotion_count = self.demotion_count.max(best_count.unwrap_or(0));
+        }
     }
 
     fn report_without_lead(&mut self, context: &mut Context) {
@@ -190,8 +261,8 @@ impl StageGroup {
         }
         let reporter = self.own_reporter.get_or_insert_with(|| Lead::new(context.now));
         if reporter.get_age(context.now) > TAKEOVER_GRACE_PERIOD {
-            let view =
-                StageView { reports: [(context.member_id, &self.own_report)].into(), silent_members: Vec::new() };
+            let reports = [(context.member_id, &self.own_report)].into();
+            let view = StageView { reports, silent_members: Vec::new(), slow_members: Vec::new() };
             reporter.send_due_report(context, &view, &self.announcements);
         }
     }
@@ -218,7 +289,11 @@ impl StageGroup {
         let ranks = ranks.filter(|(_, member_id)| context.ledger.is_quorum_member(*member_id));
         // Before a stage has replicas, its members lead, so that they can register.
         let lead_id = ranks
-            .min_by_key(|rank| (self.lead_monitor.is_suspected(rank.1), !context.ledger.is_replica(rank.1), *rank))
+            .min_by_key(|&(count, id)| {
+                let has_timed_out = self.peers.get(&id).is_some_and(|peer| peer.has_timed_out_as_lead);
+                let is_deposed = has_timed_out && !context.ledger.is_available(id);
+                (self.lead_monitor.is_suspected(id), !context.ledger.is_replica(id), is_deposed, count, id)
+            })
             .map(|rank| rank.1);
         // A new learner first looks for its lead. If every joiner led, the coordinator would feed each the ledger.
         let is_searching = lead_id == Some(context.member_id)
@@ -231,6 +306,7 @@ impl StageGroup {
         }
         if let Some(previous) = self.lead_id.and_then(|member_id| self.peers.get_mut(&member_id)) {
             previous.has_failed_as_lead = true;
+            previous.has_timed_out_as_lead |= !previous.detector.is_alive(context.now, Duration::ZERO);
         }
         (self.lead_id, self.heartbeat_time) = (lead_id, None);
         self.lead = (lead_id == Some(context.member_id)).then(|| Lead::new(context.now));
@@ -263,24 +339,31 @@ impl StageGroup {
             announcement_version: self.announcements.get_version(context),
             is_established_lead: self.is_established_lead(context.now),
             demotion_count: self.demotion_count,
+            ping: self.is_lead().then(|| (context.now - self.start_time).as_millis() as u64),
+            pong: None,
+            pause_percent: self.own_pauses.to_percent(),
             report: self.own_report.clone(),
         };
         for recipient in recipients {
-            context.send(recipient, Message::Control(ControlMessage::Heartbeat(Box::new(heartbeat.clone()))));
+            let pong = self.peers.get(&recipient).map(|peer| peer.heartbeat.ping.unwrap_or(0));
+            let heartbeat = Box::new(Heartbeat { pong, ..heartbeat.clone() });
+            context.send(recipient, Message::Control(ControlMessage::Heartbeat(heartbeat)));
         }
     }
 
-    fn get_stage_view(&self, context: &Context, lead_age: Duration) -> StageView<'_> {
+    fn get_stage_view(&self, context: &Context, lead: &Lead) -> StageView<'_> {
         let mut reports = BTreeMap::from([(context.member_id, &self.own_report)]);
         let live_ids: Vec<_> = self.get_live_peers(context).map(|(member_id, _)| member_id).collect();
         reports.extend(live_ids.into_iter().map(|member_id| (member_id, &self.peers[&member_id].heartbeat.report)));
+        // A lead that does not hear the coordinator either may itself be the one that receives nothing.
         let is_silent = |member_id: &MemberId| {
             !reports.contains_key(member_id)
-                && (lead_age > TAKEOVER_GRACE_PERIOD
+                && lead.has_coordinator_contact(context.now)
+                && (lead.get_age(context.now) > TAKEOVER_GRACE_PERIOD
                     || self.peers.get(member_id).is_some_and(|peer| peer.has_failed_as_lead))
         };
         let silent_members = context.ledger.replicas[context.stage_index].iter().copied().filter(is_silent).collect();
-        StageView { reports, silent_members }
+        StageView { reports, silent_members, slow_members: self.slow_members.iter().copied().collect() }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::is_default;
 use crate::identity::Signature;
 use crate::ledger::{Command, MemberId, Registration};
 use crate::version::{Acknowledgement, Digest, Position, Version, VersionRecord};
@@ -35,6 +36,15 @@ pub struct Heartbeat {
     pub is_established_lead: bool,
     /// How often the sender has given up the lead. The live replica with the lowest count, then ID, leads.
     pub demotion_count: u32,
+    /// A lead's clock, in milliseconds since its start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ping: Option<u64>,
+    /// The `ping` of the recipient's latest heartbeat, or 0 if that had none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pong: Option<u64>,
+    /// The recent share of time in which the sender's process was not running.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub pause_percent: u8,
     pub report: MemberReport,
 }
 
@@ -99,6 +109,9 @@ pub struct StageReport {
     pub members: Vec<MemberSummary>,
     /// Replicas whose heartbeats have timed out.
     pub silent_members: Vec<MemberId>,
+    /// Members that answer much later or less steadily than their peers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slow_members: Vec<MemberId>,
     pub registrations: Vec<Registration>,
     pub certificates: Vec<VersionCertificate>,
     /// Seeds that a quorum of the stage holds.

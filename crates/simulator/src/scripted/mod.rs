@@ -97,6 +97,8 @@ pub struct TestCluster {
     in_flight: Vec<(usize, usize, Message)>,
     /// These nodes reach only each other.
     pub partition: BTreeSet<usize>,
+    /// These nodes get no ticks and no entries from consensus. The interceptor must hold their messages.
+    pub paused_nodes: BTreeSet<usize>,
     /// Nothing commits, and no voter receives a ledger from consensus.
     pub is_consensus_stopped: bool,
     pub interceptor: Interceptor,
@@ -142,6 +144,7 @@ impl TestCluster {
             elapsed: Duration::ZERO,
             in_flight: Vec::new(),
             partition: BTreeSet::new(),
+            paused_nodes: BTreeSet::new(),
             is_consensus_stopped: false,
             interceptor: Box::new(|_, _, _| true),
             written_bytes: None,
@@ -289,6 +292,9 @@ impl TestCluster {
             Output::Consensus(ConsensusRequest::Propose(bytes)) if self.leader == Some(index) => {
                 self.proposals.push(bytes)
             }
+            Output::Consensus(ConsensusRequest::TransferLeadership(successor)) if self.leader == Some(index) => {
+                (self.leader, self.term) = (Some(self.world.machine_indices[&successor]), self.term + 1);
+            }
             Output::Consensus(ConsensusRequest::SetWitnessedIndex(ledger_index)) => {
                 self.nodes[index].witnessed.0 = self.nodes[index].witnessed.0.max(ledger_index)
             }
@@ -332,7 +338,11 @@ impl TestCluster {
             self.handle_input(recipient, Input::Message { peer: self.nodes[sender].identity, message });
         }
         self.advance_consensus();
-        (0..self.nodes.len()).for_each(|index| self.handle_input(index, Input::Tick));
+        for index in 0..self.nodes.len() {
+            if !self.paused_nodes.contains(&index) {
+                self.handle_input(index, Input::Tick);
+            }
+        }
     }
 
     /// Consensus is a single log that grows while a majority of stage 0 runs outside the partition.
@@ -355,6 +365,10 @@ impl TestCluster {
             (self.leader, self.term) = (Some(voters[0]), self.term + 1);
             self.proposals.clear();
         }
+        if self.leader.is_some_and(|leader| self.paused_nodes.contains(&leader)) {
+            return;
+        }
+        voters.retain(|index| !self.paused_nodes.contains(index));
         let peer = self.leader.map(|leader| self.nodes[leader].identity);
         for index in voters.iter().copied() {
             if self.get_process(index).and_then(Node::get_ledger).is_some_and(|ledger| ledger.index < self.ledger.index)

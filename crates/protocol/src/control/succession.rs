@@ -1,0 +1,46 @@
+//! Decides when a coordinator that is slow, or has a weak uplink, passes its role to another voter.
+
+use std::time::{Duration, Instant};
+
+use super::membership::Membership;
+use crate::context::Context;
+use crate::ledger::MemberId;
+
+/// 25 Mbit/s carries the control traffic of 2,048 nodes while they form a run (`journal/headroom.md`).
+const SUFFICIENT_UPLINK_BYTES_PER_SECOND: f32 = 25e6 / 8.0;
+/// A smaller ratio of two measured uplinks may be noise.
+const MIN_UPLINK_RATIO: f32 = 2.5;
+/// For how long another voter's uplink must have been better.
+const UPLINK_CONFIRMATION_DURATION: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Succession {
+    weak_uplink_start_time: Option<Instant>,
+    transfer_time: Option<Instant>,
+}
+
+impl Succession {
+    /// Returns the voter to which consensus should now transfer the leadership.
+    pub fn choose_successor(&mut self, context: &Context, membership: &Membership) -> Option<MemberId> {
+        let Context { ledger, now, member_id: own_id, .. } = *context;
+        let (_, received) = membership.get_reports(now).find(|(stage_index, _)| *stage_index == 0)?;
+        let members = received.report.members.iter();
+        let mut uplinks = members.map(|member| (member.member_id, member.performance.uplink_bytes_per_second));
+        let candidates = uplinks.clone().filter(|(id, _)| {
+            *id != own_id && ledger.is_available(*id) && !membership.slow_members.is_suspected(*id, now)
+        });
+        let candidates = candidates.map(|(member_id, uplink)| (member_id, uplink.unwrap_or(0.0)));
+        let (successor, best_uplink) = candidates.max_by(|left, right| left.1.total_cmp(&right.1))?;
+        let weak_limit = SUFFICIENT_UPLINK_BYTES_PER_SECOND.min(best_uplink / MIN_UPLINK_RATIO);
+        let is_weak = uplinks.any(|(id, uplink)| id == own_id && uplink.is_some_and(|uplink| uplink < weak_limit));
+        self.weak_uplink_start_time = is_weak.then(|| self.weak_uplink_start_time.unwrap_or(now));
+        let is_due = membership.slow_members.is_quarantined(own_id, now)
+            || self.weak_uplink_start_time.is_some_and(|time| now - time >= UPLINK_CONFIRMATION_DURATION);
+        if !is_due || self.transfer_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
+            return None;
+        }
+        self.transfer_time = Some(now);
+        Some(successor)
+    }
+}

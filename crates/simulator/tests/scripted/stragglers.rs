@@ -1,0 +1,154 @@
+//! Slow replicas lose their work and their roles, and get work again once they have recovered.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use shapeshift_protocol::io::TICK_INTERVAL;
+use shapeshift_protocol::{Input, Message};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+const STAGE_COUNT: usize = 3;
+const DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    /// The process is stopped for the first half of each second.
+    Pauses,
+    /// The link holds all messages for the first half of each second.
+    LinkOutages,
+    SendDelay,
+    ReceiveDelay,
+}
+
+type HeldMessage = (usize, usize, Message);
+
+struct Fixture {
+    cluster: TestCluster,
+    targets: BTreeSet<usize>,
+    intercepted: mpsc::Receiver<HeldMessage>,
+    /// With their send times.
+    held_messages: VecDeque<(Duration, HeldMessage)>,
+}
+
+impl Fixture {
+    fn new(replica_count: usize, select_targets: impl Fn(&TestCluster, usize) -> Vec<usize>) -> Self {
+        let mut config = create_config(STAGE_COUNT, replica_count);
+        config.membership.eviction_timeout = Duration::from_secs(3600);
+        let mut cluster = TestCluster::form(config);
+        cluster.run_for(Duration::from_secs(3));
+        let targets: BTreeSet<_> = (0..STAGE_COUNT).flat_map(|index| select_targets(&cluster, index)).collect();
+        let ((held_sender, intercepted), selected) = (mpsc::channel(), targets.clone());
+        cluster.interceptor = Box::new(move |sender, recipient, message| {
+            let is_selected = selected.contains(&sender) || selected.contains(&recipient);
+            !is_selected || held_sender.send((sender, recipient, message.clone())).is_err()
+        });
+        Self { cluster, targets, intercepted, held_messages: VecDeque::new() }
+    }
+
+    /// Runs for `seconds`, and returns the sequence of distinct sets of unavailable nodes.
+    fn run_fault(&mut self, fault: Option<Fault>, seconds: u64) -> Vec<BTreeSet<usize>> {
+        let Self { cluster, targets, intercepted, held_messages } = self;
+        let (end_time, mut unavailable_sets) = (cluster.elapsed + Duration::from_secs(seconds), Vec::new());
+        while cluster.elapsed < end_time {
+            let is_outage = cluster.elapsed.subsec_millis() < 500;
+            let is_paused = is_outage && fault == Some(Fault::Pauses);
+            cluster.paused_nodes = if is_paused { targets.clone() } else { BTreeSet::new() };
+            cluster.run_round(TICK_INTERVAL);
+            held_messages.extend(intercepted.try_iter().map(|message| (cluster.elapsed, message)));
+            for (time, (sender, recipient, message)) in std::mem::take(held_messages) {
+                let is_held = fault.is_some_and(|fault| match fault {
+                    Fault::Pauses => is_outage && targets.contains(&recipient),
+                    Fault::LinkOutages => is_outage,
+                    Fault::SendDelay => cluster.elapsed < time + DELAY && targets.contains(&sender),
+                    Fault::ReceiveDelay => cluster.elapsed < time + DELAY && targets.contains(&recipient),
+                });
+                if is_held {
+                    held_messages.push_back((time, (sender, recipient, message)));
+                } else {
+                    cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[sender].identity, message });
+                }
+            }
+            unavailable_sets.push((0..cluster.nodes.len()).filter(|index| !cluster.is_serving(*index)).collect());
+        }
+        unavailable_sets.dedup();
+        unavailable_sets
+    }
+
+    fn has_work(&self, index: usize) -> bool {
+        let stages = &self.cluster.ledger.plans.last().unwrap().stages;
+        stages.iter().any(|stage| stage.get_microbatch_owners().contains(&self.cluster.get_member_id(index).unwrap()))
+    }
+}
+
+fn check_exclusion_and_return(fault: Fault, is_lead: bool) {
+    // The scripted consensus has no links, so only pauses can be applied to its leader.
+    let mut fixture = Fixture::new(4, |cluster, stage_index| {
+        let is_target = |index: &usize| {
+            cluster.get_status(*index).is_lead == is_lead && (fault == Fault::Pauses || cluster.leader != Some(*index))
+        };
+        Vec::from_iter(cluster.list_replicas(stage_index).into_iter().find(is_target))
+    });
+    let (targets, description) = (fixture.targets.clone(), format!("{fault:?}, is_lead = {is_lead}"));
+    assert!(targets.len() >= STAGE_COUNT - 1);
+    assert_eq!(targets.contains(&fixture.cluster.leader.unwrap()), fault == Fault::Pauses && is_lead);
+
+    let sets = fixture.run_fault(Some(fault), 12);
+    assert!(sets.iter().all(|set| set.is_subset(&targets)), "{description}: {sets:?}, but only {targets:?} are slow");
+    assert!(sets.is_sorted_by(BTreeSet::is_subset), "{description}: a slow node returned in {sets:?}");
+    let saved_step = fixture.cluster.ledger.get_saved_step();
+    assert_eq!(fixture.run_fault(Some(fault), 45), std::slice::from_ref(&targets), "{description}");
+    assert!(fixture.cluster.ledger.get_saved_step() > saved_step, "{description}");
+    assert!(!targets.contains(&fixture.cluster.leader.unwrap()), "{description}");
+    assert!(targets.iter().all(|index| !fixture.cluster.get_status(*index).is_lead), "{description}");
+
+    let sets = fixture.run_fault(None, 30);
+    assert!(sets.is_sorted_by(|earlier, later| later.is_subset(earlier)), "{description}: {sets:?}");
+    assert!(targets.iter().all(|index| fixture.has_work(*index)), "{description}: {sets:?}");
+}
+
+#[test]
+fn exclude_slow_followers_until_they_recover() {
+    for fault in [Fault::Pauses, Fault::LinkOutages, Fault::SendDelay, Fault::ReceiveDelay] {
+        check_exclusion_and_return(fault, false);
+    }
+}
+
+#[test]
+fn replace_slow_leads_and_a_slow_coordinator() {
+    for fault in [Fault::Pauses, Fault::LinkOutages, Fault::SendDelay, Fault::ReceiveDelay] {
+        check_exclusion_and_return(fault, true);
+    }
+}
+
+#[test]
+fn exclude_nobody_if_all_nodes_are_equally_slow() {
+    let mut fixture = Fixture::new(4, TestCluster::list_replicas);
+    let term = fixture.cluster.term;
+    assert_eq!(fixture.run_fault(Some(Fault::Pauses), 40), [BTreeSet::new()]);
+    assert_eq!(fixture.cluster.term, term);
+}
+
+#[test]
+fn readmit_a_slow_replica_that_the_quorum_needs() {
+    let mut fixture = Fixture::new(3, |cluster, stage_index| vec![cluster.list_replicas(stage_index)[2]]);
+    assert_eq!(fixture.run_fault(Some(Fault::Pauses), 12).last(), Some(&fixture.targets));
+    let replicas = fixture.cluster.list_replicas(1);
+    fixture.cluster.stop_node(replicas[1]);
+    fixture.run_fault(Some(Fault::Pauses), 12);
+    assert!(fixture.cluster.is_serving(replicas[2]));
+}
+
+#[test]
+fn move_the_coordinator_from_a_weak_uplink_to_the_best() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    assert_eq!(cluster.leader, Some(0));
+    for (megabits, expected_leader) in [([8, 12, 10], 0), ([8, 100, 30], 1), ([1000, 100, 30], 1)] {
+        for (index, megabits) in megabits.into_iter().enumerate() {
+            let uplink_bytes_per_second = Some(megabits * 125_000);
+            cluster.handle_input(index, Input::Links { peers: Default::default(), uplink_bytes_per_second });
+        }
+        cluster.run_for(Duration::from_secs(20));
+        assert_eq!(cluster.leader, Some(expected_leader), "uplinks of {megabits:?} Mbit/s");
+    }
+}
