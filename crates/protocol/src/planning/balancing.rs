@@ -237,3 +237,11 @@ pub(super) fn assign_balanced_routes(model: &CostModel) -> Assignment {
     };
     (0..model.stages.len()).map(get_owners).collect()
 }
+
+/// Balances the stale stages and the later ones separately, if there are both. The later ones must finish a step within
+/// one period, so their routes cannot afford the detours that would shorten the whole pipeline's.
+pub(super) fn assign_split_routes(model: &CostModel) -> Option<Assignment> {
+    let ranges = [0..model.stale_stage_count, model.stale_stage_count..model.stages.len()];
+    let has_both_kinds = ranges.iter().all(|range| !range.is_empty());
+    has_both_kinds.then(|| ranges.map(|range| assign_balanced_routes(&model.extract_stages(range))).concat())
+}

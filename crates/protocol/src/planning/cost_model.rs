@@ -1,5 +1,7 @@
 //! What one microbatch costs at each replica and on each link.
 
+use std::ops::Range;
+
 use crate::ledger::{MemberId, StageLoad};
 
 /// The forward pass, the input gradient and the weight gradient each take this fraction of the compute time. The
@@ -10,6 +12,7 @@ pub(super) const PASS_FRACTION: f64 = 1.0 / 3.0;
 pub(super) type Assignment = Vec<Vec<usize>>;
 
 /// Times are for one microbatch unless stated.
+#[derive(Clone)]
 pub(super) struct ReplicaCost {
     pub member_id: MemberId,
     /// False if a speed is only assumed, and work would measure it.
@@ -49,9 +52,18 @@ pub(super) struct CostModel {
     pub default_round_trip_seconds: f64,
     /// Whether every stage has a measured compute time. Until then, concentrating work would look free.
     pub has_compute_times: bool,
+    /// The leading stages that have two steps in flight. The others form a synchronous pipeline of their own.
+    pub stale_stage_count: usize,
 }
 
 impl CostModel {
+    /// Returns the stages in `range` as a synchronous pipeline.
+    pub fn extract_stages(&self, range: Range<usize>) -> Self {
+        let mut stages = self.stages[range].to_vec();
+        stages.last_mut().into_iter().flatten().for_each(|replica| replica.links.clear());
+        Self { stages, stale_stage_count: 0, ..*self }
+    }
+
     pub fn get_max_replica_count(&self) -> usize {
         self.stages.iter().map(Vec::len).max().unwrap_or(1)
     }
@@ -69,10 +81,11 @@ impl CostModel {
         link.map_or(self.default_round_trip_seconds, |(_, seconds)| *seconds)
     }
 
-    /// The least time between the end of a stage's backward pass and its next forward pass, beyond that of stage 0. A
-    /// reduction that fits into it delays nothing.
+    /// The least time between the end of a stage's backward pass and its next forward pass, beyond that of stage 0 or
+    /// of the first stage that is not stale. A reduction that fits into it delays nothing.
     pub fn get_slack_seconds(&self, stage_index: usize) -> f64 {
-        let hops = self.stages[..stage_index].iter().map(|stage| {
+        let first_index = if stage_index < self.stale_stage_count { 0 } else { self.stale_stage_count };
+        let hops = self.stages[first_index..stage_index].iter().map(|stage| {
             let links = stage.iter().flat_map(|replica| &replica.links);
             links.map(|(_, seconds)| *seconds).fold(self.default_round_trip_seconds, f64::min)
         });

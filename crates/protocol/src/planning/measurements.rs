@@ -174,6 +174,7 @@ impl MeasurementHistory {
             microbatch_count: config.get_microbatch_count() as usize,
             default_round_trip_seconds: round_trips.default_seconds,
             has_compute_times,
+            stale_stage_count: if ledger.overlaps_steps() { config.get_stale_stage_count() } else { 0 },
         }
     }
 }

@@ -123,7 +123,8 @@ fn choose_candidate(model: &CostModel, routing: Routing, rng: &mut impl Rng) -> 
     }
     let mut best_seconds = best.predict_step_seconds(model);
     let proportional = routes::assign_proportional_ranges(model);
-    for assignment in [proportional, balancing::assign_balanced_routes(model)] {
+    let assignments = [proportional, balancing::assign_balanced_routes(model)];
+    for assignment in assignments.into_iter().chain(balancing::assign_split_routes(model)) {
         let candidate = Candidate::new(model, routes::add_probes(model, assignment));
         let seconds = candidate.predict_step_seconds(model);
         if seconds < REQUIRED_IMPROVEMENT * best_seconds {

@@ -35,7 +35,13 @@ fn create_model(
         });
         replicas.collect()
     });
-    CostModel { stages: stages.collect(), microbatch_count, default_round_trip_seconds: 0.12, has_compute_times: true }
+    CostModel {
+        stages: stages.collect(),
+        microbatch_count,
+        default_round_trip_seconds: 0.12,
+        has_compute_times: true,
+        stale_stage_count: 0,
+    }
 }
 
 /// The links and speeds of the `uneven` benchmark.
@@ -138,6 +144,32 @@ fn halve_the_step_time_of_random_routes_on_uneven_links() {
         println!("measured {measured:.2} s, proportional {proportional:.2} s, random {random:.2} s");
         assert!(measured < 0.65 * random && measured <= proportional, "{measured} s against {random} s");
     }
+}
+
+#[test]
+fn predict_half_the_latency_or_the_whole_load_for_overlapped_steps() {
+    let predict_ratio = |microbatch_count| {
+        let model = create_model([16, 1, microbatch_count], |_| (None, 1000.0, 1.0));
+        let (assignment, overlapped) =
+            (routes::assign_equal_ranges(&model), CostModel { stale_stage_count: 9, ..model.extract_stages(0..16) });
+        predict_seconds(&overlapped, assignment.clone()) / predict_seconds(&model, assignment)
+    };
+    assert_eq!(predict_ratio(10), 0.5);
+    assert!(predict_ratio(100_000) > 0.6);
+}
+
+#[test]
+fn shorten_the_period_of_overlapped_steps_on_uneven_links() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let (mut synchronous_plan_seconds, mut seconds) = (0.0, 0.0);
+    for _ in 0..16 {
+        let mut model = create_uneven_model([16, 6, 512], &mut rng);
+        let synchronous_plan = choose_routes(&model, Routing::Measured);
+        model.stale_stage_count = 9;
+        synchronous_plan_seconds += synchronous_plan.predict_step_seconds(&model);
+        seconds += choose_routes(&model, Routing::Measured).predict_step_seconds(&model);
+    }
+    assert!(seconds < 0.95 * synchronous_plan_seconds, "{seconds} s against {synchronous_plan_seconds} s");
 }
 
 #[test]
