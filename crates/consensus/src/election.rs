@@ -24,6 +24,8 @@ pub(crate) struct ElectionTimer {
     voters: BTreeSet<RaftId>,
     remaining_ticks: u32,
     ticks_since_leader_contact: u32,
+    /// The countdown starts this many ticks after the last contact with a leader.
+    pub margin_ticks: u32,
     term: u64,
     /// Grows with each term that has no leader, so that an election can finish on disks slower than the timeout.
     backoff_factor: u32,
@@ -33,7 +35,15 @@ impl ElectionTimer {
     /// Creates a timer that waits `initial_ticks` and the delay of this member's rank.
     pub fn new(own_id: RaftId, voters: BTreeSet<RaftId>, term: u64, initial_ticks: u32) -> Self {
         let remaining_ticks = initial_ticks + compute_delay_ticks(voters.range(..own_id).count());
-        Self { own_id, voters, remaining_ticks, ticks_since_leader_contact: u32::MAX, term, backoff_factor: 1 }
+        Self {
+            own_id,
+            voters,
+            remaining_ticks,
+            ticks_since_leader_contact: u32::MAX,
+            margin_ticks: 0,
+            term,
+            backoff_factor: 1,
+        }
     }
 
     pub fn set_voters(&mut self, voters: BTreeSet<RaftId>) {
@@ -63,12 +73,15 @@ impl ElectionTimer {
     }
 
     pub fn has_leader_contact(&self) -> bool {
-        self.ticks_since_leader_contact <= TICKS_PER_TIMEOUT
+        self.ticks_since_leader_contact.saturating_sub(self.margin_ticks) <= TICKS_PER_TIMEOUT
     }
 
     /// Advances by one tick and returns whether a campaign is due.
     pub fn advance_tick(&mut self) -> bool {
         self.ticks_since_leader_contact = self.ticks_since_leader_contact.saturating_add(1);
+        if self.ticks_since_leader_contact <= self.margin_ticks {
+            return false;
+        }
         self.remaining_ticks = self.remaining_ticks.saturating_sub(1);
         let is_due = self.remaining_ticks == 0;
         if is_due {

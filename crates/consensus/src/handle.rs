@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use bytes::Bytes;
 use shapeshift_storage::FileSystem;
@@ -109,6 +110,11 @@ impl Consensus {
     /// Sets the desired voters. While this member leads, it promotes each once it has caught up and removes all others.
     pub fn set_voters(&self, voters: BTreeSet<PeerId>) {
         self.settings.send_modify(|settings| settings.desired_voters = voters);
+    }
+
+    /// Extends the time for which a follower waits for its leader, and a leader for its quorum.
+    pub fn set_timeout_margin(&self, margin: Duration) {
+        self.settings.send_modify(|settings| settings.timeout_margin = margin);
     }
 
     /// Records that `index` is committed in this generation. No vote goes to a candidate with a shorter log.

@@ -29,6 +29,7 @@ pub(crate) struct Settings {
     /// Empty until the caller sets it; the leader then keeps the current peers.
     pub desired_voters: BTreeSet<PeerId>,
     pub witnessed: Witnessed,
+    pub timeout_margin: Duration,
 }
 
 /// Why a member stopped participating.

@@ -243,7 +243,9 @@ impl<F: FileSystem> Session<'_, F> {
             (self.leadership_start_tick, self.transfer_tick) = (self.tick_count, None);
         }
         let contact_tick = self.quorum_acknowledgement.map_or(0, |(_, tick)| tick).max(self.leadership_start_tick);
-        if self.tick_count - self.transfer_tick.unwrap_or(contact_tick) > MAX_STALLED_TICK_COUNT {
+        if self.tick_count - self.transfer_tick.unwrap_or(contact_tick)
+            > MAX_STALLED_TICK_COUNT + u64::from(self.timer.margin_ticks)
+        {
             return Err(Interruption::StalledLeader(metrics.current_term));
         }
         Ok(())
@@ -301,6 +303,9 @@ impl<F: FileSystem> Session<'_, F> {
 
     async fn handle_tick(&mut self, metrics: &Metrics) -> Result<(), ConsensusError> {
         self.tick_count += 1;
+        let margin = self.member.settings.borrow().timeout_margin;
+        self.timer.margin_ticks =
+            margin.div_duration_f64(self.member.config.election_timeout / TICKS_PER_TIMEOUT) as u32;
         let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
         let is_committed_voter = metrics.committed_membership_config.voter_ids().any(|id| id == self.own_id);
         let may_campaign = is_committed_voter || voters.contains(&self.own_id);
@@ -355,7 +360,7 @@ impl<F: FileSystem> Session<'_, F> {
         let Some(time) = metrics.last_quorum_acked.map(|time| time.into_inner()) else { return false };
         let acknowledgement = self.quorum_acknowledgement.filter(|(known_time, _)| *known_time == time);
         let (_, tick_number) = *self.quorum_acknowledgement.insert(acknowledgement.unwrap_or((time, self.tick_count)));
-        self.tick_count - tick_number <= u64::from(TICKS_PER_TIMEOUT * 2)
+        self.tick_count - tick_number <= u64::from(TICKS_PER_TIMEOUT * 2) + u64::from(self.timer.margin_ticks)
     }
 
     /// Returns the members that respond to the leader and have caught up.

@@ -54,7 +54,7 @@ pub(crate) struct Shared {
     pub received_bytes: [AtomicU64; 4],
     advertised_addresses: Vec<String>,
     relay_url: Option<String>,
-    timers: Timers,
+    pub timers: Timers,
     runtime: tokio::runtime::Handle,
     cancellation: CancellationToken,
 }
@@ -219,6 +219,11 @@ impl Network {
     /// Returns a timer that expires at `latest`, or after `earliest` if the network's thread wakes for another timer.
     pub fn create_timer(&self, earliest: Instant, latest: Instant) -> Timer {
         self.shared.timers.create_timer(earliest, latest)
+    }
+
+    /// Returns the time to add to failure timeouts. It is zero unless the network's thread keeps waiting for a core.
+    pub fn get_timeout_margin(&self) -> Duration {
+        self.shared.timers.get_timeout_margin()
     }
 
     /// Changes the emulated link, including its partition. Fails if the network was bound without `emulated_link`.

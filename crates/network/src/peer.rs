@@ -81,14 +81,14 @@ impl Peer {
     }
 
     /// Closes unused and unresponsive sessions. A paused peer keeps its session, and so loses no messages.
-    fn check_sessions(&mut self, now: Instant) {
+    fn check_sessions(&mut self, now: Instant, timeout_margin: Duration) {
         for session in &self.sessions {
             if session.is_unused(now) {
                 session.close("unused");
             }
         }
         let Some(current) = self.sessions.first() else { return };
-        current.update_responsiveness(now);
+        current.update_responsiveness(now, timeout_margin);
         // A process that was paused or cut off when its successor connected has not been told yet.
         let superseded_sessions = self.sessions[1..].iter().filter(|other| current.supersedes_session(other));
         superseded_sessions.for_each(|session| session.close_as_superseded());
@@ -257,7 +257,7 @@ impl PeerTable {
         let is_superseded = |other: &Session| other.remote_start_time.get().is_some_and(|time| *time < start_time);
         peer.sessions.iter().filter(|other| is_superseded(other)).for_each(|other| other.close_as_superseded());
         let current = peer.sessions[0].clone();
-        current.update_responsiveness(Instant::now());
+        current.update_responsiveness(Instant::now(), Duration::ZERO);
         if index == 0 {
             return;
         }
@@ -304,11 +304,12 @@ impl PeerTable {
 
     /// Applies all timeouts. Called periodically.
     pub fn check_peers(&self, shared: &Arc<Shared>) {
+        let timeout_margin = shared.timers.get_timeout_margin();
         let now = Instant::now();
         let State { peers, active_peers, past_traffic, .. } = &mut *self.state.lock();
         active_peers.retain(|id| {
             let Some(peer) = peers.get_mut(id) else { return false };
-            peer.check_sessions(now);
+            peer.check_sessions(now, timeout_margin);
             peer.start_dialing(shared, *id);
             let current = peer.sessions.first().filter(|session| session.get_unresponsive_since().is_none());
             peer.last_responsive_time = current.map(|_| now).or(peer.last_responsive_time);

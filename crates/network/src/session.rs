@@ -167,7 +167,7 @@ impl Session {
 
     /// Compares QUIC's counters with their previous values. A restarted peer does not know the old connection and
     /// cannot reset it, so missing acknowledgements are the only signal.
-    pub fn update_responsiveness(&self, now: Instant) {
+    pub fn update_responsiveness(&self, now: Instant, timeout_margin: Duration) {
         let mut activity = self.activity.lock();
         let write_age = activity.last_write_time.map_or(Duration::MAX, |time| now - time);
         let is_due = write_age < QUIET_CHECK_INTERVAL
@@ -189,7 +189,7 @@ impl Session {
         activity.received_datagram_count = statistics.udp_rx.datagrams;
         activity.sent_frame_count = sent_frame_count;
         activity.is_unresponsive = activity.unanswered_since.is_some_and(|time| {
-            now - time >= RESPONSE_TIMEOUT + 2 * self.connection.get_path_state().unwrap_or_default().0
+            now - time >= RESPONSE_TIMEOUT + timeout_margin + 2 * self.connection.get_path_state().unwrap_or_default().0
         });
     }
 

@@ -144,6 +144,9 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
+        let timeout_margin = self.transport.network.get_timeout_margin();
+        self.node.set_timeout_margin(timeout_margin);
+        self.state.stage_zero.iter().for_each(|stage_zero| stage_zero.consensus.set_timeout_margin(timeout_margin));
         if self.state.link_sample_time.is_none_or(|time| time.elapsed() >= LINK_SAMPLE_INTERVAL) {
             self.state.link_sample_time = Some(Instant::now());
             let links;

@@ -108,6 +108,11 @@ impl Node {
         self.environment.outbox.set_window_bytes(byte_count.get());
     }
 
+    /// Extends the timeouts after which this node suspects or replaces a peer.
+    pub fn set_timeout_margin(&mut self, margin: Duration) {
+        self.environment.timeout_margin = margin;
+    }
+
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.environment.now = now;

@@ -4,6 +4,7 @@
 //! a machine with many nodes every wakeup starts with cold caches (journal/node-runtime.md).
 
 mod clock;
+mod margin;
 
 use std::{
     collections::BTreeMap,
@@ -17,6 +18,7 @@ use std::{
 };
 
 use clock::AlarmClock;
+use margin::TimeoutMargin;
 use parking_lot::Mutex;
 
 /// The longest window of a timer.
@@ -32,6 +34,7 @@ struct Queue {
     next_sequence_number: u64,
     /// The task that sets the alarm clock. It must run whenever the first timer changes.
     dispatcher: Option<Waker>,
+    margin: TimeoutMargin,
 }
 
 impl Queue {
@@ -61,6 +64,10 @@ impl Timers {
         Ok(Self(queue))
     }
 
+    pub fn get_timeout_margin(&self) -> Duration {
+        self.0.lock().margin.duration
+    }
+
     /// Returns a timer that expires at `latest`, or together with any other timer that expires after `earliest`.
     pub fn create_timer(&self, earliest: Instant, latest: Instant) -> Timer {
         Timer { timers: self.clone(), earliest, latest, key: None }
@@ -70,6 +77,9 @@ impl Timers {
 fn dispatch_timers(queue: &Weak<Mutex<Queue>>, clock: &mut AlarmClock, context: &mut Context) -> Poll<()> {
     let Some(queue) = queue.upgrade() else { return Poll::Ready(()) };
     let (mut queue, now) = (queue.lock(), Instant::now());
+    if let Some(lateness) = queue.timers.keys().next().and_then(|(latest, _)| now.checked_duration_since(*latest)) {
+        queue.margin.record_lateness(now, lateness);
+    }
     let is_due = |_: &TimerKey, (earliest, _): &mut (Instant, Waker)| *earliest <= now;
     let wakers: Vec<_> = queue.timers.extract_if(..(now + MAX_WINDOW, 0), is_due).map(|(_, timer)| timer.1).collect();
     queue.dispatcher = Some(context.waker().clone());

@@ -67,6 +67,8 @@ pub(crate) struct Environment {
     /// When tensors were last seen queued for each peer that is in `links`.
     last_busy_times: BTreeMap<PublicKey, Instant>,
     pub uplink_bytes_per_second: Option<u64>,
+    /// Extends failure timeouts while this machine is overloaded.
+    pub timeout_margin: Duration,
     pub tape_byte_limit: usize,
     pub max_protocol_version: u32,
     pub rejected_message_count: u64,
@@ -94,6 +96,7 @@ impl Environment {
             links: BTreeMap::new(),
             last_busy_times: BTreeMap::new(),
             uplink_bytes_per_second: None,
+            timeout_margin: Duration::ZERO,
             tape_byte_limit: options.tape_byte_limit,
             max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,

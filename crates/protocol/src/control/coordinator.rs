@@ -107,13 +107,14 @@ impl Coordinator {
     /// Proposes the next entry. `held_step` is the newest step that this node's own replica has finished.
     pub fn propose_next_entry(&mut self, context: &mut Context, held_step: u64, is_rotation_requested: bool) {
         let (ledger, now) = (context.ledger, context.now);
-        self.lead_report_times.retain(|_, time| now - *time < SUBSCRIPTION_TIMEOUT);
+        let margin = context.environment.timeout_margin;
+        self.lead_report_times.retain(|_, time| now - *time < SUBSCRIPTION_TIMEOUT + margin);
         if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD || self.is_commit_overdue {
             self.membership.restart_timeouts(now);
         }
         self.request_voters(context);
         if let Some(proposal_time) = self.proposal_time {
-            if now - proposal_time < COMMIT_TIMEOUT {
+            if now - proposal_time < COMMIT_TIMEOUT + margin {
                 return;
             }
             (self.proposal_time, self.is_commit_overdue) = (None, true);

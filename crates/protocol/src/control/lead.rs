@@ -31,6 +31,7 @@ pub(super) struct StageView<'a> {
 }
 
 pub(super) struct Lead {
+    pub timeout_margin: Duration,
     start_time: Instant,
     contact_time: Option<Instant>,
     coordinator_link: LinkMonitor,
@@ -46,6 +47,7 @@ pub(super) struct Lead {
 impl Lead {
     pub fn new(now: Instant) -> Self {
         Self {
+            timeout_margin: Duration::ZERO,
             start_time: now,
             contact_time: None,
             coordinator_link: LinkMonitor::default(),
@@ -77,12 +79,12 @@ impl Lead {
     }
 
     pub fn has_coordinator_contact(&self, now: Instant) -> bool {
-        self.contact_time.is_some_and(|time| now - time < CONTACT_TIMEOUT)
+        self.contact_time.is_some_and(|time| now - time < CONTACT_TIMEOUT + self.timeout_margin)
     }
 
     /// Returns true once per `DEMOTION_TIMEOUT` without contact.
     pub fn take_demotion(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.demotion_deadline;
+        let is_due = now >= self.demotion_deadline + self.timeout_margin;
         if is_due {
             self.demotion_deadline = now + DEMOTION_TIMEOUT;
         }

@@ -14,6 +14,7 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct LeadMonitor {
+    pub timeout_margin: Duration,
     /// The followed lead, its highest demotion count, and the time by which it must deliver the next announcement.
     lead: Option<(MemberId, u32, Instant)>,
     /// The last announcement whose ledger index this node has reached.
@@ -40,7 +41,7 @@ impl LeadMonitor {
             (Some((previous_id, previous_count, deadline)), Some((lead_id, demotion_count)))
                 if previous_id == lead_id && demotion_count <= previous_count && !has_progress =>
             {
-                if now >= deadline {
+                if now >= deadline + 2 * self.timeout_margin {
                     self.suspicion_deadlines.insert(lead_id, now + SUSPICION_DURATION);
                 }
             }

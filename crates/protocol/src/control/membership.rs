@@ -113,7 +113,7 @@ impl Membership {
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
             let age = now - received.map_or(self.start_time, |received| received.time.max(self.start_time));
-            if age > REPORT_TIMEOUT {
+            if age > REPORT_TIMEOUT + context.environment.timeout_margin {
                 let available = ledger.get_available_replicas(stage_index);
                 commands.extend(available.map(|member_id| set_availability(ledger, member_id, false)));
             } else if let Some(received) = received.filter(|received| now - received.time < REPORT_PRECEDENCE) {

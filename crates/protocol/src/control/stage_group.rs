@@ -107,7 +107,8 @@ impl StageGroup {
 
     fn get_live_peers<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (MemberId, &'a Peer)> {
         let peers = self.peers.iter().map(|(member_id, peer)| (*member_id, peer));
-        peers.filter(|(member_id, peer)| peer.detector.is_alive(context.now, context.get_round_trip_time(*member_id)))
+        let margin = context.environment.timeout_margin;
+        peers.filter(move |(id, peer)| peer.detector.is_alive(context.now, context.get_round_trip_time(*id) + margin))
     }
 
     pub fn handle_heartbeat(&mut self, context: &mut Context, sender: MemberId, heartbeat: Heartbeat) {
@@ -184,6 +185,9 @@ impl StageGroup {
     fn update_group(&mut self, context: &mut Context) {
         self.extend_deadlines_after_pause(context.now);
         self.peers.retain(|_, peer| context.now - peer.arrival_time < PEER_RETENTION);
+        let margin = context.environment.timeout_margin;
+        self.lead.iter_mut().for_each(|lead| lead.timeout_margin = margin);
+        self.lead_monitor.timeout_margin = margin;
         if self.lead.as_mut().is_some_and(|lead| lead.take_demotion(context.now)) {
             self.demotion_count = self.demotion_count.saturating_add(1);
         }
@@ -268,7 +272,9 @@ impl StageGroup {
     }
 
     fn may_report(&self, context: &Context, lead: &Lead) -> bool {
-        let (ledger, age) = (context.ledger, lead.get_age(context.now));
+        // Under load a better member needs longer to reach its stage, so every delay grows in proportion.
+        let slowdown = 1.0 + context.environment.timeout_margin.div_duration_f64(TAKEOVER_GRACE_PERIOD);
+        let (ledger, age) = (context.ledger, lead.get_age(context.now).div_f64(slowdown));
         if age >= MAX_REPORT_DELAY || lead.has_coordinator_contact(context.now) {
             return true;
         }
@@ -359,7 +365,7 @@ impl StageGroup {
         let is_silent = |member_id: &MemberId| {
             !reports.contains_key(member_id)
                 && lead.has_coordinator_contact(context.now)
-                && (lead.get_age(context.now) > TAKEOVER_GRACE_PERIOD
+                && (lead.get_age(context.now) > TAKEOVER_GRACE_PERIOD + context.environment.timeout_margin
                     || self.peers.get(member_id).is_some_and(|peer| peer.has_failed_as_lead))
         };
         let silent_members = context.ledger.replicas[context.stage_index].iter().copied().filter(is_silent).collect();

@@ -254,7 +254,7 @@ impl Replica {
             durable_version: self.chain.get_base_version().filter(|base| self.persistence.is_durable(*base)),
             acknowledgements: self.chain.iter().filter_map(|held| held.acknowledgement.clone()).collect(),
             seeds: self.seeds.get_seed_names(),
-            missing_seed_epoch: self.seeds.get_missing_seed_epoch(context.now),
+            missing_seed_epoch: self.seeds.get_missing_seed_epoch(context),
             health: Health {
                 is_current: self.is_current,
                 has_storage_failed: self.persistence.get_failure().is_some(),

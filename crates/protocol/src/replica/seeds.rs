@@ -119,11 +119,12 @@ impl SeedExchange {
         let missing_boundaries: Vec<_> = ledger.get_seed_boundaries(context.stage_index).filter(is_missing).collect();
         let Some(fold) = self.fold.as_mut().filter(|_| context.is_registered()) else { return };
         let proposers = ledger.get_quorum_replicas(context.stage_index);
-        let turn = ((now - fold.start_time).as_millis() / PROPOSER_TIMEOUT.as_millis()) as usize;
+        let margin = context.environment.timeout_margin;
+        let turn = ((now - fold.start_time).as_millis() / (PROPOSER_TIMEOUT + margin).as_millis()) as usize;
         let is_backup = turn > 0 && proposers.clone().nth(turn % proposers.count().max(1)) == Some(context.member_id);
         let must_propose = (is_lead || is_backup) && get_agreed_commitment(ledger, context.stage_index).is_none();
         fold.missing_since = (!missing_boundaries.is_empty()).then(|| fold.missing_since.unwrap_or(now));
-        let is_due = fold.resend_time.is_none_or(|time| now - time >= RESEND_INTERVAL);
+        let is_due = fold.resend_time.is_none_or(|time| now - time >= RESEND_INTERVAL + margin / 4);
         if !is_due || (!must_propose && missing_boundaries.is_empty()) {
             return;
         }
@@ -211,9 +212,10 @@ impl SeedExchange {
             .collect()
     }
 
-    pub fn get_missing_seed_epoch(&self, now: Instant) -> Option<u64> {
+    pub fn get_missing_seed_epoch(&self, context: &Context) -> Option<u64> {
         let fold = self.fold.as_ref()?;
-        (now - fold.missing_since? > LOSS_TIMEOUT).then_some(fold.position.epoch)
+        (context.now - fold.missing_since? > LOSS_TIMEOUT + context.environment.timeout_margin)
+            .then_some(fold.position.epoch)
     }
 }
 
