@@ -1,4 +1,4 @@
-//! Compares a device with the CPU on a small stage, before it gets any job.
+//! Compares a device with the CPU on small stages, before it gets any job.
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -45,20 +45,26 @@ pub fn create_random_state(config: &ModelConfig, stage_index: usize) -> StageSta
     StageState::from_weights(weights, &Seed::derive_stage_seed(0, stage_index))
 }
 
-/// Returns a whole model in one stage, and one sequence for it. The head width selects the fastest kernels.
-fn create_example(context: &Context) -> (StageState, Vec<u32>) {
-    let config = ModelConfig {
-        stage_count: 1,
-        width: if context.properties.has_warpgroups { 128 } else { 32 },
-        ffn_width: 48,
-        head_count: 2,
-        key_value_head_count: Some(1),
-        sequence_length: 40,
-        vocabulary_size: 24,
-        ..ModelConfig::default()
+/// A whole model in one stage, and one sequence for it.
+pub struct Example {
+    state: StageState,
+    tokens: Vec<u32>,
+}
+
+/// Returns one example with partial blocks, and one that selects the kernels of a real-size stage. A software driver
+/// would take minutes to compile the latter.
+pub fn list_examples(context: &Context) -> Vec<Example> {
+    let create_example = |&[width, ffn_width, sequence_length, vocabulary_size]: &[usize; 4]| {
+        let (stage_count, head_count, key_value_head_count) = (1, 2, Some(1));
+        let shape = ModelConfig { width, ffn_width, sequence_length, vocabulary_size, ..ModelConfig::default() };
+        let state = create_random_state(&ModelConfig { stage_count, head_count, key_value_head_count, ..shape }, 0);
+        Example {
+            state,
+            tokens: (0..sequence_length).map(|index| (index * index % (vocabulary_size - 1)) as u32).collect(),
+        }
     };
-    let tokens = (0..config.sequence_length).map(|index| (index * index % 23) as u32).collect();
-    (create_random_state(&config, 0), tokens)
+    let shapes = [[32, 48, 40, 24], [256, 512, 256, 256]];
+    shapes[..if context.is_software() { 1 } else { 2 }].iter().map(create_example).collect()
 }
 
 fn check_condition(
@@ -71,14 +77,17 @@ fn check_condition(
 }
 
 /// Checks that the weight gradients, which depend on every kernel of the passes, are near the CPU's.
-pub fn check_passes(context: &Context, operand_type: ElementType) -> Result<(), DeviceError> {
-    let (state, tokens) = create_example(context);
-    let (weights, input) = (state.get_weights(), StageInput::Tokens(&tokens));
+pub fn check_passes(
+    context: &Context,
+    Example { state, tokens }: &Example,
+    operand_type: ElementType,
+) -> Result<(), DeviceError> {
+    let (weights, input) = (state.get_weights(), StageInput::Tokens(tokens));
     let (layout, mut expected) = (weights.get_layout(), GradientSum::new(weights));
-    weights.accumulate_gradient(weights.compute_loss(input, &tokens, 1.0)?.2, &mut expected);
+    weights.accumulate_gradient(weights.compute_loss(input, tokens, 1.0)?.2, &mut expected);
     let (mut sum, mut actual) = (DeviceSum::default(), GradientSum::new(weights));
     let result =
-        Stage::new(context, weights, operand_type).compute_loss(input, &tokens, 1.0).and_then(|(_, _, tape)| {
+        Stage::new(context, weights, operand_type).compute_loss(input, tokens, 1.0).and_then(|(_, _, tape)| {
             sum.add_microbatch(context, layout, tape);
             sum.move_to_host(context, layout, 0..usize::MAX, &mut actual)
         });
@@ -92,8 +101,7 @@ pub fn check_passes(context: &Context, operand_type: ElementType) -> Result<(), 
 }
 
 /// Checks that an update has the CPU's bits, also where values are subnormal.
-pub fn check_exact_update(context: &mut Context) -> Result<(), DeviceError> {
-    let (state, _) = create_example(context);
+pub fn check_exact_update(context: &mut Context, Example { state, .. }: &Example) -> Result<(), DeviceError> {
     let (weights, optimizer, codec_config) =
         (state.get_weights(), OptimizerConfig::default(), CodecConfig::UNCOMPRESSED);
     let mut gradient = GradientSum::new(weights);
@@ -105,7 +113,7 @@ pub fn check_exact_update(context: &mut Context) -> Result<(), DeviceError> {
     }
     let codec = GradientCodec::new(weights.get_config(), 0, &codec_config);
     let gradient = codec.encode(&gradient, 0..codec.get_block_count());
-    let mut update = PartialUpdate::new(&state, &optimizer, &codec_config, 1.0)?;
+    let mut update = PartialUpdate::new(state, &optimizer, &codec_config, 1.0)?;
     let shared_context = Mutex::new(&mut *context);
     update.apply_prefix_with(&gradient, |update| {
         let context = shared_context.lock();
@@ -122,10 +130,9 @@ pub fn check_exact_update(context: &mut Context) -> Result<(), DeviceError> {
 }
 
 /// Checks that an inference has the CPU's bits.
-pub fn check_exact_inference(context: &Context) -> Result<(), DeviceError> {
-    let (state, tokens) = create_example(context);
+pub fn check_exact_inference(context: &Context, Example { state, tokens }: &Example) -> Result<(), DeviceError> {
     let weights = state.get_weights();
-    let (input, parents, first_output_row) = (StageInput::Tokens(&tokens), None, 0);
+    let (input, parents, first_output_row) = (StageInput::Tokens(tokens), None, 0);
     let cache = &mut KeyValueCache::new(weights);
     let expected = weights.infer(&mut [InferenceRequest { cache, input, parents, first_output_row }])?;
     let (stage, cache) =

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use shapeshift_model::{StageState, StageWeights, TrainingPrecision};
 
 use crate::context::Context;
-use crate::self_test::{check_exact_inference, check_exact_update, check_passes};
+use crate::self_test::{check_exact_inference, check_exact_update, check_passes, list_examples};
 use crate::stage::{DeviceWeights, Stage};
 use crate::{Adapter, DeviceError, ElementType};
 
@@ -40,8 +40,11 @@ impl Session {
 
     fn open_and_test(adapter: &Adapter) -> Result<Self, DeviceError> {
         let (mut context, training_type) = (Context::open(adapter)?, adapter.properties.get_operand_type());
-        check_passes(&context, training_type)?;
-        let exactness = match check_exact_update(&mut context).and_then(|()| check_exact_inference(&context)) {
+        let examples = list_examples(&context);
+        examples.iter().try_for_each(|example| check_passes(&context, example, training_type))?;
+        let check_bits =
+            |example| check_exact_update(&mut context, example).and_then(|()| check_exact_inference(&context, example));
+        let exactness = match examples.iter().try_for_each(check_bits) {
             Err(error) if !matches!(error, DeviceError::SelfTest(_)) => return Err(error),
             exactness => exactness,
         };

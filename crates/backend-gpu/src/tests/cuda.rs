@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use super::*;
 use crate::context::Context;
 use crate::driver::{ArgumentBytes, Driver, STAGING_BYTE_COUNT, cuda, cuda_compiler};
-use crate::self_test::{check_exact_inference, check_exact_update, check_passes};
+use crate::self_test::{check_exact_inference, check_exact_update, check_passes, list_examples};
 use crate::shaders::Program;
 use crate::{DeviceError, DeviceKind, DeviceProperties, ElementType};
 
@@ -45,6 +45,7 @@ fn compile_every_kernel_for_cuda() {
     let properties = DeviceProperties {
         kind: DeviceKind::Discrete,
         matrix_units: Some(cuda::MATRIX_UNITS),
+        has_warpgroups: true,
         shared_memory_bytes: 227 << 10,
         ..get_test_adapter().properties
     };
@@ -55,10 +56,10 @@ fn compile_every_kernel_for_cuda() {
         }) as _)
     });
     let mut context = Context::open(&Adapter { properties, open_driver }).unwrap();
-    let mut results = vec![check_exact_update(&mut context), check_exact_inference(&context)];
-    for has_warpgroups in [false, true] {
-        context.properties.has_warpgroups = has_warpgroups;
-        results.push(check_passes(&context, ElementType::Bf16));
+    let mut results = Vec::new();
+    for example in &list_examples(&context) {
+        results.push(check_passes(&context, example, ElementType::Bf16));
+        results.extend([check_exact_update(&mut context, example), check_exact_inference(&context, example)]);
     }
     for result in results {
         let error = result.unwrap_err();
