@@ -6,7 +6,6 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::{CodecConfig, GradientCodec, RowCodec, RowCoding, StageState, decode_rows};
-use shapeshift_protocol::compression::decompress_record;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal};
 use shapeshift_protocol::message::FeedMessage;
 use shapeshift_protocol::{Genesis, Ledger, Message, Status, read_stored_ledger};
@@ -15,7 +14,10 @@ use shapeshift_storage::{FileSystem, MemoryFileSystem, Store, read_contents};
 use crate::Options;
 use crate::invalid_input::WARM_UP_DURATION;
 use crate::mutation::mutate_bytes;
+use crate::samples::{SampleKind, collect_samples};
 use crate::world::World;
+
+const MESSAGE_SAMPLE_COUNT: usize = 100;
 
 /// The ledger of a training cluster, and valid inputs for every decoder.
 static FIXTURE: LazyLock<(Ledger, Vec<Vec<u8>>)> = LazyLock::new(|| {
@@ -35,11 +37,11 @@ static FIXTURE: LazyLock<(Ledger, Vec<Vec<u8>>)> = LazyLock::new(|| {
     samples.extend(names.iter().filter_map(|name| machine.disk.read_file(name).ok()));
     let contents = read_contents(&machine.disk).expect("the disk works");
     samples.extend(contents.logs.values().flatten().map(|record| record.to_vec()));
-    samples.extend(world.list_messages_in_transit().map(|bytes| bytes.to_vec()));
-    // Most changes to a compressed message end in zstd, so its uncompressed form is a sample too.
-    for bytes in world.list_messages_in_transit() {
-        let record = decompress_record(&bytes[1..], usize::MAX).expect("a node encoded the message");
-        samples.extend((*record != bytes[1..]).then(|| [&bytes[..1], &record].concat()));
+    // The messages span a whole run, because at any one moment a fault may have stopped the traffic.
+    let messages: Vec<_> = collect_samples(0).into_iter().filter(|sample| sample.kind == SampleKind::Message).collect();
+    for message in messages.iter().step_by(messages.len().div_ceil(MESSAGE_SAMPLE_COUNT)) {
+        // Most changes to a compressed message end in zstd, so its uncompressed form is a sample too.
+        samples.extend([message.bytes.clone(), [&message.bytes[..1], &message.get_record()].concat()]);
     }
     (ledger, samples)
 });

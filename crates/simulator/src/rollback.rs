@@ -55,7 +55,8 @@ impl World {
 
     fn stop_minorities(&mut self) {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
-        let stops_witnesses = self.rng.random_bool(0.25);
+        let stops_witnesses =
+            self.rng.random_bool(0.25) || self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
             let mut replicas = self.list_vetted_replicas(stage_index);
             if stops_witnesses && stage_index > 0 {
