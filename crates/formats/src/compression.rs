@@ -10,7 +10,9 @@ use crate::encoding::{COMPRESSED_FORMAT, DecodeError};
 
 /// A zstd dictionary that was trained on simulated traffic. It is part of the format, so it must never change.
 const DICTIONARY: &[u8] = include_bytes!("compression.dictionary");
-const COMPRESSION_LEVEL: i32 = 5;
+/// Level 5 saves few more bytes, and its match search took 1% of a node's CPU time.
+const COMPRESSION_LEVEL: i32 = 2;
+const MAX_CACHED_RECORD_BYTES: usize = 256 << 10;
 /// Every frame starts with this, so it is not transmitted.
 const MAGIC_NUMBER: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 /// Bounds the memory and time that one received byte can cost.
@@ -24,14 +26,28 @@ thread_local! {
     };
     static DECOMPRESSOR: RefCell<Decompressor<'static>> =
         Decompressor::with_dictionary(DICTIONARY).expect("a valid dictionary").into();
+    /// The last record and its result. A broadcast encodes one message for many recipients in a row.
+    static LAST_COMPRESSION: RefCell<(Vec<u8>, Vec<u8>)> = RefCell::default();
 }
 
 /// Returns the compressed format of `record`, or `record` itself if that is shorter or a receiver would refuse the ratio.
 pub fn compress_record(record: Vec<u8>) -> Vec<u8> {
-    let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&record)).expect("any bytes compress");
+    if record.len() > MAX_CACHED_RECORD_BYTES {
+        return compress_uncached(&record);
+    }
+    LAST_COMPRESSION.with_borrow_mut(|(last_record, result)| {
+        if *last_record != record {
+            (*result, *last_record) = (compress_uncached(&record), record);
+        }
+        result.clone()
+    })
+}
+
+fn compress_uncached(record: &[u8]) -> Vec<u8> {
+    let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(record)).expect("any bytes compress");
     let frame = &frame[MAGIC_NUMBER.len()..];
     let is_usable = (frame.len() + 2..=frame.len() * MAX_COMPRESSION_RATIO).contains(&record.len());
-    if is_usable { [&[COMPRESSED_FORMAT], frame].concat() } else { record }
+    if is_usable { [&[COMPRESSED_FORMAT], frame].concat() } else { record.to_vec() }
 }
 
 /// Reverses [`compress_record`]. Refuses a result above `max_byte_count` before it allocates.

@@ -52,7 +52,8 @@ impl ComputePool {
         self.garbage.push(buffers);
     }
 
-    /// Passes the added buffers and the backend's released resources to the thread that drops them.
+    /// Passes the added buffers and the backend's released resources to the thread that drops them. Each call can wake
+    /// that thread, so the driver calls it once a tick.
     pub fn free_garbage(&mut self) {
         self.garbage.append(&mut self.backend.take_garbage());
         if !self.garbage.is_empty() {
