@@ -89,7 +89,6 @@ impl Driver {
             while let Some(output) = self.node.poll_output() {
                 self.execute_output(output).await?;
             }
-            self.compute.free_garbage();
             if let Some(error) = self.state.failure.take() {
                 return Err(error);
             }
@@ -171,6 +170,7 @@ impl Driver {
             }
         }
         self.handle_input(Input::Tick);
+        self.compute.free_garbage();
     }
 
     async fn execute_output(&mut self, output: Output) -> Result<(), NodeError> {

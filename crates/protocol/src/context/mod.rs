@@ -121,9 +121,13 @@ impl Environment {
         &self,
         is_trusted: impl Fn(&PublicKey) -> bool,
     ) -> Result<(), UnsupportedProtocolVersion> {
-        let mut versions =
-            self.links.iter().filter_map(|(peer, link)| link.required_protocol_version.filter(|_| is_trusted(peer)));
-        versions.try_for_each(|version| check_protocol_version(version, self.max_protocol_version))
+        self.links.iter().try_for_each(|(peer, link)| {
+            let Some(version) = link.required_protocol_version else { return Ok(()) };
+            match check_protocol_version(version, self.max_protocol_version) {
+                Err(error) if is_trusted(peer) => Err(error),
+                _ => Ok(()),
+            }
+        })
     }
 
     pub fn get_unix_time(&self) -> Duration {
