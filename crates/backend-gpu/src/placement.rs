@@ -38,6 +38,7 @@ fn find_exceeded_limit(weights: &StageWeights) -> Option<String> {
     let config @ ModelConfig {
         stage_count: _,
         block_count: _,
+        block_layout: _,
         width: _,
         ffn_width: _,
         head_count: _,

@@ -59,6 +59,7 @@ pub fn import_model(
     config.model = ModelConfig { sequence_length, max_haar_width, training_precision, ..model.get_config().clone() };
     config.imported_digests.clear();
     config.validate()?;
+    run.set_default_rotation_interval(&mut config)?;
     create_private_directory(output_directory)?;
     for stage_index in 0..stage_count {
         let random_seed = Seed::from_bytes(generate_random_bytes()?);

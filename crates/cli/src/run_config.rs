@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use shapeshift_model::{CodecConfig, OptimizerConfig};
+use shapeshift_model::{BlockLayout, CodecConfig, OptimizerConfig};
 use shapeshift_protocol::config::RunConfig;
 
 /// Overlap raises the loss of a shorter run by more than the codecs leave of the 2% bound (`journal/staleness.md`).
@@ -33,7 +33,7 @@ pub struct RunOptions {
     /// The tokens in one step; a multiple of the sequence length.
     #[arg(long, value_name = "N")]
     pub batch_tokens: Option<usize>,
-    /// The time between rotations. [default: 30s]
+    /// The time between rotations. [default: 30s, or longer if its snapshots would exceed 25 GB a day]
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
     pub rotation_interval: Option<Duration>,
 }
@@ -52,8 +52,19 @@ impl RunOptions {
             defaults.training.overlap_steps = training.steps >= MIN_OVERLAP_STEP_COUNT
                 && model.stage_count >= MIN_OVERLAP_STAGE_COUNT
                 && (training.max_unsaved_steps > 2 || !self.has_file_setting("training", "max_unsaved_steps")?);
+        } else {
+            // The `import` command of version 0.1.0 wrote its stage files in this layout, and did not name it.
+            defaults.model.block_layout = BlockLayout::Even;
         }
         self.override_defaults(defaults)
+    }
+
+    /// Derives `rotation.interval` from the final model of a new run, unless a flag or the file sets it.
+    pub fn set_default_rotation_interval(&self, config: &mut RunConfig) -> anyhow::Result<()> {
+        if self.rotation_interval.is_none() && !self.has_file_setting("rotation", "interval")? {
+            config.rotation.interval = config.compute_default_rotation_interval();
+        }
+        Ok(())
     }
 
     /// Like [`Self::override_config`] for a new run, in which overlap raises the default of `max_unsaved_steps`.
@@ -202,6 +213,34 @@ mod tests {
             std::fs::write(&file, settings).unwrap();
             let codec = options.build_config().unwrap().codec;
             assert_eq!((codec.row_coding, codec.activation_bits, codec.gradient_bits), expected, "{settings}");
+        }
+    }
+
+    #[test]
+    fn rotation_interval_follows_the_model_unless_it_is_set() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let get_seconds = |settings: &str, rotation_interval| {
+            std::fs::write(&file, format!("[model]\nwidth = 4096\n{settings}")).unwrap();
+            let options = RunOptions { config: Some(file.path().into()), rotation_interval, ..RunOptions::default() };
+            let mut config = options.build_config().unwrap();
+            options.set_default_rotation_interval(&mut config).unwrap();
+            config.rotation.interval.as_secs()
+        };
+        assert!(get_seconds("", None) > 1000);
+        assert_eq!(get_seconds("[rotation]\ninterval = '30s'", None), 30);
+        assert_eq!(get_seconds("", Some(Duration::from_secs(30))), 30);
+    }
+
+    #[test]
+    fn imported_stage_files_without_a_block_layout_are_even() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let imported_digests = vec![shapeshift_protocol::version::Digest([0; 32]); 32];
+        let text = toml::to_string(&RunConfig { imported_digests, ..RunConfig::default() }).unwrap();
+        let released_text = text.replace("block_layout = \"balanced\"", "");
+        let options = RunOptions { config: Some(file.path().into()), ..RunOptions::default() };
+        for (text, expected) in [(text, BlockLayout::Balanced), (released_text, BlockLayout::Even)] {
+            std::fs::write(&file, text).unwrap();
+            assert_eq!(options.build_config().unwrap().model.block_layout, expected);
         }
     }
 

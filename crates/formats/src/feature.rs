@@ -29,6 +29,8 @@ pub enum Feature {
     BoundarySettings,
     /// A genesis may set `codec.whitening_threshold`.
     WhitenedReduction,
+    /// A genesis may set `model.block_layout`.
+    BlockLayout,
 }
 
 impl Feature {

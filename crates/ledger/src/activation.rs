@@ -35,7 +35,7 @@ impl Ledger {
             Feature::VettedQuorums => self.record_provisional_members(),
             Feature::PlannedOverlap if self.overlaps_steps() => self.abort_attempt(),
             Feature::StepBoundReceipts | Feature::WhitenedReduction | Feature::PlannedOverlap => {}
-            Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings => {}
+            Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings | Feature::BlockLayout => {}
         }
     }
 }

@@ -9,6 +9,7 @@ mod apply;
 mod command;
 mod compact;
 pub mod config;
+pub mod disk_budget;
 mod entry;
 pub mod genesis;
 mod lineage;

@@ -9,6 +9,8 @@ use crate::ModelError;
 /// The upper bound of every dimension, which keeps products of dimensions far from overflow.
 const MAX_DIMENSION: usize = 1 << 20;
 const MAX_BLOCK_COUNT: usize = 1 << 12;
+/// A smaller embedding is too cheap to justify moving blocks.
+const MIN_BALANCED_EMBEDDING_VALUE_COUNT: usize = 1 << 20;
 
 /// The operand type of the matrix products in training passes. Sums, weights, updates and inference are always f32.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,14 +40,26 @@ pub enum BoundaryKind {
     Trained,
 }
 
+/// How the blocks are divided among the stages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum BlockLayout {
+    /// The stages with a large embedding or head get the block count that minimizes the largest stage.
+    #[default]
+    Balanced,
+    /// Ignores the embedding and the head, as in runs that version 0.1.0 created.
+    Even,
+}
+
 /// The shape of a Llama-style decoder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ModelConfig {
     /// The number of pipeline stages.
     pub stage_count: usize,
-    /// The total number of blocks, spread evenly; a stage may have none. `None` means one a stage.
+    /// The total number of blocks; a stage may have none. `None` means one a stage.
     pub block_count: Option<usize>,
+    pub block_layout: BlockLayout,
     /// The width of the residual stream.
     pub width: usize,
     /// The hidden width of the SwiGLU feed-forward network.
@@ -79,6 +93,7 @@ impl Default for ModelConfig {
         Self {
             stage_count: 32,
             block_count: None,
+            block_layout: BlockLayout::default(),
             width: 128,
             ffn_width: 352,
             head_count: 4,
@@ -157,8 +172,34 @@ impl ModelConfig {
 
     /// Returns the model-wide indices of a stage's blocks.
     pub fn get_stage_blocks(&self, stage_index: usize) -> Range<usize> {
-        let get_first_block = |index: usize| (index * self.get_block_count() + self.stage_count / 2) / self.stage_count;
+        let (block_count, end_block_count) = (self.get_block_count(), self.choose_end_block_count());
+        let divide_evenly = |index, block_count, stage_count| (index * block_count + stage_count / 2) / stage_count;
+        let get_first_block = |index: usize| match end_block_count {
+            Some(count) if (1..self.stage_count).contains(&index) => {
+                count + divide_evenly(index - 1, block_count - 2 * count, self.stage_count - 2)
+            }
+            _ => divide_evenly(index, block_count, self.stage_count),
+        };
         get_first_block(stage_index)..get_first_block(stage_index + 1)
+    }
+
+    /// Returns the block count of the first stage and of the last, or `None` if they get an even share.
+    fn choose_end_block_count(&self) -> Option<usize> {
+        let (block_count, embedding_size) = (self.get_block_count(), self.vocabulary_size * self.width);
+        if self.block_layout == BlockLayout::Even
+            || self.stage_count < 3
+            || embedding_size < MIN_BALANCED_EMBEDDING_VALUE_COUNT
+        {
+            return None;
+        }
+        let block_size = self.width * (2 * self.width + 2 * self.get_key_value_width() + 3 * self.ffn_width);
+        let max_count = block_count / self.stage_count;
+        // Next to a narrow boundary, an embedding or a head without a block has only the boundary's rank.
+        let min_count = usize::from(self.boundary_width.is_some()).min(max_count);
+        (min_count..=max_count).min_by_key(|count| {
+            let middle_block_count = (block_count - 2 * count).div_ceil(self.stage_count - 2);
+            (embedding_size + count * block_size).max(middle_block_count * block_size)
+        })
     }
 
     /// Returns the number of key and value heads.

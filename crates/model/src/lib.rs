@@ -27,7 +27,7 @@ pub use codec::{
     CodecConfig, GradientCodec, ReductionCodec, RowCodec, RowCoding, decode_rows, decode_rows_with, encode_rows,
     get_encoded_byte_count,
 };
-pub use config::{BoundaryKind, ModelConfig, TrainingPrecision};
+pub use config::{BlockLayout, BoundaryKind, ModelConfig, TrainingPrecision};
 pub use error::ModelError;
 pub use evaluation::{compute_log_probabilities, compute_mean_loss};
 pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};

@@ -2,7 +2,7 @@
 
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
 use shapeshift_model::{
-    BoundaryKind, GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState,
+    BlockLayout, BoundaryKind, GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState,
     StageWeights, TrainingPrecision, compute_squared_norm,
 };
 
@@ -278,6 +278,28 @@ fn blocks_are_spread_evenly_and_in_order() {
         let ranges: Vec<_> = (0..stage_count).map(|stage_index| config.get_stage_blocks(stage_index)).collect();
         assert!(ranges.iter().all(|range| range.len() <= block_count.div_ceil(stage_count)));
         assert!(ranges.into_iter().flatten().eq(0..block_count));
+    }
+}
+
+#[test]
+fn large_embedding_and_head_displace_blocks() {
+    let list_block_counts = |config: &ModelConfig| {
+        let ranges = (0..config.stage_count).map(|stage_index| config.get_stage_blocks(stage_index));
+        assert!(ranges.clone().flatten().eq(0..config.get_block_count()));
+        ranges.map(|range| range.len()).collect::<Vec<_>>()
+    };
+    let shape = ModelConfig { stage_count: 5, width: 4096, ffn_width: 14_336, ..ModelConfig::default() };
+    for (vocabulary_size, block_count, boundary_width, block_layout, expected) in [
+        (128_000, 5, None, BlockLayout::Balanced, [0, 2, 1, 2, 0]),
+        (128_000, 20, None, BlockLayout::Balanced, [3, 5, 4, 5, 3]),
+        (128_000, 5, None, BlockLayout::Even, [1; 5]),
+        (128_000, 5, Some(384), BlockLayout::Balanced, [1; 5]),
+        (128_000, 3, Some(384), BlockLayout::Balanced, [0, 1, 1, 1, 0]),
+        (256, 5, None, BlockLayout::Balanced, [1; 5]),
+    ] {
+        let block_count = Some(block_count);
+        let config = ModelConfig { vocabulary_size, block_count, boundary_width, block_layout, ..shape };
+        assert_eq!(list_block_counts(&config), expected, "{config:?}");
     }
 }
 

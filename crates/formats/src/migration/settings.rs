@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 fn get_later_settings() -> Value {
     json!({
         "config": {
-            "model": { "boundary_kind": "trained" },
+            "model": { "boundary_kind": "trained", "block_layout": "even" },
             "optimizer": { "stale_gradient_weight": 1.0 },
             "codec": { "row_coding": "fixed", "whitening_threshold": null, "whitening_step": 1.0 },
             "training": { "stale_stage_fraction": 0.5 },

@@ -15,10 +15,9 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
+use crate::ledger::disk_budget::MIN_SEGMENT_UPDATE_COUNT;
 use crate::version::Version;
 
-/// Bounds a segment's size and the replay time of a restart.
-const MAX_SEGMENT_UPDATE_COUNT: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A version in its stored form: a snapshot if it is the base of `segment`, else a log record.
@@ -147,7 +146,11 @@ impl Persistence {
         let version = held.version;
         let parent = held.record.as_ref().and_then(|record| record.parent);
         let segment = parent.and_then(|parent| self.durable_versions.get(&parent).copied());
-        let segment = segment.filter(|segment| self.segments[segment] < MAX_SEGMENT_UPDATE_COUNT);
+        let segment = segment.filter(|segment| {
+            let update_count = self.segments[segment];
+            update_count < MIN_SEGMENT_UPDATE_COUNT
+                || update_count < context.ledger.get_config().compute_segment_update_count(context.stage_index)
+        });
         let appendable = parent.zip(segment).zip(held.operation.clone());
         self.activity = Activity::Encoding;
         let build_output =
