@@ -1,11 +1,13 @@
 """F2: nodes join a stage with 250 MB of weights at 100 Mbit/s and 80 ms, while that stage trains and rotates.
 
 The first joiner is undisturbed. The second loses a source at a quarter of its download and is killed at half of it.
+With --real-size, one undisturbed node joins one of two stages of an 8B model. That needs 50 GB of memory.
 """
 
 import os
 import signal
 import time
+from itertools import pairwise
 from pathlib import Path
 
 from running_cluster import (
@@ -29,10 +31,6 @@ def get_download_fraction(directory: Path) -> float:
 
 def measure_join(cluster: RunningCluster, name: str, is_disturbed: bool) -> None:
     directory = cluster.output_directory / name
-    # Starting in the middle of a step puts a save and a rotation into the download.
-    step_count = len(cluster.read_steps())
-    cluster.wait_until("a saved step", lambda: len(cluster.read_steps()) > step_count)
-    time.sleep(cluster.read_steps()[-1]["interval_seconds"] / 2)
     cluster.prepare_joiner(directory)
     sources = [node for node in cluster.read_nodes() if node["stage_index"] == STAGE_INDEX]
     start_time, wire_bytes = time.time(), 0
@@ -62,16 +60,56 @@ def measure_join(cluster: RunningCluster, name: str, is_disturbed: bool) -> None
     traced = {"registered", "download_started", "saved", "version_computed", "version_durable", "caught_up"}
     events = [event for event in read_lines(directory / "events.jsonl") if event["event"] in traced]
     print("  " + ", ".join(f"{event['event']} {event['time'] - start_time:.1f}" for event in events), flush=True)
+    print(f"  peak memory {read_peak_memory_bytes(process.pid) / 1e9:.1f} GB", flush=True)
     process.terminate()
     process.wait()
 
 
+def print_step_times(directory: Path) -> None:
+    """Print how long each version took after the last backward pass, or after its parent if it is a fold."""
+    phase_times = {(event["position"]["step"], event["phase"]): event for event in read_events(directory, "step_phase")}
+    saves = read_events(directory, "saved")
+    for previous, save in pairwise(saves):
+        description = f"{save['position']}: saved after {save['time'] - previous['time']:.0f} s"
+        if not save["is_rotation"] and (backward := phase_times.get((save["position"]["step"], "last_backward_done"))):
+            description += f", {save['time'] - backward['time']:.0f} s after the last backward pass"
+        print(description)
+
+
+def read_peak_memory_bytes(process_id: int) -> int:
+    return int(Path(f"/proc/{process_id}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
+
+
+def measure_real_size(cluster: RunningCluster) -> None:
+    cluster.wait_until("the first saved step", cluster.read_steps)
+    update_bytes = max(path.stat().st_size for path in cluster.directory.glob("**/state/stage-*.log"))
+    print(f"one update takes {update_bytes / 1e6:.0f} MB on disk", flush=True)
+    measure_join(cluster, "undisturbed", is_disturbed=False)
+    nodes = [node for node in cluster.read_nodes() if node["stage_index"] in (STAGE_INDEX, STAGE_INDEX + 1)]
+    print("peak GB of the replicas:", [round(read_peak_memory_bytes(node["pid"]) / 1e9, 1) for node in nodes])
+    print_step_times(next(Path(node["data_dir"]) for node in nodes if node["stage_index"] == STAGE_INDEX))
+
+
+def wait_for_middle_of_step(cluster: RunningCluster) -> None:
+    """Starting in the middle of a step puts a save and a rotation into a download that is shorter than a step."""
+    step_count = len(cluster.read_steps())
+    cluster.wait_until("a saved step", lambda: len(cluster.read_steps()) > step_count)
+    time.sleep(cluster.read_steps()[-1]["interval_seconds"] / 2)
+
+
 def main() -> None:
-    arguments = create_parser(__doc__).parse_args()
-    files = ROOT / "benchmarks/configs/wide.toml", ROOT / "scenarios/join.toml"
-    with start_cluster(arguments.output_directory, *files, "--stages", 3, "--steps", 1000) as cluster:
-        measure_join(cluster, "undisturbed", is_disturbed=False)
-        measure_join(cluster, "disturbed", is_disturbed=True)
+    parser = create_parser(__doc__)
+    parser.add_argument("--real-size", action="store_true", help="use stages of 235M parameters")
+    arguments = parser.parse_args()
+    config, scenario, stage_count = ("real-size", "join-real-size", 4) if arguments.real_size else ("wide", "join", 3)
+    files = ROOT / f"benchmarks/configs/{config}.toml", ROOT / f"scenarios/{scenario}.toml"
+    with start_cluster(arguments.output_directory, *files, "--stages", stage_count, "--steps", 1000) as cluster:
+        if arguments.real_size:
+            measure_real_size(cluster)
+        else:
+            for name in ("undisturbed", "disturbed"):
+                wait_for_middle_of_step(cluster)
+                measure_join(cluster, name, is_disturbed=name == "disturbed")
         print("save intervals:", [round(step["interval_seconds"], 1) for step in cluster.read_steps()])
         print(cluster.check_history(rotation_timeout="10m"))
 
