@@ -2,51 +2,77 @@
 
 use std::path::Path;
 
-use shapeshift_model::{Layout, ModelConfig};
+use shapeshift_model::get_encoded_byte_count;
+use shapeshift_protocol::RunConfig;
+use shapeshift_protocol::ledger::admission::InvitationToken;
+use shapeshift_protocol::ledger::disk_budget::LOG_BYTES_PER_PARAMETER;
 
 use crate::error::NodeError;
 use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get_cgroup_memory_limit};
-use crate::settings::Limits;
+use crate::settings::{Limits, NodeSettings};
 
 /// Three versions of f32 weights and momentum, one snapshot in transit, packed weights and a gradient.
 const MEMORY_BYTES_PER_PARAMETER: u64 = 44;
-/// The snapshots before and after a fold, each with an f64 master copy.
-const DISK_BYTES_PER_PARAMETER: u64 = 32;
+/// A snapshot, its full log, and the next snapshot with an f64 master copy.
+const DISK_BYTES_PER_PARAMETER: u64 = 6 + LOG_BYTES_PER_PARAMETER + 10;
 /// Code, connections and the ledger in memory; the ledger, the history and the log on disk.
 const BASE_BYTES: u64 = 64 << 20;
 const MAX_TAPE_BYTES: u64 = 1 << 30;
 
-/// Checks everything that a node needs before it first joins. It checks the largest stage of `model`, because the
-/// stage is drawn only after the invitation is spent.
-pub(crate) fn check_capacity(model: &ModelConfig, limits: &Limits, directory: &Path) -> Result<(), NodeError> {
-    let stage_index = (0..model.stage_count).max_by_key(|index| count_parameters(model, *index)).unwrap_or(0);
-    check_memory_limits(model, stage_index, limits)?;
-    let memory_bytes = estimate_memory_bytes(model, stage_index);
+/// Checks everything that a node needs before it first joins. It checks every stage that the node can receive, because
+/// the stage is drawn only after the invitation is spent.
+pub(crate) fn check_capacity(config: &RunConfig, settings: &NodeSettings, directory: &Path) -> Result<(), NodeError> {
+    let (limits, stages) = (&settings.limits, list_possible_stages(config, settings.invitation.as_deref()));
+    let find_maximum =
+        |estimate: fn(&RunConfig, usize) -> u64| stages.iter().map(|index| estimate(config, *index)).max().unwrap_or(0);
+    let (memory_bytes, disk_bytes) = (find_maximum(estimate_memory_bytes), find_maximum(estimate_disk_bytes));
+    check_fixed_memory_limits(memory_bytes, limits)?;
     check_resource("memory", memory_bytes, "the available memory", get_available_memory_bytes())?;
-    let disk_bytes = estimate_disk_bytes(model, stage_index);
     check_resource("disk space", disk_bytes, "--max-disk", limits.disk_bytes)?;
     check_resource("disk space", disk_bytes, "the free space of --data-dir", get_available_disk_bytes(directory))
 }
 
-/// The check of every start. It omits free memory and disk space, because a temporary shortage must not keep a holder
-/// of the saved version from returning.
-pub(crate) fn check_memory_limits(model: &ModelConfig, stage_index: usize, limits: &Limits) -> Result<(), NodeError> {
-    let memory_bytes = estimate_memory_bytes(model, stage_index);
+/// A node without an invitation is a first voter.
+fn list_possible_stages(config: &RunConfig, invitation: Option<&str>) -> Vec<usize> {
+    let Some(invitation) = invitation else { return vec![0] };
+    let is_open = invitation.parse::<InvitationToken>().is_ok_and(|token| !token.get_terms().is_vetted);
+    let stage_count = config.model.stage_count;
+    (0..stage_count).filter(|index| !is_open || !config.placement.is_guarded(*index, stage_count)).collect()
+}
+
+/// The check of every start. It omits free memory, disk space and retained tensors, because a temporary shortage or a
+/// pessimistic estimate must not keep a holder of the saved version from returning.
+pub(crate) fn check_memory_limits(config: &RunConfig, stage_index: usize, limits: &Limits) -> Result<(), NodeError> {
+    check_fixed_memory_limits(estimate_state_bytes(config, stage_index), limits)
+}
+
+fn check_fixed_memory_limits(memory_bytes: u64, limits: &Limits) -> Result<(), NodeError> {
     check_resource("memory", memory_bytes, "--max-memory", limits.memory_bytes)?;
     check_resource("memory", memory_bytes, "the memory limit of this process's cgroup", get_cgroup_memory_limit())
 }
 
-fn count_parameters(model: &ModelConfig, stage_index: usize) -> u64 {
-    Layout::new(model, stage_index).get_value_count() as u64
+fn estimate_memory_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+    estimate_state_bytes(config, stage_index) + estimate_retained_bytes(config, stage_index)
 }
 
-fn estimate_memory_bytes(model: &ModelConfig, stage_index: usize) -> u64 {
-    BASE_BYTES + count_parameters(model, stage_index) * MEMORY_BYTES_PER_PARAMETER
+fn estimate_state_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+    BASE_BYTES + config.count_stage_parameters(stage_index) * MEMORY_BYTES_PER_PARAMETER
+}
+
+/// A replica keeps the activations and gradients of both its boundaries until their step is saved. The estimate is for
+/// an equal share in a stage of the formation size.
+fn estimate_retained_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+    let boundary_count = u64::from(stage_index > 0) + u64::from(stage_index + 1 < config.model.stage_count);
+    let replica_count = config.placement.get_formation_size(stage_index);
+    let row_count = config.training.batch_tokens.div_ceil(replica_count);
+    let count_bytes = |bits| get_encoded_byte_count(row_count, config.model.get_activation_width(), bits) as u64;
+    let step_count = config.training.steps.min(1 + u64::from(config.training.overlap_steps));
+    step_count * boundary_count * (count_bytes(config.codec.activation_bits) + count_bytes(config.codec.gradient_bits))
 }
 
 /// Returns the disk space that a replica of the stage needs.
-pub(crate) fn estimate_disk_bytes(model: &ModelConfig, stage_index: usize) -> u64 {
-    BASE_BYTES + count_parameters(model, stage_index) * DISK_BYTES_PER_PARAMETER
+pub(crate) fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+    BASE_BYTES + config.count_stage_parameters(stage_index) * DISK_BYTES_PER_PARAMETER
 }
 
 fn check_resource(
@@ -72,11 +98,39 @@ pub(crate) fn get_tape_byte_limit(limits: &Limits) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use shapeshift_protocol::{Genesis, GenesisContents};
+
     use super::*;
 
     #[test]
+    fn estimate_counts_the_possible_stages_and_their_retained_tensors() {
+        let mut config = RunConfig::default();
+        (config.model.width, config.model.ffn_width, config.model.vocabulary_size) = (4096, 14_336, 128_000);
+        (config.model.head_count, config.model.key_value_head_count) = (32, Some(8));
+        (config.training.batch_tokens, config.placement.formation_size) = (1 << 23, 20);
+        let list_gigabytes =
+            |estimate: fn(&RunConfig, usize) -> u64| [0, 1, 31].map(|index| estimate(&config, index) / 1_000_000_000);
+        assert_eq!(list_gigabytes(estimate_state_bytes), [23, 10, 23]);
+        assert_eq!(list_gigabytes(estimate_retained_bytes), [3, 6, 3]);
+
+        let (founders, voters, dataset_digest, nonce) = Default::default();
+        let genesis = Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce });
+        let open_token = InvitationToken::new_open(&genesis, [1; 32], 0);
+        let vetted_token = InvitationToken::new_vetted(&genesis, open_token.get_terms().key, 0);
+        assert_eq!(list_possible_stages(&genesis.config, None), [0]);
+        assert_eq!(list_possible_stages(&genesis.config, Some(&open_token.to_string())), [1]);
+        assert_eq!(list_possible_stages(&genesis.config, Some(&vetted_token.to_string())).len(), 32);
+    }
+
+    #[test]
     fn error_names_the_limit_that_is_too_low() {
-        let check_limits = |limits| check_capacity(&ModelConfig::default(), &limits, &std::env::temp_dir());
+        let check_limits = |limits| {
+            check_capacity(
+                &RunConfig::default(),
+                &NodeSettings { limits, ..NodeSettings::default() },
+                &std::env::temp_dir(),
+            )
+        };
         check_limits(Limits::default()).unwrap();
         let error = check_limits(Limits { memory_bytes: Some(5_000_000), ..Limits::default() }).unwrap_err();
         assert!(error.to_string().contains("--max-memory is 5 MB"), "{error}");

@@ -189,7 +189,7 @@ impl Driver {
                 }
             }
             Output::GenesisReceived(genesis) => {
-                check_capacity(&genesis.config.model, &self.settings.limits, &self.directory.0)?;
+                check_capacity(&genesis.config, &self.settings, &self.directory.0)?;
                 self.transport.configure_run(&genesis);
             }
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,
@@ -209,7 +209,7 @@ impl Driver {
 
     fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
         tracing::info!(stage_index, "admitted");
-        check_memory_limits(&genesis.config.model, stage_index, &self.settings.limits)?;
+        check_memory_limits(&genesis.config, stage_index, &self.settings.limits)?;
         self.transport.configure_run(&genesis);
         self.history.set_owner(self.identity, stage_index);
         if !genesis.config.imported_digests.is_empty() {
@@ -217,7 +217,7 @@ impl Driver {
         } else if let Some(seed) = self.settings.supervision.as_ref().and_then(|supervision| supervision.seed) {
             self.handle_input(Input::InitialWeights(InitialWeights::Seed(Seed::derive_stage_seed(seed, stage_index))));
         }
-        let reserved_bytes = estimate_disk_bytes(&genesis.config.model, stage_index);
+        let reserved_bytes = estimate_disk_bytes(&genesis.config, stage_index);
         let files = Arc::new(LimitedSpool::open(&self.directory.0, reserved_bytes, self.settings.limits.disk_bytes)?);
         self.handle_input(Input::Spool(TransferSpool { files, memory_byte_limit: TRANSFER_MEMORY_BYTES }));
         if stage_index == 0 {
