@@ -1,10 +1,11 @@
 """F2: nodes join a stage with 250 MB of weights at 100 Mbit/s and 80 ms, while that stage trains and rotates.
 
 The first joiner is undisturbed. The second loses a source at a quarter of its download and is killed at half of it.
-With --real-size, one undisturbed node joins one of two stages of an 8B model. That needs 50 GB of memory.
+With --real-size, two undisturbed nodes in turn join one of two stages of an 8B model. That needs 50 GB of memory.
 """
 
 import os
+import shutil
 import signal
 import time
 from itertools import pairwise
@@ -84,7 +85,10 @@ def measure_real_size(cluster: RunningCluster) -> None:
     cluster.wait_until("the first saved step", cluster.read_steps)
     update_bytes = max(path.stat().st_size for path in cluster.directory.glob("**/state/stage-*.log"))
     print(f"one update takes {update_bytes / 1e6:.0f} MB on disk", flush=True)
-    measure_join(cluster, "undisturbed", is_disturbed=False)
+    # The first download ends late in a step, so the second contains a save and a rotation.
+    for name in ("first", "second"):
+        measure_join(cluster, name, is_disturbed=False)
+        shutil.rmtree(cluster.output_directory / name / "state")
     nodes = [node for node in cluster.read_nodes() if node["stage_index"] in (STAGE_INDEX, STAGE_INDEX + 1)]
     print("peak GB of the replicas:", [round(read_peak_memory_bytes(node["pid"]) / 1e9, 1) for node in nodes])
     print_step_times(next(Path(node["data_dir"]) for node in nodes if node["stage_index"] == STAGE_INDEX))

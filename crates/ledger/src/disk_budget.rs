@@ -8,7 +8,7 @@ use shapeshift_model::{Layout, ReductionCodec};
 use crate::config::{RotationConfig, RunConfig};
 
 /// An f32 weight and a bf16 momentum.
-const SNAPSHOT_BYTES_PER_PARAMETER: u64 = 6;
+pub const SNAPSHOT_BYTES_PER_PARAMETER: u64 = 6;
 /// A quarter of the 100 GB that a volunteer's disk should receive in a day. The rest is for the update log.
 const FOLD_BYTES_PER_SECOND: u64 = 25_000_000_000 / 86_400;
 /// Bounds the replay time of a small stage's restart.

@@ -2,8 +2,8 @@
 
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
 use shapeshift_model::{
-    BlockLayout, BoundaryKind, GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState,
-    StageWeights, TrainingPrecision, compute_squared_norm,
+    BlockLayout, BoundaryKind, GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput,
+    StageState, StageWeights, TrainingPrecision, compute_squared_norm,
 };
 
 /// A ragged shape with grouped-query attention, two blocks in the first stage and one in the second.

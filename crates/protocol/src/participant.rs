@@ -34,8 +34,6 @@ use crate::version::Version;
 
 /// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a due rotation may take before `status` calls it overdue.
-const ROTATION_TOLERANCE: Duration = Duration::from_secs(30);
 
 /// Who this process is. It is separate from the roles so that a context can borrow the ledger while they change.
 struct Process {
@@ -597,7 +595,7 @@ impl Participant {
             ));
         }
         let rotation_age = environment.now - self.last_rotation.1;
-        if ledger.saved.is_some() && rotation_age > ledger.rotation_interval.saturating_add(ROTATION_TOLERANCE) {
+        if ledger.saved.is_some() && self.delay_monitor.is_rotation_overdue(ledger, rotation_age) {
             let (epoch, seconds) = (status.epoch, rotation_age.as_secs());
             status.wait_reasons.push(format!("rotation is overdue: epoch {epoch} has lasted at least {seconds} s"));
         }

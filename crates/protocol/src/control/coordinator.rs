@@ -186,7 +186,8 @@ impl Coordinator {
         let is_reported = self.membership.get_reports(now).any(|(_, ReceivedReport { report, .. })| {
             report.stalled_attempt == Some(ledger.attempt) && report.saved_position == ledger.get_saved_position()
         });
-        self.schedule.is_stalled(ledger, now) || is_reported
+        let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
+        self.schedule.is_stalled(ledger, now, members) || is_reported
     }
 
     /// Records a boundary's commitment once a quorum on each side holds its seed, so that the seed survives any

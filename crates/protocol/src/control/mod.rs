@@ -20,6 +20,7 @@ mod stage_group;
 mod succession;
 mod upgrade;
 mod witnesses;
+mod work_limits;
 
 use std::time::Duration;
 

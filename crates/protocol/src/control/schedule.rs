@@ -2,13 +2,17 @@
 
 use std::time::{Duration, Instant};
 
+use super::work_limits::WorkLimits;
 use crate::ledger::{Command, Ledger};
+use crate::message::MemberSummary;
 use crate::version::Position;
 
-/// The shortest time without a save after which an attempt is aborted.
+/// The shortest time without progress after which an attempt is aborted.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// A slow machine's rate of weight-token products, for the timeout before a step has been measured.
-const ASSUMED_PRODUCTS_PER_SECOND: f64 = 5e8;
+/// The stall timeout is ten step durations, but exceeds one by at most this.
+const MAX_STEP_MARGIN: Duration = Duration::from_secs(300);
+/// A job that has taken this long explains a lack of progress.
+const LONG_JOB_DURATION: Duration = Duration::from_secs(2);
 /// Keeps the next rotation's time representable for any interval.
 const MAX_CARRIED_ERROR: Duration = Duration::from_secs(3600);
 
@@ -18,7 +22,11 @@ pub(super) struct Schedule {
     /// When the last step was saved, if this coordinator saw it and training has not stopped since.
     step_save_time: Option<Instant>,
     step_duration: Option<Duration>,
+    /// The time of the last save, abort, or report of an advancing step.
     progress_time: Instant,
+    /// When a replica last reported a job older than `LONG_JOB_DURATION`.
+    long_job_time: Instant,
+    work_limits: WorkLimits,
     /// Aborts since the last saved step. Each doubles the stall timeout.
     abort_count: u32,
     /// After an abort, a due rotation folds the saved version, so that a failing step cannot starve it.
@@ -36,6 +44,8 @@ impl Schedule {
             step_save_time: None,
             step_duration: None,
             progress_time: now,
+            long_job_time: now,
+            work_limits: WorkLimits::new(ledger.get_config()),
             abort_count: 0,
             is_recovering: false,
             rotation_origin: last_rotation_time,
@@ -119,22 +129,33 @@ impl Schedule {
     }
 
     /// The last resort against a stall that no stage can diagnose.
-    pub fn is_stalled(&mut self, ledger: &Ledger, now: Instant) -> bool {
+    pub fn is_stalled<'a>(
+        &mut self,
+        ledger: &Ledger,
+        now: Instant,
+        members: impl Iterator<Item = &'a MemberSummary>,
+    ) -> bool {
         let has_quorums = (0..ledger.get_stage_count()).all(|stage_index| ledger.has_available_quorum(stage_index));
         let delays_rotation = ledger.rotation.as_ref().is_some_and(|next| next.after_step > ledger.get_saved_step());
         if !delays_rotation && (!has_quorums || ledger.get_transition(ledger.get_saved_position()).is_none()) {
             self.progress_time = now;
         }
-        let expected_limit = self.step_duration.map_or_else(|| estimate_step_limit(ledger), |duration| 10 * duration);
-        now - self.progress_time > expected_limit.max(MIN_STALL_TIMEOUT) * (1 << self.abort_count.min(6))
+        if now - self.progress_time < LONG_JOB_DURATION {
+            return false;
+        }
+        // An open member could claim progress for ever. Its real progress shows in that of its neighbors.
+        for MemberSummary { performance, .. } in members.filter(|member| ledger.is_quorum_replica(member.member_id)) {
+            if performance.is_advancing {
+                self.progress_time = now;
+            }
+            if Duration::from_millis(performance.job_delay_milliseconds.into()) >= LONG_JOB_DURATION {
+                self.long_job_time = now;
+            }
+        }
+        let step_timeout = self.step_duration.map(|duration| duration + (9 * duration).min(MAX_STEP_MARGIN));
+        let idle_timeout = step_timeout.unwrap_or_default().max(MIN_STALL_TIMEOUT + self.work_limits.transfer_duration);
+        let idle_timeout = idle_timeout * (1 << self.abort_count.min(6));
+        now - self.progress_time.max(self.long_job_time) > idle_timeout
+            || now - self.progress_time > idle_timeout.max(self.work_limits.job_duration)
     }
-}
-
-fn estimate_step_limit(ledger: &Ledger) -> Duration {
-    let config = ledger.get_config();
-    let model = &config.model;
-    let blocks_per_stage = model.block_count.map_or(1, |count| count.div_ceil(model.stage_count));
-    let weight_count =
-        model.width * (blocks_per_stage * (4 * model.width + 3 * model.ffn_width) + model.vocabulary_size);
-    Duration::from_secs_f64(weight_count as f64 * config.training.batch_tokens as f64 / ASSUMED_PRODUCTS_PER_SECOND)
 }

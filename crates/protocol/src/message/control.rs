@@ -88,6 +88,9 @@ pub struct Performance {
     pub round_trips: Vec<(MemberId, u16)>,
     /// For how long the oldest unfinished job has been waiting or running.
     pub job_delay_milliseconds: u32,
+    /// The member has just finished a new part of a long step.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_advancing: bool,
 }
 
 /// Names a seed without revealing it.

@@ -18,6 +18,7 @@ mod routes;
 mod seeds;
 mod stale_weights;
 mod step;
+mod step_progress;
 mod trainer;
 mod transfer;
 mod transfer_store;
@@ -272,6 +273,7 @@ impl Replica {
                     .uplink_bytes_per_second
                     .filter(|_| is_measured)
                     .map(|rate| rate as f32),
+                is_advancing: self.trainer.is_advancing(context.now),
                 round_trips: self.link_survey.get_round_trips(context),
                 job_delay_milliseconds: oldest_job_time.map_or(0, |time| (context.now - time).as_millis() as u32),
             },

@@ -43,6 +43,13 @@ pub(crate) struct VerifiedShard {
     result: Result<Bytes, String>,
 }
 
+impl VerifiedShard {
+    /// Returns the shard's index if the shard is valid.
+    pub fn get_valid_index(&self) -> Option<usize> {
+        self.result.is_ok().then_some(self.part.shard_index)
+    }
+}
+
 /// Divides a stage's gradient blocks evenly into one or more stripes.
 pub(super) fn list_stripes(config: &RunConfig, stage_index: usize) -> Vec<Range<usize>> {
     let codec = ReductionCodec::new(&config.model, stage_index, &config.codec);

@@ -14,6 +14,7 @@ use super::pipeline::{Pipeline, PipelineJobOutput};
 use super::reduction::{Reduction, ReductionJobOutput, VerifiedShard};
 use super::routes::Routes;
 use super::stale_weights::StaleWeights;
+use super::step_progress::{StepProgress, WorkItem};
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobOutput, JobPriority};
@@ -82,6 +83,19 @@ impl StepScope {
 }
 
 impl StepJobOutput {
+    fn get_finished_item(&self) -> Option<WorkItem> {
+        match self {
+            Self::Pipeline(PipelineJobOutput::Forward(index, result)) => {
+                result.is_ok().then_some(WorkItem::Forward(*index))
+            }
+            Self::Pipeline(PipelineJobOutput::Backward(index, result)) => {
+                result.is_ok().then_some(WorkItem::Backward(*index))
+            }
+            Self::Verified(shard) => shard.get_valid_index().map(WorkItem::Shard),
+            _ => None,
+        }
+    }
+
     pub(super) fn address_to(self, work_id: u64) -> JobOutput {
         Box::new(ReplicaJobResult::Step(StepJobResult { work_id, output: self }))
     }
@@ -96,6 +110,7 @@ pub(super) struct StepWork {
     /// Members to which the update is offered once the chain has it.
     pub successor_waiters: BTreeSet<MemberId>,
     progress_time: Instant,
+    pub progress: StepProgress,
     pub last_shard_time: Option<Instant>,
     /// Present if this stage is stale in the step.
     pub stale_weights: Option<StaleWeights>,
@@ -111,6 +126,7 @@ impl StepWork {
             is_update_known: false,
             successor_waiters: BTreeSet::new(),
             progress_time: context.now,
+            progress: StepProgress::new(context.now),
             last_shard_time: None,
             stale_weights: is_stale.then(StaleWeights::default),
         }
@@ -226,6 +242,9 @@ impl StepWork {
 
     pub fn handle_job_output(&mut self, context: &mut Context, output: StepJobOutput) {
         self.progress_time = context.now;
+        if let Some(item) = output.get_finished_item() {
+            self.progress.record_item(context.now, item);
+        }
         match output {
             StepJobOutput::Pipeline(output) => {
                 self.pipeline.handle_job_output(context, &self.scope, output);

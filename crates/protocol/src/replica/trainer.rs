@@ -39,6 +39,10 @@ impl Trainer {
         self.steps.values().next()?.last_shard_time
     }
 
+    pub fn is_advancing(&self, now: Instant) -> bool {
+        self.steps.values().any(|work| work.progress.is_advancing(now))
+    }
+
     /// Members that asked for an update which the chain now has, each with the update's parent.
     pub fn take_successor_waiters(&mut self) -> Vec<(MemberId, Version)> {
         std::mem::take(&mut self.successor_waiters)

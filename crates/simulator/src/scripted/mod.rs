@@ -234,6 +234,11 @@ impl TestCluster {
         &self.world.machines[index].disk
     }
 
+    /// Sets the mean time that a job takes.
+    pub fn set_job_duration(&mut self, index: usize, duration: Duration) {
+        self.world.machines[index].job_duration = duration;
+    }
+
     /// Sets the longest time that a synced write takes.
     pub fn set_write_duration(&mut self, index: usize, duration: Duration) {
         self.world.machines[index].write_duration = duration;

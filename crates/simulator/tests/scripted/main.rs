@@ -14,6 +14,7 @@ mod open_members;
 mod relaying;
 mod resources;
 mod serving;
+mod slow_steps;
 mod stragglers;
 mod striping;
 mod surge;

@@ -1,0 +1,40 @@
+//! Tells the coordinator that a long step is advancing, so that it is not aborted.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// A younger step is far from the stall timeout, so its progress is not worth the bytes in a heartbeat.
+const MIN_REPORTED_STEP_AGE: Duration = Duration::from_secs(10);
+/// Outlasts the loss of several heartbeats and reports.
+const REPORT_DURATION: Duration = Duration::from_secs(3);
+
+/// A part of a step, with its microbatch index or shard index.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WorkItem {
+    Forward(u32),
+    Backward(u32),
+    Shard(usize),
+}
+
+pub(super) struct StepProgress {
+    start_time: Instant,
+    advance_time: Instant,
+    finished_items: BTreeSet<WorkItem>,
+}
+
+impl StepProgress {
+    pub fn new(now: Instant) -> Self {
+        Self { start_time: now, advance_time: now, finished_items: BTreeSet::new() }
+    }
+
+    /// Each item counts once, so that retries cannot postpone an abort.
+    pub fn record_item(&mut self, now: Instant, item: WorkItem) {
+        if self.finished_items.insert(item) {
+            self.advance_time = now;
+        }
+    }
+
+    pub fn is_advancing(&self, now: Instant) -> bool {
+        self.advance_time - self.start_time > MIN_REPORTED_STEP_AGE && now - self.advance_time < REPORT_DURATION
+    }
+}

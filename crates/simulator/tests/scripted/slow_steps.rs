@@ -1,0 +1,69 @@
+//! Timeouts and alerts follow the progress of steps that take minutes.
+
+use std::time::Duration;
+
+use shapeshift_protocol::Message;
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+/// Forms a run with the default rotation interval, whose jobs take `job_seconds` from the first step on.
+fn form_slow_cluster(microbatch_count: usize, job_seconds: u64) -> TestCluster {
+    let mut config = create_config(2, 2);
+    config.training.batch_tokens = microbatch_count * config.model.sequence_length;
+    config.rotation = Default::default();
+    let mut cluster = TestCluster::start(config);
+    for _ in 0..cluster.run.count_formation_volunteers() {
+        cluster.invite_node(true);
+    }
+    cluster.wait_until(|cluster| cluster.ledger.is_formed());
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_secs(job_seconds)));
+    cluster
+}
+
+#[track_caller]
+fn run_until(cluster: &mut TestCluster, timeout_minutes: u64, condition: impl Fn(&TestCluster) -> bool) {
+    let deadline = cluster.elapsed + Duration::from_secs(60 * timeout_minutes);
+    while !condition(cluster) {
+        assert!(cluster.elapsed < deadline, "timed out at saved step {}", cluster.ledger.get_saved_step());
+        cluster.run_for(Duration::from_secs(1));
+    }
+}
+
+fn is_rotation_overdue(cluster: &TestCluster) -> bool {
+    let mut reasons = (0..cluster.nodes.len()).flat_map(|index| cluster.get_status(index).wait_reasons);
+    reasons.any(|reason| reason.contains("rotation is overdue"))
+}
+
+fn assert_steps_without_alerts(mut cluster: TestCluster) {
+    run_until(&mut cluster, 90, |cluster| {
+        assert_eq!(cluster.ledger.attempt, 0, "aborted after {:?}", cluster.elapsed);
+        assert!(!is_rotation_overdue(cluster), "overdue after {:?}", cluster.elapsed);
+        cluster.ledger.get_saved_position().is_some_and(|saved| saved.step >= 2 && saved.epoch >= 1)
+    });
+    assert!(cluster.elapsed > Duration::from_secs(600), "two steps took only {:?}", cluster.elapsed);
+}
+
+#[test]
+fn save_and_rotate_with_many_short_jobs() {
+    assert_steps_without_alerts(form_slow_cluster(420, 1));
+}
+
+#[test]
+fn save_and_rotate_with_jobs_longer_than_the_stall_timeout() {
+    assert_steps_without_alerts(form_slow_cluster(3, 45));
+}
+
+#[test]
+fn abort_and_alert_when_a_slow_first_step_stops_advancing() {
+    let mut cluster = form_slow_cluster(420, 1);
+    cluster.run_for(Duration::from_secs(200));
+    assert_eq!((cluster.ledger.attempt, cluster.ledger.get_saved_step()), (0, 0));
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Step(_)));
+    run_until(&mut cluster, 3, |cluster| cluster.ledger.attempt == 1);
+    cluster.wait_until(is_rotation_overdue);
+    run_until(&mut cluster, 1, |cluster| cluster.ledger.get_saved_position().unwrap().epoch > 0);
+}
+
+#[test]
+fn abort_when_jobs_never_finish() {
+    run_until(&mut form_slow_cluster(3, 86_400), 11, |cluster| cluster.ledger.attempt == 1);
+}
