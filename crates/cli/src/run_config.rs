@@ -49,6 +49,7 @@ impl RunOptions {
             if codec.row_coding == model_codec.row_coding || !self.has_file_setting("codec", "row_coding")? {
                 defaults.codec = model_codec;
             }
+            defaults.codec = defaults.codec.fit_to_length(training.steps);
             defaults.training.overlap_steps = training.steps >= MIN_OVERLAP_STEP_COUNT
                 && model.stage_count >= MIN_OVERLAP_STAGE_COUNT
                 && (training.max_unsaved_steps > 2 || !self.has_file_setting("training", "max_unsaved_steps")?);

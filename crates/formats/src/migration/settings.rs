@@ -9,7 +9,9 @@ fn get_later_settings() -> Value {
         "config": {
             "model": { "boundary_kind": "trained", "block_layout": "even" },
             "optimizer": { "stale_gradient_weight": 1.0 },
-            "codec": { "row_coding": "fixed", "whitening_threshold": null, "whitening_step": 1.0 },
+            "codec": {
+                "row_coding": "fixed", "whitening_threshold": null, "whitening_step": 1.0, "whitening_feedback": 0.0,
+            },
             "training": { "stale_stage_fraction": 0.5 },
             "rotation": {},
             "membership": {},

@@ -19,6 +19,9 @@ pub use rows::{RowCodec, RowCoding};
 
 const MIN_WHITENED_BOUNDARY_WIDTH: usize = 2048;
 const DEFAULT_WHITENING_STEP: f32 = 1.0;
+const DEFAULT_WHITENING_FEEDBACK: f32 = 1.0 / 3.0;
+/// Gives 1.9 bits a value.
+const COARSE_WHITENING_STEP: f32 = 1.5;
 
 /// Bits per value on each kind of link: 2 to 8, 16, or 32 for uncompressed f32. `journal/codecs.md` gives the cost in
 /// loss of each width.
@@ -33,11 +36,13 @@ pub struct CodecConfig {
     pub row_coding: RowCoding,
     /// Weight gradients exchanged within a stage.
     pub reduction_bits: u8,
-    /// A stage with more trained values than this whitens its weight gradients and sends under 2 bits a value, unless
+    /// A stage with more trained values than this whitens its weight gradients and sends about 2 bits a value, unless
     /// `reduction_bits` exceeds 8. A smaller stage's reduction is bound by latency (`journal/whitened-reduction.md`).
     pub whitening_threshold: Option<usize>,
     /// The quantization step of whitened values over their RMS. Halving it adds almost a bit a value.
     pub whitening_step: f32,
+    /// The share of a replica's rounding errors that it adds to its next contribution.
+    pub whitening_feedback: f32,
 }
 
 impl Default for CodecConfig {
@@ -49,6 +54,7 @@ impl Default for CodecConfig {
             reduction_bits: 8,
             whitening_threshold: Some(1 << 20),
             whitening_step: DEFAULT_WHITENING_STEP,
+            whitening_feedback: DEFAULT_WHITENING_FEEDBACK,
         }
     }
 }
@@ -62,6 +68,7 @@ impl CodecConfig {
         reduction_bits: UNCOMPRESSED_BITS,
         whitening_threshold: None,
         whitening_step: DEFAULT_WHITENING_STEP,
+        whitening_feedback: DEFAULT_WHITENING_FEEDBACK,
     };
 
     /// Returns the defaults of a new run. Bytes limit the step of a wide model, so its rows are whitened.
@@ -79,9 +86,22 @@ impl CodecConfig {
         Self { activation_bits, gradient_bits: activation_bits - 1, row_coding: RowCoding::Whitened, ..Self::default() }
     }
 
+    /// Chooses the coarsest reduction that keeps the loss of a run of `step_count` steps from random weights within 2%
+    /// (`journal/whitened-reduction.md`).
+    pub fn fit_to_length(self, step_count: u64) -> Self {
+        match step_count {
+            // The first gradients lie almost entirely in their dominant directions.
+            ..=20 => Self { whitening_step: COARSE_WHITENING_STEP, ..self },
+            21..600 => self,
+            // Full feedback adds noise to each update, which only the higher momentum of a long run averages out.
+            600.. => Self { whitening_step: COARSE_WHITENING_STEP, whitening_feedback: 1.0, ..self },
+        }
+    }
+
     /// Checks that every bit width is supported.
     pub fn validate(&self) -> Result<(), ModelError> {
-        let step = self.whitening_step;
+        let (step, share) = (self.whitening_step, self.whitening_feedback);
+        ModelError::check_config((0.0..=1.0).contains(&share), "codec.whitening_feedback", share, "must be 0 to 1")?;
         ModelError::check_config((0.01..=2.0).contains(&step), "codec.whitening_step", step, "must be 0.01 to 2")?;
         check_bits("codec.activation_bits", self.activation_bits)?;
         check_bits("codec.gradient_bits", self.gradient_bits)?;

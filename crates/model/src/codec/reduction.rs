@@ -6,7 +6,7 @@ use super::whitened::{Residual, WhitenedCodec};
 use crate::{CodecConfig, GradientCodec, GradientSum, Layout, ModelConfig, ModelError, StageState};
 
 /// The typical size of a whitened gradient over its upper bound.
-const WHITENED_SIZE_RATIO: f64 = 0.22;
+const WHITENED_SIZE_RATIO: f64 = 0.25;
 
 /// Divides a stage's gradient into blocks. An encoded gradient is the concatenation of the encodings of block ranges.
 #[derive(Clone, Debug)]
@@ -21,7 +21,7 @@ impl ReductionCodec {
         let layout = Layout::new(model, stage_index);
         let is_large = codec.whitening_threshold.is_some_and(|count| layout.get_trainable_value_count() > count);
         if is_large && codec.reduction_bits <= 8 {
-            Self::Whitened(WhitenedCodec::new(&layout, codec.whitening_step))
+            Self::Whitened(WhitenedCodec::new(&layout, codec))
         } else {
             Self::FixedWidth(GradientCodec::new(model, stage_index, codec))
         }

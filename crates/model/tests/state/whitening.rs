@@ -105,8 +105,11 @@ fn learn_dominant_directions_and_keep_them_in_a_fold() {
 }
 
 #[test]
-fn send_a_third_of_both_rounding_errors_in_the_next_step() {
-    let (state, codec) = create_embedding_stage();
+fn send_a_share_of_both_rounding_errors_in_the_next_step() {
+    let (state, _) = create_embedding_stage();
+    // With a coarse step, the rounding of uniform values would have a mean slope below 1.
+    let config = CodecConfig { whitening_step: 0.1, whitening_feedback: 0.8, ..create_codec_config() };
+    let codec = ReductionCodec::new(state.get_weights().get_config(), 0, &config);
     let mut residual = Residual::default();
     // Plans move the shard boundaries.
     let [first_errors, second_errors] = [100, 137].map(|shard_length| {
@@ -119,11 +122,12 @@ fn send_a_third_of_both_rounding_errors_in_the_next_step() {
             bytes.extend(sum);
         }
         let (decoded, _) = decode_gradient(&state, &bytes);
-        Vec::from_iter(decoded.iter().zip(gradient.as_slice()).map(|(decoded, exact)| decoded - exact))
+        let errors = decoded.iter().zip(gradient.as_slice()).map(|(decoded, exact)| decoded - exact).enumerate();
+        // Before the first update the leading columns are the coefficients, which have no residual.
+        Vec::from_iter(errors.filter(|(index, _)| index % WIDTH >= WIDTH / 16).map(|(_, error)| error))
     });
-    // The coefficients, a sixteenth of the values, have no residual.
     let share = -compute_dot_product(&first_errors, &second_errors) / compute_dot_product(&first_errors, &first_errors);
-    assert!((share - 15.0 / 48.0).abs() < 0.02, "the second step cancels {share} of the first one's errors");
+    assert!((share - 0.8).abs() < 0.02, "the second step cancels {share} of the first one's errors");
 }
 
 #[test]

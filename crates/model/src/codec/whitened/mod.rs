@@ -1,4 +1,4 @@
-//! Reduces a gradient at under 2 bits a value (`journal/whitened-reduction.md`).
+//! Reduces a gradient at about 2 bits a value (`journal/whitened-reduction.md`).
 //!
 //! Muon amplifies a gradient's weak directions, so the rounding noise must be small against those. Each unit is
 //! therefore split into coefficients along its matrix's dominant directions and a nearly white remainder, whose size
@@ -25,18 +25,23 @@ pub(crate) use self::subspace::Subspace;
 pub(crate) use self::units::UnitMatrix;
 use self::units::{Tile, get_section_lengths, list_tiles};
 use crate::numeric::scale_values;
-use crate::{GradientSum, Layout, ModelError, StageState};
+use crate::{CodecConfig, GradientSum, Layout, ModelError, StageState};
 
 /// Encodes ranges of units as variable-length frames. A whole gradient is any sequence of frames that covers its units.
 #[derive(Clone, Debug)]
 pub struct WhitenedCodec {
     matrices: Arc<[UnitMatrix]>,
     relative_step: f32,
+    feedback_factor: f32,
 }
 
 impl WhitenedCodec {
-    pub(super) fn new(layout: &Layout, relative_step: f32) -> Self {
-        Self { matrices: UnitMatrix::list_matrices(layout).into(), relative_step }
+    pub(super) fn new(layout: &Layout, config: &CodecConfig) -> Self {
+        Self {
+            matrices: UnitMatrix::list_matrices(layout).into(),
+            relative_step: config.whitening_step,
+            feedback_factor: config.whitening_feedback,
+        }
     }
 
     pub(super) fn list_matrix_ends(&self) -> Vec<usize> {
@@ -80,7 +85,7 @@ impl WhitenedCodec {
             let subspace = parent.optimizer.subspaces.get(tile.matrix_index);
             let subspace = subspace.map_or_else(|| Cow::Owned(Subspace::new(matrix)), Cow::Borrowed);
             let mut values = matrix.read_units(&gradient.as_slice()[matrix.layout.get_range()], tile.units.clone());
-            add_residual_to_nonzero_units(residual, &tile, &mut values);
+            add_residual_to_nonzero_units(residual, &tile, self.feedback_factor, &mut values);
             let mut coefficients = Buffer::allocate(unit_count * matrix.direction_count);
             multiply_with_precision(
                 MatrixViewMut::new(&mut coefficients, unit_count, matrix.direction_count),
@@ -170,10 +175,10 @@ impl WhitenedCodec {
 }
 
 /// A zero unit, such as the embedding of a token that did not occur, stays zero and so takes almost no bytes.
-fn add_residual_to_nonzero_units(residual: &Residual, tile: &Tile, values: &mut [f32]) {
+fn add_residual_to_nonzero_units(residual: &Residual, tile: &Tile, factor: f32, values: &mut [f32]) {
     let units = values.chunks_exact(tile.matrix.width);
     let zero_flags = Vec::from_iter(units.map(|unit| unit.iter().all(|value| *value == 0.0)));
-    residual.add_to_tile(tile, values);
+    residual.add_to_tile(tile, factor, values);
     for (unit, _) in values.chunks_exact_mut(tile.matrix.width).zip(zero_flags).filter(|(_, is_zero)| *is_zero) {
         unit.fill(0.0);
     }

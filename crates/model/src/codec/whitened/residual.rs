@@ -12,9 +12,6 @@ use crate::state::StageTransforms;
 use crate::{Basis, decode_rows_with, encode_rows, get_encoded_byte_count};
 
 const STORED_BITS: u8 = 8;
-/// The share of an error that the next step sends. This much cancels most of the error in the Nesterov direction. Sending
-/// all of it doubles the noise there, and the cost in loss (`journal/whitened-reduction.md`).
-const FEEDBACK_FACTOR: f32 = 1.0 / 3.0;
 
 #[derive(Clone)]
 struct TileErrors {
@@ -53,14 +50,14 @@ impl Residual {
         self.terms.push(TileErrors { matrix_index: tile.matrix_index, units: tile.units.clone(), width, bases, rows });
     }
 
-    /// Adds [`FEEDBACK_FACTOR`] times the residual of `tile` to its `values`.
-    pub(super) fn add_to_tile(&self, tile: &Tile, values: &mut [f32]) {
+    /// Adds `factor` times the residual of `tile` to its `values`.
+    pub(super) fn add_to_tile(&self, tile: &Tile, factor: f32, values: &mut [f32]) {
         for term in self.terms.iter().filter(|term| term.matrix_index == tile.matrix_index) {
             let units = term.units.start.max(tile.units.start)..term.units.end.min(tile.units.end);
             if !units.is_empty()
                 && let Some(errors) = term.decode_units(&units)
             {
-                add_multiple(&mut values[(units.start - tile.units.start) * term.width..], FEEDBACK_FACTOR, &errors);
+                add_multiple(&mut values[(units.start - tile.units.start) * term.width..], factor, &errors);
             }
         }
     }
