@@ -1,0 +1,80 @@
+# A reduction at about 2 bits a value
+
+## Problem
+
+In `wide`, a node uploaded 86 MB a step for the 8-bit reduction: 7.5 s of a 16 s step. An earlier emulation had found that
+whitening with the Cholesky factor of the gradients' Gram matrix, error feedback and entropy coding cost 0.2% of loss at
+1.76 bits, over 600 steps at width 256.
+
+## Roofline
+
+A `wide` stage has 59M values, and one bit a value costs a node 11 MB, or 0.95 s. Its passes take 1,500 GFLOP in bf16 and
+its update 480 in f32, so at 2 bits the step is bound by its two cores. This is arithmetic:
+
+| For one node and step | Cholesky factor | 128 dominant directions |
+| --- | --- | --- |
+| Encoding, in bf16 | 121 GFLOP | 30 |
+| Decoding, in f32 | 121 | 15 |
+| Statistics, in f32 | 121, or 30 from a quarter of the units; 10 for the factors | 15 |
+| Replicated state | 7 matrices of 16 MB, and their factors | 7 MB |
+| Extra bits a value | None | 0.29 for the coefficients |
+
+I built only the second. Muon's Gram matrix would give the statistics for free, but not the two triangular products, and
+it is on the wrong side for square output matrices. With directions there is nothing worth sharing between matrices.
+
+## Design
+
+- A unit `g` is sent as coefficients `p = g Vᵀ` and a remainder `g - p V`. Owners add both parts, and need no state.
+- `V` makes one subspace iteration a step on the decoded sum, whose coefficients are half of that product.
+- The remainder's rounding error is the residual, without a further product. It is stored in 8 bits.
+- A reduction collects the errors of its own revision, and the update attaches them to the new state. Nothing is changed
+  in place, so revisions, aborts, rollbacks and stale passes needed no rule.
+- Zstandard was already a dependency. Its Huffman coder needs at least a bit a symbol, so codes are packed in pairs.
+  Rounding and entropy coding took under 2% of a node's CPU time in a profile of `wide`, so no kernel was written by hand.
+
+## Loss
+
+The `convergence` example, one run each. Differences under 0.4% are noise in the first two columns.
+
+- Wide: the `wide` shape, 20 steps, 4 replicas; base 1.8821.
+- Medium: 4 stages of width 512, 16,384 tokens x 100 steps, 4 replicas; base 1.1240, and +0.1% at 8 bits.
+- Long: 8 stages of width 256, 32,768 tokens x 600 steps, momentum 0.92, 16 replicas, exact boundaries; base 0.8497.
+
+| Step | Feedback | Other change | Bits | Wide | Medium | Long |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.5 | 1 | | 1.88 | +2.6% | +5.4% | **+0.8%** |
+| 1.5 | 1/2 | | 1.88 | | +2.6% | +1.1% |
+| 1.5 | 1/3 (Medium: 0.3) | | 1.88 | **+0.2%** | +2.1% | +1.7% |
+| 1.5 | 0 | | 1.88 | +0.2% | +2.6% | +2.6% |
+| 1.0 | 1/3 | | 2.40 | | **+1.5%** | |
+| 1.0 | 1 | | 2.42 | | +3.1% | |
+| 2.0 | 0 | | 1.64 | -0.7% | | |
+| 1.5 | 1 | One direction | 1.69 | | +9.9% | +1.2% |
+| 1.5 | 0 | One direction | 1.62 to 1.69 | +1.5% | | +3.5% |
+| 1.5 | 0 | Half the directions | 1.77 | -0.2% | | |
+| 1.5 | 1 | Twice the directions | 2.1 | +2.4% | +4.0% | +0.7% |
+| 1.5 | 0 | Twice the directions | 2.1 | | +2.0% | |
+
+The bold entries are the defaults, which `CodecConfig::fit_to_length` selects. Its thresholds are the measured lengths;
+nothing between them was tried. The shortest class rests on `wide` itself, and on 2 stages of width 256, which lost 1.6%.
+
+**Full error feedback is wrong for short runs.** I first suspected a bug, then the clipping of large gradients, then
+rotation; turning the last two off changed nothing. A replica's own error and its error as an owner both return in its
+next contribution, which raises the noise variance from 0.42 to 0.71 of the remainder's. The Nesterov direction weights the
+newest noise by 1.8 at momentum 0.8, and feedback cancels little else. That accounts for Medium, but not for Wide.
+
+**In long runs this codec is worse than the Cholesky factor:** +0.8% at 1.87 bits against +0.2% at 1.76, which excluded
+the scales. The remainder is not white. On a GPU, where the products are free, the full factor should be better.
+
+| Also tried | Result |
+| --- | --- |
+| A finer first step (0.45 or 0.05), before any direction is known | Wide +2.7% and +2.8% against +2.6%. Removed; most runs above had 0.45 |
+| Decay 0.3 or 0.9 for the directions, instead of 0.7 | Within noise |
+| A Muon rate 1.25 times as high, because noise dilutes the update | Medium +2.3% against +2.6%. Not adopted |
+
+## Embedding and head
+
+Their units are tokens, and Adam scales each row by itself, as the quantization step does. A unit whose gradient is zero
+ignores its residual, so absent tokens become runs of zeros. In Medium with a vocabulary of 8,192 (base 2.7639), steps of
+1.0 and 1.5 cost 1.4% at 2.28 bits and 2.4% at 1.77. Sending these two matrices almost exactly gave 2.1% at 2.42 bits, so
+they get no finer step. A vocabulary of 128,000 and imported models were not measured.
