@@ -4,6 +4,9 @@
 //! first update the file also has `optimizer.momentum` (BF16, in buffer order) and `optimizer.second_moments`, and with
 //! the whitened codec `whitening.directions` and `whitening.eigenvalues`.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use safetensors::{Dtype, SafeTensors};
 use serde_json::{Map, json};
 
@@ -20,9 +23,40 @@ const DIRECTIONS_NAME: &str = "whitening.directions";
 const EIGENVALUES_NAME: &str = "whitening.eigenvalues";
 const DATA_SEED_NAME: &str = "data_seed";
 
+/// Keeps a state alive for as long as a part of its file refers to it.
+struct StateView(Arc<StageState>, fn(&StageState) -> &[u8]);
+
+impl AsRef<[u8]> for StateView {
+    fn as_ref(&self) -> &[u8] {
+        self.1(&self.0)
+    }
+}
+
 impl StageState {
     /// Serializes the state with `step` and `epoch` as metadata. Equal states give equal bytes.
     pub fn to_safetensors(&self, step: u64, epoch: u64) -> Vec<u8> {
+        let [header, small_tensors] = self.encode_small_parts(step, epoch);
+        [&header, self.get_weight_bytes(), &small_tensors, self.get_momentum_bytes(), &self.get_data_seed()].concat()
+    }
+
+    /// Returns the consecutive parts of [`Self::to_safetensors`] without copying the weights or the momentum.
+    pub fn to_safetensors_parts(self: Arc<Self>, step: u64, epoch: u64) -> Vec<Bytes> {
+        let [header, small_tensors] = self.encode_small_parts(step, epoch).map(Bytes::from);
+        let [weights, momentum] = [Self::get_weight_bytes, Self::get_momentum_bytes]
+            .map(|get_bytes| Bytes::from_owner(StateView(self.clone(), get_bytes)));
+        vec![header, weights, small_tensors, momentum, self.get_data_seed().to_vec().into()]
+    }
+
+    fn get_weight_bytes(&self) -> &[u8] {
+        self.master_copy.as_deref().map_or(bytemuck::cast_slice(self.get_weights().as_slice()), bytemuck::cast_slice)
+    }
+
+    fn get_momentum_bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.optimizer.momentum)
+    }
+
+    /// Returns the bytes before the weights, and those between the weights and the momentum.
+    fn encode_small_parts(&self, step: u64, epoch: u64) -> [Vec<u8>; 2] {
         let (weights, optimizer, data_seed) = (self.get_weights(), &self.optimizer, self.get_data_seed());
         let [directions, eigenvalues] = Subspace::concatenate_all(&optimizer.subspaces);
         let mut tensors: Vec<(&str, Dtype, Vec<usize>, &[u8])> = Vec::new();
@@ -63,8 +97,9 @@ impl StageState {
         let mut header = serde_json::Value::Object(header).to_string().into_bytes();
         header.resize(header.len().next_multiple_of(8), b' ');
         let header_length = (header.len() as u64).to_le_bytes();
-        let parts = [&header_length[..], &header].into_iter().chain(tensors.iter().map(|tensor| tensor.3));
-        parts.collect::<Vec<_>>().concat()
+        let small_tensors =
+            [&optimizer.second_moments[..], &directions, &eigenvalues].map(bytemuck::cast_slice::<f32, u8>);
+        [[&header_length[..], &header].concat(), small_tensors.concat()]
     }
 
     /// Inverts [`Self::to_safetensors`]. Refuses another stage, another shape and non-finite values. The digest is

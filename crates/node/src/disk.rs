@@ -62,7 +62,7 @@ impl<F: FileSystem> LimitedStore<F> {
 
     fn execute_request(&mut self, request: StorageRequest) -> Result<(), String> {
         let (name, added_bytes, is_append) = match &request {
-            StorageRequest::WriteFile { name, contents } => (name, Some(contents.len() as u64), false),
+            StorageRequest::WriteFile { name, parts } => (name, Some(count_bytes(parts)), false),
             StorageRequest::ReplaceLog { name, records } => (name, Some(count_bytes(records)), false),
             StorageRequest::AppendLog { name, record, .. } => (name, Some(record.len() as u64), true),
             StorageRequest::Delete { name } => (name, None, false),
@@ -98,7 +98,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
         let mut store = LimitedStore::new(store, &contents.into(), 100);
-        let create_write = |name: &str| StorageRequest::WriteFile { name: name.into(), contents: vec![0; 60].into() };
+        let create_write =
+            |name: &str| StorageRequest::WriteFile { name: name.into(), parts: vec![vec![0; 30].into(); 2] };
         store.execute_request(create_write("first")).unwrap();
         assert!(store.execute_request(create_write("second")).unwrap_err().contains("--max-disk"));
         store.execute_request(StorageRequest::Delete { name: "first".into() }).unwrap();

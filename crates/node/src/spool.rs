@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use shapeshift_storage::{DirectorySpool, Spool, SpooledFile};
 
 use crate::error::NodeError;
@@ -30,16 +31,16 @@ impl LimitedSpool {
 }
 
 impl Spool for LimitedSpool {
-    fn store_bytes(&self, bytes: &[u8]) -> io::Result<Box<dyn SpooledFile>> {
+    fn store_bytes(&self, parts: &[Bytes]) -> io::Result<Box<dyn SpooledFile>> {
         let free_bytes = get_available_disk_bytes(&self.data_directory).unwrap_or(u64::MAX);
         let permitted_bytes = self.byte_limit.saturating_sub(self.spool.count_bytes());
         let spare_bytes = free_bytes.min(permitted_bytes).saturating_sub(self.reserved_bytes);
-        let result = if bytes.len() as u64 <= spare_bytes {
-            self.spool.store_bytes(bytes)
+        let byte_count: usize = parts.iter().map(Bytes::len).sum();
+        let result = if byte_count as u64 <= spare_bytes {
+            self.spool.store_bytes(parts)
         } else {
             Err(io::Error::other(format!("the disk and --max-disk leave {spare_bytes} spare bytes")))
         };
-        let byte_count = bytes.len();
         result.inspect_err(|error| tracing::warn!(%error, byte_count, "cannot store data for a joiner on disk"))
     }
 }
@@ -52,13 +53,14 @@ mod tests {
     fn stays_within_the_limit_and_deletes_its_files() {
         let directory = tempfile::tempdir().unwrap();
         let open_spool = || LimitedSpool::open(directory.path(), 100, Some(200)).unwrap();
-        let (spool, bytes) = (open_spool(), Vec::from_iter(0..60));
-        let file = spool.store_bytes(&bytes).unwrap();
+        let (spool, bytes) = (open_spool(), Bytes::from_iter(0..60));
+        let parts = [bytes.slice(..15), bytes.slice(15..)];
+        let file = spool.store_bytes(&parts).unwrap();
         assert_eq!(file.read_range(10..20).unwrap(), bytes[10..20]);
-        assert!(file.read_range(50..61).is_err() && spool.store_bytes(&bytes).is_err());
+        assert!(file.read_range(50..61).is_err() && spool.store_bytes(&parts).is_err());
         drop(file);
         // A killed process does not drop its files.
-        std::mem::forget(spool.store_bytes(&bytes).unwrap());
+        std::mem::forget(spool.store_bytes(&parts).unwrap());
         assert_eq!(open_spool().spool.count_bytes(), 0);
     }
 }

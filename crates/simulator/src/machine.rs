@@ -85,10 +85,8 @@ impl Machine {
 /// Returns the bytes that `request` writes.
 pub(crate) fn get_payloads(request: &StorageRequest) -> &[Bytes] {
     match request {
-        StorageRequest::WriteFile { contents: bytes, .. } | StorageRequest::AppendLog { record: bytes, .. } => {
-            std::slice::from_ref(bytes)
-        }
-        StorageRequest::ReplaceLog { records, .. } => records,
+        StorageRequest::AppendLog { record: bytes, .. } => std::slice::from_ref(bytes),
+        StorageRequest::WriteFile { parts, .. } | StorageRequest::ReplaceLog { records: parts, .. } => parts,
         StorageRequest::Delete { .. } => &[],
     }
 }

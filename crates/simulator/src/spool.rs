@@ -24,11 +24,11 @@ impl SimulatedSpool {
 }
 
 impl Spool for SimulatedSpool {
-    fn store_bytes(&self, bytes: &[u8]) -> io::Result<Box<dyn SpooledFile>> {
+    fn store_bytes(&self, parts: &[Bytes]) -> io::Result<Box<dyn SpooledFile>> {
         if (self.write_count.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(FAILURE_PERIOD) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let bytes = Bytes::copy_from_slice(bytes);
+        let bytes = Bytes::from(parts.concat());
         self.new_files.lock().unwrap().push(bytes.clone());
         Ok(Box::new(bytes))
     }

@@ -11,8 +11,8 @@ use tempfile::{NamedTempFile, TempPath};
 
 /// Stores immutable byte strings. Every call blocks.
 pub trait Spool: Send + Sync {
-    /// Copies `bytes` to a new file.
-    fn store_bytes(&self, bytes: &[u8]) -> io::Result<Box<dyn SpooledFile>>;
+    /// Copies the concatenation of `parts` to a new file.
+    fn store_bytes(&self, parts: &[Bytes]) -> io::Result<Box<dyn SpooledFile>>;
 }
 
 /// A file that is deleted when this value is dropped.
@@ -61,10 +61,10 @@ impl DirectorySpool {
 }
 
 impl Spool for DirectorySpool {
-    fn store_bytes(&self, bytes: &[u8]) -> io::Result<Box<dyn SpooledFile>> {
+    fn store_bytes(&self, parts: &[Bytes]) -> io::Result<Box<dyn SpooledFile>> {
         fs::create_dir_all(&self.0)?;
         let mut file = NamedTempFile::new_in(&self.0)?;
-        file.write_all(bytes)?;
+        parts.iter().try_for_each(|part| file.write_all(part))?;
         Ok(Box::new(file.into_temp_path()))
     }
 }

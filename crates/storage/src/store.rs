@@ -25,8 +25,8 @@ pub struct Contents {
 
 /// A change to a directory. Names that end in `.log` are logs of checksummed records.
 pub enum StorageRequest {
-    /// See [`Store::write_file`].
-    WriteFile { name: String, contents: Bytes },
+    /// See [`Store::write_file`]. The file is the concatenation of `parts`.
+    WriteFile { name: String, parts: Vec<Bytes> },
     /// See [`Store::replace_log`].
     ReplaceLog { name: String, records: Vec<Bytes> },
     /// See [`Store::append_log`].
@@ -148,7 +148,7 @@ impl<F: FileSystem> Store<F> {
     /// Calls the method that `request` names.
     pub fn execute_request(&mut self, request: &StorageRequest) -> Result<(), StorageError> {
         match request {
-            StorageRequest::WriteFile { name, contents } => self.write_file(name, contents),
+            StorageRequest::WriteFile { name, parts } => self.write_parts(name, parts),
             StorageRequest::ReplaceLog { name, records } => self.replace_log(name, records),
             StorageRequest::AppendLog { name, record, sync } => self.append_log(name, record, *sync),
             StorageRequest::Delete { name } => self.delete(name),
@@ -157,8 +157,12 @@ impl<F: FileSystem> Store<F> {
 
     /// Creates or replaces a file atomically and durably.
     pub fn write_file(&mut self, name: &str, bytes: &[u8]) -> Result<(), StorageError> {
+        self.write_parts(name, &[bytes])
+    }
+
+    fn write_parts(&mut self, name: &str, parts: &[impl AsRef<[u8]>]) -> Result<(), StorageError> {
         validate_name(name, Some(false))?;
-        self.replace_file(name, bytes)
+        self.replace_file(name, parts)
             .and_then(|()| self.file_system.sync_directory())
             .map_err(|source| describe_error(&self.file_system, "write", name, source))
     }
@@ -207,10 +211,12 @@ impl<F: FileSystem> Store<F> {
     }
 
     /// Replaces `name` by a rename. The caller syncs the directory.
-    fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    fn replace_file(&self, name: &str, parts: &[impl AsRef<[u8]>]) -> io::Result<()> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
         self.file_system.remove_file(&temporary_name)?;
-        let result = (self.file_system.append_file(&temporary_name, bytes))
+        let result = parts
+            .iter()
+            .try_for_each(|part| self.file_system.append_file(&temporary_name, part.as_ref()))
             .and_then(|()| self.file_system.sync_file(&temporary_name))
             .and_then(|()| self.file_system.rename_file(&temporary_name, name));
         if result.is_err() {
@@ -221,7 +227,7 @@ impl<F: FileSystem> Store<F> {
     }
 
     fn write_log(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.replace_file(name, bytes)?;
+        self.replace_file(name, &[bytes])?;
         self.logs.insert(name.to_owned(), LogState { valid_byte_count: bytes.len(), ..LogState::default() });
         Ok(())
     }

@@ -92,7 +92,7 @@ macro_rules! define_backend {
 
 define_backend! {
     derive_state(DeriveJob) -> DerivedState;
-    encode_snapshot(SnapshotJob) -> Bytes;
+    encode_snapshot(SnapshotJob) -> Vec<Bytes>;
     advance_update(PartialUpdateJob) -> ();
     warm_up_passes(WarmUpJob) -> ();
     prepare_step(PrepareJob) -> ();

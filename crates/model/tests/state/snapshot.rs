@@ -1,6 +1,6 @@
 //! Stage files restore the exact state, and refuse or expose any other content.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use proptest::prelude::*;
 use safetensors::SafeTensors;
@@ -25,6 +25,7 @@ fn restore_identical_state() {
                 assert_eq!(restored.get_digest(), state.get_digest());
                 assert_eq!(restored.get_weights().as_slice(), state.get_weights().as_slice());
                 assert_eq!(restored.to_safetensors(2, 1), bytes);
+                assert_eq!(Arc::new(restored).to_safetensors_parts(2, 1).concat(), bytes);
             }
         }
     }

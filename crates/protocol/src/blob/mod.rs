@@ -2,6 +2,7 @@
 
 mod compression;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -42,7 +43,8 @@ pub struct Blob {
 
 #[derive(Clone)]
 enum Content {
-    Memory(Bytes),
+    /// Consecutive parts.
+    Memory(Arc<[Bytes]>),
     Disk(Arc<dyn SpooledFile>),
 }
 
@@ -54,39 +56,58 @@ pub(crate) fn build_tree(chunk_digests: impl Iterator<Item = Digest>) -> MerkleT
     MerkleTree::new(chunk_digests.enumerate().map(|(index, digest)| compute_leaf(index, digest)).collect())
 }
 
+/// Returns the bytes of the concatenation of `parts` that lie in `range`. It copies them only if they span parts.
+fn slice_parts(parts: &[Bytes], mut range: Range<usize>) -> Bytes {
+    let mut slices = Vec::new();
+    for part in parts {
+        let end = range.end.min(part.len());
+        slices.extend((range.start < end).then(|| part.slice(range.start..end)));
+        range = range.start.saturating_sub(part.len())..range.end - end;
+    }
+    if slices.len() == 1 { slices.remove(0) } else { slices.concat().into() }
+}
+
 impl Blob {
     /// Hashes `bytes`.
     pub fn new(version: Version, bytes: Bytes) -> Self {
-        let tree = Arc::new(build_tree(bytes.chunks(CHUNK_SIZE).map(Digest::from_content)));
-        let id = BlobId { version, root: Digest(tree.get_root()) };
-        Self { id, byte_count: bytes.len(), tree, content: Content::Memory(bytes) }
+        Self::from_parts(version, vec![bytes])
     }
 
-    /// Returns the content, unless it is on disk.
+    /// Hashes the concatenation of `parts`.
+    pub(crate) fn from_parts(version: Version, parts: Vec<Bytes>) -> Self {
+        let byte_count = parts.iter().map(Bytes::len).sum();
+        let chunks = (0..byte_count).step_by(CHUNK_SIZE).map(|start| slice_parts(&parts, start..start + CHUNK_SIZE));
+        let tree = Arc::new(build_tree(chunks.map(|chunk| Digest::from_content(&chunk))));
+        let id = BlobId { version, root: Digest(tree.get_root()) };
+        Self { id, byte_count, tree, content: Content::Memory(parts.into()) }
+    }
+
+    /// Returns the content, if it is one part in memory, as a new update is.
     pub(crate) fn get_bytes(&self) -> Option<&Bytes> {
         match &self.content {
-            Content::Memory(bytes) => Some(bytes),
+            Content::Memory(parts) => parts.first().filter(|_| parts.len() == 1),
             Content::Disk(_) => None,
         }
     }
 
     pub(crate) fn count_memory_bytes(&self) -> usize {
-        self.get_bytes().map_or(0, Bytes::len)
+        if matches!(self.content, Content::Memory(_)) { self.byte_count } else { 0 }
     }
 
     /// Returns the same blob with its content in `spool`. It blocks.
     pub(crate) fn move_to_disk(self, spool: &dyn Spool) -> Option<Self> {
-        Some(Self { content: Content::Disk(spool.store_bytes(self.get_bytes()?).ok()?.into()), ..self })
+        let Content::Memory(parts) = &self.content else { return None };
+        Some(Self { content: Content::Disk(spool.store_bytes(parts).ok()?.into()), ..self })
     }
 
     /// Reads and compresses a chunk. Returns `None` if `chunk_index` is out of range or the disk fails. It blocks.
     pub fn read_chunk(&self, chunk_index: usize) -> Option<ProvenChunk> {
         let start = chunk_index.checked_mul(CHUNK_SIZE).filter(|start| *start < self.byte_count)?;
-        let file: &dyn SpooledFile = match &self.content {
-            Content::Memory(bytes) => bytes,
-            Content::Disk(file) => &**file,
+        let range = start..self.byte_count.min(start + CHUNK_SIZE);
+        let bytes = match &self.content {
+            Content::Memory(parts) => slice_parts(parts, range),
+            Content::Disk(file) => file.read_range(range).ok()?,
         };
-        let bytes = file.read_range(start..self.byte_count.min(start + CHUNK_SIZE)).ok()?;
         let proof = self.tree.get_proof(chunk_index).into_iter().map(Digest).collect();
         Some(ProvenChunk { planes: CompressedChunk::compress(&bytes), proof })
     }
@@ -111,7 +132,14 @@ mod tests {
         let version = Version { position: Position { step: 0, epoch: 0 }, digest: Digest([0; 32]) };
         let bytes = Bytes::from_iter((0..2 * CHUNK_SIZE + 1).map(|index| (index % 251) as u8));
         let (blob, other_blob) = (Blob::new(version, bytes.clone()), Blob::new(version, bytes.slice(1..)));
+        let parts = [0..7, 7..7, 7..CHUNK_SIZE + 9, CHUNK_SIZE + 9..bytes.len()].map(|range| bytes.slice(range));
+        let divided_blob = Blob::from_parts(version, parts.into());
+        assert_eq!(divided_blob.id, blob.id);
         for (chunk_index, expected) in bytes.chunks(CHUNK_SIZE).enumerate() {
+            assert_eq!(
+                divided_blob.read_chunk(chunk_index).unwrap().verify_bytes(blob.id, chunk_index).unwrap(),
+                expected
+            );
             let chunk = blob.read_chunk(chunk_index).unwrap();
             assert_eq!(chunk.verify_bytes(blob.id, chunk_index).unwrap(), expected);
             assert_eq!(chunk.verify_bytes(blob.id, chunk_index ^ 1), None);

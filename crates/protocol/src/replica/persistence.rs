@@ -20,11 +20,11 @@ use crate::version::Version;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A version in its stored form: a snapshot if it is the base of `segment`, else a log record.
+/// A version in its stored form: a snapshot if it is the base of `segment`, else a log record in one part.
 pub(crate) struct EncodedVersion {
     version: Version,
     segment: Version,
-    bytes: Result<Bytes, JobError>,
+    parts: Result<Vec<Bytes>, JobError>,
 }
 
 enum Activity {
@@ -154,17 +154,17 @@ impl Persistence {
         let appendable = parent.zip(segment).zip(held.operation.clone());
         self.activity = Activity::Encoding;
         let build_output =
-            move |segment, bytes| Box::new(ReplicaJobResult::Encoded(EncodedVersion { version, segment, bytes }));
+            move |segment, parts| Box::new(ReplicaJobResult::Encoded(EncodedVersion { version, segment, parts }));
         let (lane, priority) = (JobLane::State, JobPriority::Deferred);
         if let Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) = appendable
             && let Some(bytes) = gradient.get_bytes().cloned()
         {
             context.submit_task(lane, priority, move || {
                 let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &bytes };
-                build_output(segment, Ok(encode_versioned(&update).into()))
+                build_output(segment, Ok(vec![encode_versioned(&update).into()]))
             });
         } else if self.unused_segments.is_empty() {
-            context.submit_job(lane, priority, held.create_snapshot_job(), move |bytes| build_output(version, bytes));
+            context.submit_job(lane, priority, held.create_snapshot_job(), move |parts| build_output(version, parts));
         } else {
             // The new segment may need the space, or have the name, of one that is not deleted yet.
             let failure = context.environment.ledger_log.failure.clone().map(|reason| (context.now, reason));
@@ -172,9 +172,9 @@ impl Persistence {
         }
     }
 
-    pub fn write_version(&mut self, context: &mut Context, EncodedVersion { version, segment, bytes }: EncodedVersion) {
-        let bytes = match bytes {
-            Ok(bytes) => bytes,
+    pub fn write_version(&mut self, context: &mut Context, EncodedVersion { version, segment, parts }: EncodedVersion) {
+        let mut parts = match parts {
+            Ok(parts) => parts,
             Err(error) => {
                 (self.activity, self.failure) = (Activity::Idle, Some((context.now, error.to_string())));
                 return;
@@ -182,10 +182,10 @@ impl Persistence {
         };
         let record_count = self.segments.entry(segment).or_default();
         let request = if segment == version {
-            StorageRequest::WriteFile { name: get_snapshot_name(segment), contents: bytes }
+            StorageRequest::WriteFile { name: get_snapshot_name(segment), parts }
         } else {
             *record_count += 1;
-            StorageRequest::AppendLog { name: get_log_name(segment), record: bytes, sync: true }
+            StorageRequest::AppendLog { name: get_log_name(segment), record: parts.remove(0), sync: true }
         };
         self.activity = Activity::Writing { request_id: context.environment.store(request), version, segment };
     }

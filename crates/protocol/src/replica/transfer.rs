@@ -154,7 +154,8 @@ impl TransferSource {
                     JobPriority::Deferred,
                     held.create_snapshot_job(),
                     move |result| {
-                        SourceJobResult::Encoded(version, result.ok().map(|bytes| Blob::new(version, bytes))).into()
+                        SourceJobResult::Encoded(version, result.ok().map(|parts| Blob::from_parts(version, parts)))
+                            .into()
                     },
                 );
             }

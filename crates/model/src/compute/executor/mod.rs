@@ -52,8 +52,8 @@ impl<D: Device> Backend for Executor<D> {
         self.execute_derivation(config, job)
     }
 
-    fn encode_snapshot(&self, _: StageConfig, job: SnapshotJob) -> Result<Bytes, JobError> {
-        Ok(self.get_host_state(&job.state)?.to_safetensors(job.step, job.epoch).into())
+    fn encode_snapshot(&self, _: StageConfig, job: SnapshotJob) -> Result<Vec<Bytes>, JobError> {
+        Ok(self.get_host_state(&job.state)?.to_safetensors_parts(job.step, job.epoch))
     }
 
     fn advance_update(&self, config: StageConfig, job: PartialUpdateJob) -> Result<(), JobError> {
