@@ -1,7 +1,8 @@
 """Shows where the critical path of a step spends its time, from the nodes' event histories.
 
 The path follows the last microbatch from the start of a step at stage 0, through every stage and back, to the start of
-the next step. Its parts add up to the step time, also when the machines' clocks differ.
+the step that waited for it, which with overlapped steps is the second next. Its parts add up to the step's latency,
+also when the machines' clocks differ.
 """
 
 import argparse
@@ -86,7 +87,10 @@ def main() -> None:
     steps = []
     for step in sorted(times):
         try:
-            steps.append(split_step(times[step], times.get(step + 1, {})[0, "step_started"], hop_floor))
+            next_start = times.get(step + 1, {})[0, "step_started"]
+            if next_start < times[step][0, "last_backward_done"]:
+                next_start = times.get(step + 2, {})[0, "step_started"]
+            steps.append(split_step(times[step], next_start, hop_floor))
         except (KeyError, ValueError):
             continue  # The last step, or one whose events were lost with a node.
         if arguments.per_step:
