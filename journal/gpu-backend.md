@@ -21,8 +21,8 @@ One product of 4,096 x 4,096 x 14,336 on an H200 (driver 580) decided the rest. 
 | `NV_cooperative_matrix2` | best of eight | 241 | 237 | 224 |
 | f32 chains, same source | 128 x 128 x 16, 2 x 2, 2 | 34 | 25 | 44 |
 
-The guess that NVIDIA's second extension would reach Hopper's `wgmma` was wrong. cuBLAS reaches about three times these
-figures, so there is a CUDA path. It compiles the same files with NVRTC at run time. Committed PTX would have spared users
+The guess that NVIDIA's second extension would be much faster was wrong. These figures are a quarter of the H200's
+nominal rate, so there is a CUDA path. It compiles the same files with NVRTC at run time. Committed PTX would have spared users
 that library, but every combination of constants would be a generated file, and the fast products need cuBLAS anyway.
 Without the libraries a node uses Vulkan, which is far above the link's need.
 
@@ -36,6 +36,13 @@ Without the libraries a node uses Vulkan, which is far above the link's need.
 - Inference could have used matrix units, at the price of probes that depend on the route. It uses the exact kernels,
   since a stage's decoding time is small beside one network hop.
 - Folds stay on the CPU: a driver may copy a transform to memory that cannot be zeroized.
+
+## Attention
+
+Cooperative matrices hide which invocation holds an element, so a running maximum would cost a trip through shared
+memory for every block. The forward kernel subtracts nothing in a first sweep, which bf16's range nearly always allows,
+and repeats with the true maxima otherwise. The backward pass is two kernels that both recompute the scores: seven
+products instead of five, but no atomics. On Hopper the same kernels use `wgmma`. No GPU was available to time any of this.
 
 ## Traps
 
