@@ -161,6 +161,12 @@ fn parse_invitation_id(text: &str) -> anyhow::Result<PublicKey> {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (genesis, founders) = arguments.founder.load()?;
+    let new_key_path = match &arguments.action {
+        Action::Account(options) => options.api_key_file.clone().filter(|path| !path.exists()),
+        _ => None,
+    };
+    // Only before submission: a submitted proposal may take effect although the command fails.
+    let remove_new_key = |_: &anyhow::Error| new_key_path.iter().for_each(|path| drop(std::fs::remove_file(path)));
     let action = match arguments.action {
         Action::Pause => FounderAction::Pause,
         Action::Resume => FounderAction::Resume,
@@ -169,9 +175,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::RotationInterval { interval } => FounderAction::SetRotationInterval(interval),
         Action::Revoke { invitation } => FounderAction::RevokeInvitation(invitation),
         Action::Remove { identity } => FounderAction::RemoveIdentity(identity),
-        Action::Account(options) => {
-            options.create_action(&genesis, &founders, arguments.founder.data_dir.as_deref())?
-        }
+        Action::Account(options) => options
+            .create_action(&genesis, &founders, arguments.founder.data_dir.as_deref())
+            .inspect_err(remove_new_key)?,
         Action::Payout { payouts } => FounderAction::Metering(create_payout_command(payouts)?),
         Action::ClosePeriod => FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: get_unix_time() }),
         Action::Prices { prompt, completion } => {
@@ -179,7 +185,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Action::Recover { voters, generation } => FounderAction::Recover { generation, voters },
     };
-    let proposal = founders.create_proposal(&genesis, action.clone(), arguments.id, arguments.expires_in)?;
+    let proposal = founders
+        .create_proposal(&genesis, action.clone(), arguments.id, arguments.expires_in)
+        .inspect_err(remove_new_key)?;
     match (proposal.verify_signatures(&genesis), &arguments.founder.data_dir) {
         (Ok(()), Some(directory)) => {
             return submit_action(directory, (&genesis, &founders), &action, arguments.id, arguments.expires_in);

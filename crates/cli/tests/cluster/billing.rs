@@ -129,6 +129,9 @@ fn misspelled_name_neither_creates_nor_changes_account() {
     for options in ["", "--deposit 5", "--quota 5", "--revoke-keys", "--revoke-keys --api-key-file other.key"] {
         workspace.assert_failure(&format!("propose account alcie {options} --data-dir cluster"), "no account");
     }
+    workspace
+        .assert_failure("propose account alcie --revoke-keys --api-key-file new.key --data-dir cluster", "no account");
+    assert!(!workspace.get_path("new.key").exists() && workspace.get_path("other.key").exists());
     assert_eq!(list_fields(&purchase_answer(&workspace, address)["members"], "member"), ["alice", "local"]);
 
     let (proposal, description) = sign_offline(&workspace, "account alice --revoke-keys");
