@@ -4,11 +4,17 @@ import json
 import os
 import re
 import shutil
+import signal
+import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
 
 import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_cluster
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
+from running_cluster import run_command
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -21,13 +27,18 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
         yield running
 
 
-@pytest.fixture
-def page(cluster: LocalCluster) -> Iterator[Page]:
-    """Opens the dashboard, and fails the test on a script error or a request to another origin."""
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
     executable = os.environ.get("CHROMIUM_BINARY") or shutil.which("chromium")
     assert executable, "chromium is not on PATH and CHROMIUM_BINARY is not set"
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable).new_page()
+        yield playwright.chromium.launch(executable_path=executable)
+
+
+@pytest.fixture
+def page(browser: Browser, cluster: LocalCluster) -> Iterator[Page]:
+    """Opens the dashboard, and fails the test on a script error or a request to another origin."""
+    with browser.new_page() as page:
         errors: list[object] = []
         urls: list[str] = []
         page.on("pageerror", lambda error: errors.append(error))
@@ -36,6 +47,21 @@ def page(cluster: LocalCluster) -> Iterator[Page]:
         yield page
         assert not errors
         assert all(url.startswith(f"{cluster.url}/") for url in urls)
+
+
+@pytest.fixture
+def overview(page: Page, cluster: LocalCluster) -> Any:
+    """Returns the overview of a healthy run, which the page receives with the test's changes from then on."""
+    overview: Any = {}
+
+    def fetch_healthy_overview() -> bool:
+        overview.update(cluster.fetch_overview())
+        available_counts = {stage["available_quorum_replica_count"] for stage in overview["stages"]}
+        return available_counts == {3} and not overview["wait_reasons"]
+
+    cluster.wait_until("a healthy run", fetch_healthy_overview)
+    page.route("**/overview.json", lambda route: route.fulfill(json=overview))
+    return overview
 
 
 def submit_prompt(page: Page, api_key: str, prompt: str) -> None:
@@ -92,6 +118,95 @@ def test_unreachable_node_is_reported(page: Page) -> None:
     expect(page.locator("#run-state")).to_have_text("Training")
 
 
+def test_volunteer_panel(page: Page, overview: Any) -> None:
+    detail = page.locator("#identity-detail")
+    expect(page.locator("#identity-key")).to_have_text(overview["identity"])
+    expect(detail).to_contain_text("This node. Stage 0, available")
+    member = overview["stages"][2]["members"][0]
+    member["state"] = "learner"
+    overview["contributors"] = [{"identity": member["identity"], "training_tokens": 7, "served_tokens": 0, "share": 1}]
+    overview["join_queue"] = [{"identity": "ab" * 32, "stage_index": None}]
+    page.locator("#stages .learner").press("Enter")
+    expect(page.locator("#identity-key")).to_have_text(member["identity"])
+    expect(detail).to_contain_text(re.compile("^Stage 2, catching up. No work until .* 7 tokens trained"))
+    page.get_by_label("Find an identity").fill("AB" * 8)
+    expect(detail).to_contain_text("Position 1 in the join queue")
+
+
+def test_wait_hides_neither_pause_nor_missing_spare(page: Page, overview: Any) -> None:
+    overview.update(is_paused=True, wait_reasons=["constant", "for 1 s"])
+    overview["stages"][1]["available_quorum_replica_count"] = 2
+    expect(page.locator("#run-state")).to_have_text("Paused and waiting")
+    expect(page.locator("#stages .degraded .stage-index")).to_have_text(["1"])
+    item = page.locator("#wait-reasons li").first.element_handle()
+    overview["wait_reasons"][1] = "for 2 s"
+    expect(page.locator("#wait-reasons li")).to_have_text(["constant", "for 2 s"])
+    assert item.evaluate("item => item.isConnected")
+
+
+def test_narrow_viewport_clips_nothing(page: Page, overview: Any) -> None:
+    page.set_viewport_size({"width": 375, "height": 700})
+    overview["stages"] *= 11
+    overview["contributors"][0].update(training_tokens=888e9, served_tokens=8.88e6, share=1)
+    expect(page.locator("#stages .stage")).to_have_count(33)
+    for element in page.locator("html, #stages, .scroll").all():
+        assert element.evaluate("element => element.scrollWidth - element.clientWidth") == 0
+
+
+def read_luminance(page: Page, selector: str, property_name: str) -> float:
+    """Returns the relative luminance of a computed color, as WCAG defines it."""
+    color = page.locator(selector).evaluate(f"element => getComputedStyle(element).{property_name}")
+    channels = [int(value) / 255 for value in re.findall(r"\d+", color)]
+    red, green, blue = (value / 12.92 if value <= 0.04045 else ((value + 0.055) / 1.055) ** 2.4 for value in channels)
+    return float(0.2126 * red + 0.7152 * green + 0.0722 * blue)
+
+
+def test_state_badge_contrast(page: Page) -> None:
+    expect(page.locator("#run-state")).to_have_text("Training")
+    text_luminance = read_luminance(page, "#run-state", "color")
+    assert (read_luminance(page, "body", "backgroundColor") + 0.05) / (text_luminance + 0.05) >= 4.5
+
+
+def test_prompt_form_needs_a_serving_node(page: Page, overview: Any) -> None:
+    expect(page.locator("#prompt-limit")).to_contain_text(f"{overview['context_length']} tokens")
+    overview["context_length"] = None
+    expect(page.locator("#prompt-limit")).to_contain_text("cannot answer")
+    expect(page.locator("#prompt-form")).to_be_hidden()
+
+
+def test_prompt_errors_are_readable(page: Page) -> None:
+    detail = page.locator("#answer-detail")
+    submit_prompt(page, "key…", "The")
+    expect(detail).to_contain_text("ASCII")
+    page.route("**/completions", lambda route: route.fulfill(status=502, body="<html>"))
+    submit_prompt(page, "key", "The")
+    expect(detail).to_contain_text("HTTP status 502")
+    page.route("**/completions", lambda route: route.abort())
+    submit_prompt(page, "key", "The")
+    expect(detail).to_contain_text("the connection to the node failed")
+
+
+def test_only_the_stop_button_cancels(page: Page) -> None:
+    pending_routes: list[Route] = []
+    page.route("**/completions", lambda route: pending_routes.append(route))
+    page.get_by_label("API key").fill("key")
+    page.get_by_role("button", name="Generate").dblclick()
+    page.get_by_label("Prompt").clear()
+    expect(page.locator("#answer-detail")).to_have_text("Waiting for the first token")
+    page.get_by_role("button", name="Stop").click()
+    expect(page.locator("#answer-detail")).to_have_text("Incomplete: stopped")
+    for route in pending_routes:
+        route.abort()
+
+
+def test_long_answer_scrolls(page: Page) -> None:
+    event = json.dumps({"choices": [{"text": "line\n" * 100, "finish_reason": "length"}], "step": 1, "epoch": 0})
+    page.route("**/completions", lambda route: route.fulfill(body=f"data: {event}\n\ndata: [DONE]\n\n"))
+    submit_prompt(page, "key", "The")
+    expect(page.locator("#answer-detail")).to_contain_text("Finished")
+    assert page.locator("#answer").evaluate("answer => answer.scrollTop") > 1000
+
+
 def test_missing_stage(page: Page, cluster: LocalCluster) -> None:
     nodes = cluster.kill_stage(1)
     expect(page.locator("#wait-reasons")).to_contain_text("stage 1")
@@ -101,4 +216,54 @@ def test_missing_stage(page: Page, cluster: LocalCluster) -> None:
     expect(page.locator("#answer-detail")).to_contain_text("Incomplete")
     cluster.restart_nodes(nodes)
     expect(page.locator("#run-state")).to_have_text("Training")
+    expect(page.locator("#stages .member.available")).to_have_count(9)
+
+
+def test_sigterm_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalCluster) -> None:
+    previous_overview = cluster.fetch_overview()
+    gateway = next(node for node in cluster.read_nodes() if node["identity"] == previous_overview["identity"])
+    body = {"prompt": "The", "stream": True, "max_tokens": previous_overview["context_length"] - 3}
+    headers = {"Authorization": f"Bearer {cluster.read_api_key()}", "Content-Type": "application/json"}
+    last_events: list[str] = []
+
+    def read_streams_until_refused() -> None:
+        request = urllib.request.Request(f"{cluster.url}/v1/completions", json.dumps(body).encode(), headers)
+        while True:
+            try:
+                response = urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
+            except OSError:
+                return
+            with response:
+                last_events.append(response.read().decode().strip().split("\n")[-1])
+
+    with ThreadPoolExecutor(8) as executor:
+        clients = [executor.submit(read_streams_until_refused) for _ in range(8)]
+        try:
+            cluster.wait_until("a complete stream", lambda: last_events)
+        finally:
+            os.kill(gateway["pid"], signal.SIGTERM)
+        for client in clients:
+            client.result()
+    assert all(event == "data: [DONE]" or event.startswith('data: {"error"') for event in last_events)
+    assert any("shutting down" in event for event in last_events)
+
+    cluster.wait_until("the gateway's exit", lambda: not Path(f"/proc/{gateway['pid']}/exe").exists())
+    cluster.restart_nodes([gateway])
+    cluster.wait_until("a later step", lambda: cluster.fetch_overview()["saved_step"] > previous_overview["saved_step"])
+    assert cluster.fetch_overview()["history"]["training_loss"][0] == previous_overview["history"]["training_loss"][0]
+
+
+def test_availability_is_unknown_without_a_coordinator(page: Page, cluster: LocalCluster) -> None:
+    gateway_identity = cluster.fetch_overview()["identity"]
+    voters = [node for node in cluster.read_nodes() if node["stage_index"] == 0]
+    voters = [node for node in voters if node["identity"] != gateway_identity]
+    for node in voters:
+        os.kill(node["pid"], signal.SIGKILL)
+    expect(page.locator("#stages .member.unknown")).to_have_count(9)
+    expect(page.locator("#bottleneck")).to_contain_text("stage 0, which has no reachable coordinator")
+    cluster.wait_until(
+        "unknown availability of 3 stages in `status`",
+        lambda: run_command("status", "--data-dir", cluster.directory).stdout.count("  unknown  ") == 3,
+    )
+    cluster.restart_nodes(voters)
     expect(page.locator("#stages .member.available")).to_have_count(9)

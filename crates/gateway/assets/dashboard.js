@@ -1,53 +1,31 @@
-// Polls overview.json and renders it. Values enter the page only as text nodes and attributes, never as markup.
+// Polls overview.json and renders it.
 
 import { drawChart } from "./chart.js";
+import { createElement, getElement, updateChildren, updateText } from "./dom.js";
+import { formatCompact, formatDuration, formatInteger, formatPercent } from "./format.js";
+import { getIdentityFilter, renderIdentity } from "./identity.js";
+import { renderPromptForm } from "./prompt.js";
+import { renderStages } from "./stages.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
 const FETCH_TIMEOUT_MILLISECONDS = 10000;
 const MAX_CONTRIBUTOR_ROW_COUNT = 100;
-const IDENTITY_PREFIX_LENGTH = 12;
-const MEMBER_STATE_ORDER = ["available", "learner", "unavailable"];
-
-const getElement = (id) => document.getElementById(id);
-const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
-const formatInteger = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
-
-function formatDuration(seconds) {
-  const [unitSeconds, unit] = [
-    [86400, "d"],
-    [3600, "h"],
-    [60, "min"],
-  ].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return `${Math.round(seconds / unitSeconds)} ${unit}`;
-}
-
-function createElement(tagName, properties, ...children) {
-  const element = Object.assign(document.createElement(tagName), properties);
-  element.append(...children);
-  return element;
-}
-
-// Replaces children only when they differ, which preserves tooltips and selections between polls.
-function updateChildren(id, children) {
-  const previous = getElement(id).childNodes;
-  if (previous.length !== children.length || children.some((child, index) => !child.isEqualNode(previous[index]))) {
-    getElement(id).replaceChildren(...children);
-  }
-}
+const IDENTITY_PREFIX_LENGTH = 8;
 
 function renderNotices(id, notices) {
   const items = notices.map((notice) => createElement("li", {}, notice));
-  updateChildren(id, items);
+  updateChildren(getElement(id), items);
 }
 
 function renderState(state, reasons) {
-  Object.assign(getElement("run-state"), { textContent: state, className: reasons.length ? "badge error" : "badge" });
+  updateText("run-state", state);
+  getElement("run-state").classList.toggle("error", reasons.length > 0);
   renderNotices("wait-reasons", reasons);
 }
 
 function describeState(overview) {
   if (!overview.is_initialized) return "Forming";
-  if (overview.wait_reasons.length > 0) return "Waiting";
+  if (overview.wait_reasons.length > 0) return overview.is_paused ? "Paused and waiting" : "Waiting";
   if (overview.is_paused) return "Paused";
   return overview.saved_step < overview.total_steps ? "Training" : "Serving";
 }
@@ -71,7 +49,7 @@ function renderTiles(overview) {
   renderTile(
     "throughput",
     formatInteger(rate),
-    hasEstimate ? `about ${formatDuration(remainingSeconds)} left` : idleText,
+    hasEstimate ? `about ${formatDuration(remainingSeconds)} to the last step` : idleText,
   );
   const schedule = `age ${formatDuration(history.epoch_age_seconds)} of ${formatDuration(overview.rotation_interval_seconds)}`;
   const rotation = overview.pending_epoch === null ? schedule : `rotating to epoch ${overview.pending_epoch}`;
@@ -82,61 +60,30 @@ function renderTiles(overview) {
   );
 }
 
-function createMember(member) {
-  return createElement("i", {
-    className: `member ${member.state}${member.is_coordinator && member.state === "available" ? " coordinator" : ""}`,
-    title: `${member.identity}\n${member.state}, ${member.microbatch_count} microbatches`,
-  });
-}
-
-function createStage(stage, stageIndex, bottleneck) {
-  const getRank = (member) => MEMBER_STATE_ORDER.indexOf(member.state);
-  const availableCount = stage.members.filter((member) => member.state === "available").length;
-  const title = `stage ${stageIndex}: ${availableCount} replicas available; a save needs ${stage.quorum_size}`;
-  const element = createElement(
-    "div",
-    { className: "stage", title },
-    createElement("b", { className: stage.is_guarded ? "stage-index guarded" : "stage-index" }, stageIndex),
-    ...stage.members.toSorted((first, second) => getRank(first) - getRank(second)).map(createMember),
-    createElement("span", { className: "stage-count" }, availableCount),
-  );
-  element.classList.toggle("blocked", stage.available_quorum_replica_count < stage.quorum_size);
-  element.classList.toggle("bottleneck", bottleneck?.stage_index === stageIndex);
-  return element;
-}
-
-function renderStages({ stages, bottleneck }) {
-  updateChildren(
-    "stages",
-    stages.map((stage, stageIndex) => createStage(stage, stageIndex, bottleneck)),
-  );
-  const description = bottleneck ? `stage ${bottleneck.stage_index}, ${bottleneck.reason}` : "none";
-  getElement("bottleneck").textContent = `Bottleneck: ${description}.`;
-}
-
 // Each row starts with a position and an identity.
 function renderTable(id, rows, emptyText) {
   const createRow = ([position, identity, ...values]) => {
-    const cells = [position, identity.slice(0, IDENTITY_PREFIX_LENGTH), ...values];
+    const prefix = identity.slice(0, IDENTITY_PREFIX_LENGTH);
+    const cells = [position, createElement("button", { name: "identity", value: identity }, prefix), ...values];
     return createElement("tr", { title: identity }, ...cells.map((cell) => createElement("td", {}, cell)));
   };
   const emptyRow = createElement("tr", {}, createElement("td", { className: "muted", colSpan: 5 }, emptyText));
-  updateChildren(id, rows.length > 0 ? rows.map(createRow) : [emptyRow]);
+  updateChildren(getElement(id), rows.length > 0 ? rows.map(createRow) : [emptyRow]);
 }
 
 function renderTables({ join_queue: joiners, contributors }) {
   const joinerRows = joiners.map((joiner, index) => [index + 1, joiner.identity, joiner.stage_index ?? "drawing"]);
   renderTable("join-queue", joinerRows, "Nobody is waiting");
-  const filter = getElement("identity-filter").value.trim().toLowerCase();
+  const filter = getIdentityFilter();
   const rows = contributors.map((contributor, index) => [
     index + 1,
     contributor.identity,
     formatCompact(contributor.training_tokens),
     formatCompact(contributor.served_tokens),
-    `${(100 * contributor.share).toFixed(2)}%`,
+    formatPercent(contributor.share),
   ]);
   const matchingRows = rows.filter(([, identity]) => identity.startsWith(filter)).slice(0, MAX_CONTRIBUTOR_ROW_COUNT);
-  renderTable("contributors", matchingRows, filter ? "No identity matches" : "No credit yet");
+  renderTable("contributors", matchingRows, filter ? "No credit is listed for this key" : "No credit yet");
 }
 
 function renderOverview(overview) {
@@ -149,7 +96,12 @@ function renderOverview(overview) {
   drawChart(getElement("throughput-chart"), { training: throughput }, { includesZero: true });
   renderStages(overview);
   renderTables(overview);
-  getElement("identity-filter").oninput = () => renderTables(overview);
+  renderIdentity(overview);
+  renderPromptForm(overview);
+  getElement("identity-filter").oninput = () => {
+    renderTables(overview);
+    renderIdentity(overview);
+  };
 }
 
 async function pollOverview() {

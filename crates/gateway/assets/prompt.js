@@ -1,9 +1,39 @@
 // The prompt box: streams an answer from the API. The API key stays in its input field and is never stored.
 
-const fields = document.getElementById("prompt-form").elements;
-const answer = document.getElementById("answer");
-const detail = document.getElementById("answer-detail");
+import { getElement, updateText } from "./dom.js";
+
+const SCROLL_TOLERANCE_PIXELS = 4;
+
+const fields = getElement("prompt-form").elements;
+const answer = getElement("answer");
+const detail = getElement("answer-detail");
 let abortController = null;
+
+export function renderPromptForm({ context_length: contextLength }) {
+  getElement("prompt-form").hidden = contextLength === null;
+  const limit = `The prompt and the answer can have ${contextLength} tokens in total.`;
+  const refusal = "This node cannot answer prompts. Use a replica of stage 0 that has fetched the dataset.";
+  updateText("prompt-limit", contextLength === null ? refusal : limit);
+}
+
+// Scrolls to the new text unless the user has scrolled up.
+function appendAnswer(text) {
+  const isAtEnd = answer.scrollHeight - answer.scrollTop - answer.clientHeight <= SCROLL_TOLERANCE_PIXELS;
+  answer.append(text);
+  if (isAtEnd) answer.scrollTop = answer.scrollHeight;
+}
+
+// A reverse proxy's error response is not JSON.
+async function readErrorMessage(response) {
+  const body = await response.json().catch(() => null);
+  return body?.error?.message ?? `the server returned HTTP status ${response.status}`;
+}
+
+function setAbortController(controller) {
+  abortController = controller;
+  fields.generate.disabled = controller !== null;
+  fields.stop.disabled = controller === null;
+}
 
 async function* readEvents(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -17,22 +47,24 @@ async function* readEvents(response) {
 
 async function streamAnswer(signal) {
   const prompt = fields.prompt.value;
+  const apiKey = fields["api-key"].value.trim();
+  if (!/^[!-~]+$/.test(apiKey)) throw new Error("the API key must be one word of ASCII characters");
   const isChat = fields["is-chat"].checked;
   const input = isChat ? { messages: [{ role: "user", content: prompt }] } : { prompt };
   const response = await fetch(isChat ? "v1/chat/completions" : "v1/completions", {
     method: "POST",
-    headers: { Authorization: `Bearer ${fields["api-key"].value.trim()}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${apiKey}`, "Content-Type": "application/json" },
     body: JSON.stringify({ ...input, max_tokens: fields["max-tokens"].valueAsNumber, stream: true }),
     signal,
   });
-  if (!response.ok) throw new Error((await response.json()).error.message);
-  answer.textContent = isChat ? "" : prompt;
+  if (!response.ok) throw new Error(await readErrorMessage(response));
+  appendAnswer(isChat ? "" : prompt);
   let tokenCount = 0;
   for await (const data of readEvents(response)) {
     if (data === "[DONE]") return;
     const { error, choices, step, epoch } = JSON.parse(data);
     if (error) throw new Error(error.message);
-    answer.append(isChat ? choices[0].delta.content : choices[0].text);
+    appendAnswer(isChat ? choices[0].delta.content : choices[0].text);
     tokenCount += 1;
     const progress = choices[0].finish_reason ? "Finished" : "Generating";
     detail.textContent = `${progress}: ${tokenCount} tokens from step ${step}, epoch ${epoch}`;
@@ -40,18 +72,20 @@ async function streamAnswer(signal) {
   throw new Error("the connection closed before the answer was complete");
 }
 
-document.getElementById("prompt-form").addEventListener("submit", async (event) => {
+fields.stop.addEventListener("click", () => abortController.abort());
+
+getElement("prompt-form").addEventListener("submit", async (event) => {
   event.preventDefault();
-  if (abortController) return abortController.abort(new Error("stopped"));
-  abortController = new AbortController();
-  fields.generate.textContent = "Stop";
+  setAbortController(new AbortController());
   answer.textContent = "";
   Object.assign(detail, { className: "muted", textContent: "Waiting for the first token" });
   try {
     await streamAnswer(abortController.signal);
   } catch (error) {
-    Object.assign(detail, { className: "error", textContent: `Incomplete: ${error.message}` });
+    // The Fetch API reports every network failure as a TypeError with a browser-specific message.
+    const failure = error instanceof TypeError ? "the connection to the node failed" : error.message;
+    const reason = abortController.signal.aborted ? "stopped" : failure;
+    Object.assign(detail, { className: "error", textContent: `Incomplete: ${reason}` });
   }
-  abortController = null;
-  fields.generate.textContent = "Generate";
+  setAbortController(null);
 });

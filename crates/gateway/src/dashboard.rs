@@ -1,7 +1,8 @@
 //! The routes that need no API key: the dashboard, its data and `/metrics`.
 
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::header;
@@ -11,18 +12,24 @@ use axum::{Json, Router};
 use serde::Serialize;
 use tokio::sync::watch;
 
+use crate::curves::Curves;
 use crate::error::ApiError;
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::overview::Overview;
 
+const CURVES_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, content type and contents of each file of the dashboard.
-const ASSETS: [(&str, &str, &str); 5] = [
+const ASSETS: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("../assets/dashboard.css")),
     ("/dashboard.js", JAVASCRIPT, include_str!("../assets/dashboard.js")),
     ("/chart.js", JAVASCRIPT, include_str!("../assets/chart.js")),
+    ("/dom.js", JAVASCRIPT, include_str!("../assets/dom.js")),
+    ("/format.js", JAVASCRIPT, include_str!("../assets/format.js")),
+    ("/identity.js", JAVASCRIPT, include_str!("../assets/identity.js")),
+    ("/stages.js", JAVASCRIPT, include_str!("../assets/stages.js")),
     ("/prompt.js", JAVASCRIPT, include_str!("../assets/prompt.js")),
 ];
 /// The page handles an API key, so it may load and contact only this server.
@@ -52,6 +59,26 @@ impl Dashboard {
         overview.mark_changed();
         while overview.changed().await.is_ok() {
             self.lock_history().record_overview(start_time.elapsed().as_secs_f64(), &overview.borrow());
+        }
+    }
+
+    /// Restores the curves from `path`, and writes their changes periodically and when `shutdown` closes.
+    pub(crate) async fn persist_curves(&self, path: &Path, mut shutdown: watch::Receiver<()>) {
+        let mut stored_curves = Curves::read_file(path);
+        self.lock_history().curves = stored_curves.clone();
+        let mut is_shutting_down = false;
+        while !is_shutting_down {
+            is_shutting_down = tokio::time::timeout(CURVES_WRITE_INTERVAL, shutdown.changed()).await.is_ok();
+            let (curves, output_path) = (self.lock_history().curves.clone(), path.to_owned());
+            if curves != stored_curves {
+                let task = tokio::task::spawn_blocking(move || curves.write_file(&output_path).map(|()| curves));
+                match task.await.unwrap_or_else(|error| Err(error.into())) {
+                    Ok(curves) => stored_curves = curves,
+                    Err(error) => {
+                        tracing::warn!(%error, path = %path.display(), "failed to write the dashboard's curves");
+                    }
+                }
+            }
         }
     }
 

@@ -1,47 +1,20 @@
-//! The loss and throughput curves, recorded from successive overviews in bounded memory.
+//! Derives the curves, the throughput and the epoch's age from successive overviews.
 
 use std::collections::VecDeque;
 
 use serde::Serialize;
 
+use crate::curves::Curves;
 use crate::overview::Overview;
 
-const MAX_POINT_COUNT: usize = 512;
 /// Throughput is averaged over at least this long, so that it does not depend on when overviews arrive.
 const THROUGHPUT_WINDOW_SECONDS: f64 = 10.0;
 
-/// Points of `(step, value)`. When it is full, every second point is dropped and later points are spaced as widely.
-#[derive(Default, Serialize)]
-#[serde(transparent)]
-struct Curve {
-    points: Vec<(u64, f64)>,
-    #[serde(skip)]
-    min_step_spacing: u64,
-}
-
-impl Curve {
-    /// The last point is always the newest value. It is replaced until it is far enough from the one before.
-    fn add_point(&mut self, step: u64, value: f64) {
-        if let [.., (previous_step, _), (last_step, _)] = self.points[..]
-            && last_step - previous_step < self.min_step_spacing
-        {
-            self.points.pop();
-        }
-        self.points.retain(|point| point.0 < step);
-        if self.points.len() == MAX_POINT_COUNT {
-            self.points = self.points.iter().copied().step_by(2).collect();
-            self.min_step_spacing = (step - self.points[0].0) / self.points.len() as u64;
-        }
-        self.points.push((step, value));
-    }
-}
-
-/// What this process has observed since it started.
+/// What this node has observed.
 #[derive(Default, Serialize)]
 pub(crate) struct History {
-    training_loss: Curve,
-    validation_loss: Curve,
-    throughput: Curve,
+    #[serde(flatten)]
+    pub(crate) curves: Curves,
     /// The current rate. It falls to zero while no step is saved.
     pub(crate) tokens_per_second: f64,
     /// The time since the current epoch was first observed.
@@ -66,10 +39,10 @@ impl History {
         }
         self.epoch_age_seconds = now - self.epoch_start.1;
         if let Some(loss) = overview.training_loss {
-            self.training_loss.add_point(overview.saved_step, loss.into());
+            self.curves.training_loss.add_point(overview.saved_step, loss.into());
         }
         if let Some(validation) = overview.validation {
-            self.validation_loss.add_point(validation.step, validation.loss);
+            self.curves.validation_loss.add_point(validation.step, validation.loss);
         }
         // The first overview does not say when its step was saved, so it cannot start a measurement.
         let has_new_save =
@@ -82,10 +55,14 @@ impl History {
         }
         let rate = self.compute_throughput(now);
         if let Some(rate) = rate.filter(|_| has_new_save) {
-            self.throughput.add_point(overview.saved_step, rate);
+            self.curves.throughput.add_point(overview.saved_step, rate);
         }
         let is_training = !overview.is_paused && overview.saved_step < overview.total_steps;
         self.tokens_per_second = rate.filter(|_| is_training).unwrap_or(0.0);
+        // The duration of a pause or an outage does not predict the rate after it.
+        if !is_training || (rate == Some(0.0) && !overview.wait_reasons.is_empty()) {
+            self.recent_saves.clear();
+        }
     }
 
     fn compute_throughput(&self, now: f64) -> Option<f64> {
@@ -103,15 +80,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn curve_is_bounded_and_spans_the_whole_run_evenly() {
-        let mut curve = Curve::default();
-        for step in 1..=100_000 {
-            curve.add_point(step, 0.0);
-            curve.add_point(step, 1.0);
-            assert!(curve.points.len() <= MAX_POINT_COUNT);
+    fn throughput_excludes_a_pause() {
+        let mut history = History::default();
+        for (second, saved_step) in [(0, 1), (1, 2), (2, 3), (3, 3), (1000, 4), (1001, 5)] {
+            let overview = Overview {
+                saved_step,
+                saved_tokens: saved_step * 100,
+                total_steps: 99,
+                is_initialized: true,
+                is_paused: second == 3,
+                ..Default::default()
+            };
+            history.record_overview(second.into(), &overview);
         }
-        assert_eq!((curve.points[0], curve.points[curve.points.len() - 1]), ((1, 1.0), (100_000, 1.0)));
-        assert!(curve.points.windows(2).all(|pair| (1..1000).contains(&(pair[1].0 - pair[0].0))));
+        assert_eq!(history.tokens_per_second, 100.0);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod answer;
 mod backend;
 mod body;
+mod curves;
 mod dashboard;
 mod delivery;
 mod error;

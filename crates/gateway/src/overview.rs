@@ -5,6 +5,10 @@ use serde::Serialize;
 /// One node's view of its run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Overview {
+    /// This node's public key in hexadecimal.
+    pub identity: String,
+    /// The limit on prompt tokens plus generated tokens, or `None` if this node cannot serve the API.
+    pub context_length: Option<usize>,
     /// What this node is doing or waiting for.
     pub activity: String,
     /// Why the run is not making progress. Empty when all is well.
@@ -35,6 +39,8 @@ pub struct Overview {
     pub rotation_interval_seconds: f64,
     /// The stages, in pipeline order.
     pub stages: Vec<StageOverview>,
+    /// Whether no coordinator is reachable, so that the members' states in `stages` may be outdated.
+    pub is_availability_unknown: bool,
     /// The stage that limits throughput, if one does.
     pub bottleneck: Option<Bottleneck>,
     /// The identities that wait for their stage, next first.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
 /// Bounds a request's headers, the read-ahead of a waiting body, and the response bytes buffered for a slow client.
 const CONNECTION_BUFFER_BYTES: usize = 16 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a slow client can delay the shutdown.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The gateway's limits.
@@ -56,24 +59,45 @@ impl Default for GatewayConfig {
     }
 }
 
-/// Serves HTTP on `listener` until the future is dropped, which also closes every connection. `overview` should be
-/// updated about once a second.
+/// Serves HTTP on `listener` until `shutdown_signal` completes, and then lets the responses in progress end.
+/// `overview` should be updated about once a second. The dashboard's curves are stored in `curves_path`.
 pub async fn serve(
     listener: TcpListener,
     backend: Arc<dyn Backend>,
     overview: watch::Receiver<Overview>,
+    curves_path: &Path,
     config: GatewayConfig,
+    shutdown_signal: impl Future<Output = ()>,
 ) {
     let metrics = Arc::new(Metrics::new());
     let dashboard = Dashboard::new(overview, Arc::clone(&metrics));
     let router = routes::create_router(backend, metrics, config, dashboard.create_router());
-    tokio::join!(accept_connections(listener, router, config), dashboard.record_history());
+    let (shutdown_sender, shutdown) = watch::channel(());
+    let serve_clients = async {
+        let mut connections = JoinSet::new();
+        let acceptor = accept_connections(listener, router, config, &mut connections, &shutdown);
+        tokio::select! {
+            _ = async { tokio::join!(acceptor, dashboard.record_history()) } => {}
+            () = shutdown_signal => {}
+        }
+        drop(shutdown_sender);
+        let _ =
+            tokio::time::timeout(SHUTDOWN_TIMEOUT, async { while connections.join_next().await.is_some() {} }).await;
+    };
+    // The curves must be restored before the first overview is recorded.
+    tokio::join!(biased; dashboard.persist_curves(curves_path, shutdown.clone()), serve_clients);
 }
 
-async fn accept_connections(listener: TcpListener, router: Router, config: GatewayConfig) {
+async fn accept_connections(
+    listener: TcpListener,
+    router: Router,
+    config: GatewayConfig,
+    connections: &mut JoinSet<()>,
+    shutdown: &watch::Receiver<()>,
+) {
     let refusal_router =
         Router::new().fallback(async || ApiError::from_unavailable("the gateway has too many connections"));
-    let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());
+    let mut refusals = JoinSet::new();
     let mut addresses: HashMap<tokio::task::Id, IpAddr> = HashMap::new();
     loop {
         let (stream, address) = match listener.accept().await {
@@ -90,15 +114,33 @@ async fn accept_connections(listener: TcpListener, router: Router, config: Gatew
         while refusals.try_join_next().is_some() {}
         let address_count = addresses.values().filter(|&&other| other == address).count();
         if connections.len() < config.max_connection_count && address_count < config.max_connection_count.div_ceil(2) {
-            let task = connections.spawn(serve_connection(stream, router.clone(), config.client_timeout, true));
+            let task = connections.spawn(serve_connection(
+                stream,
+                router.clone(),
+                config.client_timeout,
+                true,
+                shutdown.clone(),
+            ));
             addresses.insert(task.id(), address);
         } else if refusals.len() < MAX_REFUSED_CONNECTION_COUNT {
-            refusals.spawn(serve_connection(stream, refusal_router.clone(), config.client_timeout, false));
+            refusals.spawn(serve_connection(
+                stream,
+                refusal_router.clone(),
+                config.client_timeout,
+                false,
+                shutdown.clone(),
+            ));
         }
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router, client_timeout: Duration, keep_alive: bool) {
+async fn serve_connection(
+    stream: TcpStream,
+    router: Router,
+    client_timeout: Duration,
+    keep_alive: bool,
+    mut shutdown: watch::Receiver<()>,
+) {
     // Each token is a small write, which Nagle's algorithm would delay.
     if let Err(error) = stream.set_nodelay(true) {
         tracing::debug!(%error, "failed to set TCP_NODELAY");
@@ -117,7 +159,17 @@ async fn serve_connection(stream: TcpStream, router: Router, client_timeout: Dur
         .max_buf_size(CONNECTION_BUFFER_BYTES)
         .keep_alive(keep_alive)
         .serve_connection(TokioIo::new(&mut stream), service);
-    if let Err(error) = connection.await {
+    let result = {
+        let mut connection = std::pin::pin!(connection);
+        tokio::select! {
+            result = &mut connection => result,
+            _ = shutdown.changed() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        }
+    };
+    if let Err(error) = result {
         tracing::debug!(%error, "an HTTP connection ended with an error");
         return;
     }

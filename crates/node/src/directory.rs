@@ -54,6 +54,11 @@ impl NodeDirectory {
         self.0.join("events.jsonl")
     }
 
+    /// The dashboard's loss and throughput curves.
+    pub fn get_curves_path(&self) -> PathBuf {
+        self.0.join("curves.json")
+    }
+
     /// The structured log, as JSON Lines.
     pub fn get_log_path(&self) -> PathBuf {
         self.0.join("log.jsonl")

@@ -12,7 +12,10 @@ use crate::handle::NodeStatus;
 const MAX_CONTRIBUTOR_COUNT: usize = 1000;
 
 /// Selects what anyone may see: no addresses, invitations, API keys or account names.
-pub(crate) fn create_overview(NodeStatus { status, metrics, .. }: NodeStatus, ledger: Option<&Ledger>) -> Overview {
+pub(crate) fn create_overview(
+    NodeStatus { identity, status, metrics, .. }: NodeStatus,
+    ledger: Option<&Ledger>,
+) -> Overview {
     let node = NodeCounters {
         uplink_bytes: metrics.uplink_bytes,
         downlink_bytes: metrics.downlink_bytes,
@@ -21,14 +24,29 @@ pub(crate) fn create_overview(NodeStatus { status, metrics, .. }: NodeStatus, le
         peak_memory_bytes: metrics.peak_memory_bytes,
         request_count: status.serving.request_count,
     };
+    let identity = identity.to_string();
     let Some(ledger) = ledger else {
-        return Overview { activity: status.activity, wait_reasons: status.wait_reasons, node, ..Overview::default() };
+        return Overview {
+            identity,
+            activity: status.activity,
+            wait_reasons: status.wait_reasons,
+            node,
+            ..Overview::default()
+        };
     };
     let stages: Vec<_> = status.stages.iter().map(|stage| describe_stage(stage, &status, ledger)).collect();
     let plan = ledger.get_plan(status.saved_step + 1).filter(|_| ledger.is_training());
     let loads: Vec<_> = plan.iter().flat_map(|plan| &plan.stages).map(|stage| stage.load).collect();
     let joiners = ledger.get_join_queue().into_iter();
+    let bottleneck = if status.is_availability_unknown {
+        Some(Bottleneck { stage_index: 0, reason: "which has no reachable coordinator".into() })
+    } else {
+        find_bottleneck(&stages, &loads)
+    };
     Overview {
+        identity,
+        context_length: None,
+        is_availability_unknown: status.is_availability_unknown,
         is_initialized: status.is_initialized,
         saved_step: status.saved_step,
         saved_tokens: status.saved_tokens,
@@ -43,7 +61,7 @@ pub(crate) fn create_overview(NodeStatus { status, metrics, .. }: NodeStatus, le
         pending_epoch: status.pending_epoch,
         rotation_count: status.rotation_count,
         rotation_interval_seconds: ledger.rotation_interval.as_secs_f64(),
-        bottleneck: find_bottleneck(&stages, &loads),
+        bottleneck,
         stages,
         join_queue: joiners
             .map(|(identity, stage_index)| Joiner { identity: identity.to_string(), stage_index })

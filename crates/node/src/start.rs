@@ -99,7 +99,7 @@ impl StartedNode {
         let node = Node::new(node_options, contents, Instant::now())?;
         tokio::spawn(transport.clone().route_messages(incoming, message_sender));
         let inference = Inference::new(handle.clone());
-        settings.http.map(|address| inference.start_http(address)).transpose()?;
+        settings.http.map(|address| inference.start_http(address, directory.get_curves_path())).transpose()?;
         tokio::spawn(serve_control(listener, handle.clone(), inference.clone()));
         tracing::info!(%identity, ?addresses, "started");
         Ok(Self(Driver {
@@ -136,9 +136,9 @@ impl StartedNode {
 
     /// Runs the event loop until the node has left the run or fails, then closes its connections.
     pub async fn run_to_exit(self) -> Result<(), NodeError> {
-        let network = self.0.transport.network.clone();
+        let (network, inference) = (self.0.transport.network.clone(), self.0.inference.clone());
         let result = tokio::spawn(self.0.run_to_exit()).await.unwrap_or(Err(NodeError::Stopped));
-        network.close().await;
+        tokio::join!(network.close(), inference.wait_for_http_shutdown());
         result
     }
 }

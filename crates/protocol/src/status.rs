@@ -46,6 +46,9 @@ pub struct Status {
     pub training_loss: Option<f32>,
     pub serving: ServingStatus,
     pub stages: Vec<StageStatus>,
+    /// Whether no coordinator is reachable to record failures, so that `stages` may count failed replicas as available.
+    #[serde(default)]
+    pub is_availability_unknown: bool,
     /// Why the run or this node is not making progress. Empty when all is well.
     pub wait_reasons: Vec<String>,
     /// What the founders should act on although the run makes progress.

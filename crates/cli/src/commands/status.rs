@@ -79,7 +79,7 @@ fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
         newest = Status { stage_index, ..Status::from_ledger(&node.ledger) };
     }
     let reason = format!("no node answers in {}; this is the last stored state", directory.display());
-    Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], ..newest })
+    Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], is_availability_unknown: true, ..newest })
 }
 
 /// Without a coordinator, the node that answers may have an old disk while a stopped one holds later saves.
@@ -132,8 +132,9 @@ fn print_status(status: &Status, is_node: bool) {
         let other_count = stage.members.iter().filter(|member| !member.is_replica).count();
         let vetted_count = stage.members.iter().filter(|member| member.is_replica && member.is_vetted).count();
         let guarded = if stage.guarded { "yes" } else { "no" };
-        let (index, replica_count, available_count) =
-            (stage.stage_index, stage.replica_count, stage.available_replica_count);
+        let (index, replica_count) = (stage.stage_index, stage.replica_count);
+        let available_count =
+            if status.is_availability_unknown { "unknown".into() } else { stage.available_replica_count.to_string() };
         print_line(&format!(
             "{index:>5}  {replica_count:>8}  {available_count:>9}  {other_count:>6}  {guarded:>7}  {vetted_count:>6}"
         ));

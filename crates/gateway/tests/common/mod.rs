@@ -92,12 +92,12 @@ impl Server {
     pub async fn start_gateway(backend: ScriptedBackend, config: GatewayConfig) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Self { backend: Arc::new(backend), address: listener.local_addr().unwrap() };
-        tokio::spawn(shapeshift_gateway::serve(
-            listener,
-            server.backend.clone(),
-            watch::channel(create_overview()).1,
-            config,
-        ));
+        let (backend, overview) = (server.backend.clone(), watch::channel(create_overview()).1);
+        tokio::spawn(async move {
+            let directory = tempfile::tempdir().unwrap();
+            let curves_path = directory.path().join("curves.json");
+            shapeshift_gateway::serve(listener, backend, overview, &curves_path, config, std::future::pending()).await;
+        });
         server
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -43,7 +44,7 @@ struct ClusterBackend {
 impl Inference {
     /// Serves the API and the dashboard until the node stops, on a thread of their own, so that clients cannot delay
     /// the network thread.
-    pub fn start_http(self: &Arc<Self>, address: SocketAddr) -> Result<(), NodeError> {
+    pub fn start_http(self: &Arc<Self>, address: SocketAddr, curves_path: PathBuf) -> Result<(), NodeError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::Thread)?;
         let bind_listener = || {
             let _guard = runtime.enter();
@@ -54,15 +55,23 @@ impl Inference {
         };
         let (listener, inference) = (bind_listener(), self.clone());
         let serve_requests = move || match listener {
-            Ok(listener) => runtime.block_on(inference.serve_http(listener)),
+            Ok(listener) => runtime.block_on(inference.serve_http(listener, curves_path)),
             Err(error) => inference
                 .handle
                 .post_call(move |driver| driver.state.failure = Some(NodeError::Http { address, error })),
         };
-        std::thread::Builder::new().name("http".into()).spawn(serve_requests).map(drop).map_err(NodeError::Thread)
+        let thread = std::thread::Builder::new().name("http".into()).spawn(serve_requests);
+        *self.http_thread.lock() = Some(thread.map_err(NodeError::Thread)?);
+        Ok(())
     }
 
-    async fn serve_http(self: Arc<Self>, listener: TcpListener) {
+    /// Waits, after the event loop has ended, until the answers in progress have reported that to their clients.
+    pub async fn wait_for_http_shutdown(&self) {
+        let Some(thread) = self.http_thread.lock().take() else { return };
+        crate::dataset::run_blocking(move || drop(thread.join())).await;
+    }
+
+    async fn serve_http(self: Arc<Self>, listener: TcpListener, curves_path: PathBuf) {
         let (sender, overview) = watch::channel(Overview::default());
         let backend = Arc::new(ClusterBackend {
             inference: self.clone(),
@@ -76,14 +85,19 @@ impl Inference {
         };
         let refresh_snapshot = async {
             while let Ok(overview) = self.handle.call_driver(read_state).await {
-                sender.send_replace(overview);
+                let context_length = backend.get_model().ok().map(|model| model.context_length);
+                sender.send_replace(Overview { context_length, ..overview });
                 tokio::time::sleep(SNAPSHOT_INTERVAL).await;
             }
         };
-        tokio::select! {
-            () = shapeshift_gateway::serve(listener, backend.clone(), overview, GatewayConfig::default()) => {}
-            () = refresh_snapshot => {}
-        }
+        let wait_for_exit = async {
+            tokio::select! {
+                () = refresh_snapshot => {}
+                () = self.handle.0.closed() => {}
+            }
+        };
+        let config = GatewayConfig::default();
+        shapeshift_gateway::serve(listener, backend.clone(), overview, &curves_path, config, wait_for_exit).await;
     }
 
     /// Runs one generation from its submission to its settlement.
@@ -107,7 +121,11 @@ impl Inference {
         let mut answer = Vec::new();
         let forward_tokens = async {
             loop {
-                match pending.receive_response().await {
+                let response = tokio::select! {
+                    response = pending.receive_response() => response.map_err(convert_error),
+                    () = self.handle.0.closed() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
+                };
+                match response {
                     Ok(ServingResponse::Tokens { position, tokens: samples, .. }) => {
                         for inference::SampledToken { token, log_probability } in samples {
                             let (step, epoch) = (position.step, position.epoch);
@@ -117,7 +135,7 @@ impl Inference {
                         }
                     }
                     Ok(_) => {}
-                    Err(error) => return drop(tokens.send(Err(convert_error(error)))),
+                    Err(error) => return drop(tokens.send(Err(error))),
                 }
             }
         };

@@ -39,6 +39,7 @@ pub(crate) struct Inference {
     run: OnceLock<Run>,
     /// Each uncommitted charge holds a read guard.
     settlement_lock: RwLock<()>,
+    http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
     /// The ledger's API keys. The event loop updates them, so that a new key is valid as soon as it is committed.
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
 }
@@ -67,6 +68,7 @@ impl Inference {
             subscribers: Mutex::default(),
             run: OnceLock::new(),
             settlement_lock: RwLock::default(),
+            http_thread: Mutex::default(),
             keys: Mutex::default(),
         })
     }

@@ -11,6 +11,7 @@ const OUTAGE_THRESHOLD: Duration = Duration::from_secs(5);
 pub(crate) fn describe_outage(status: &mut Status, duration: Duration) {
     let reason = "no coordinator is reachable; it needs a majority of the replicas of stage 0";
     status.wait_reasons.insert(0, reason.to_owned());
+    status.is_availability_unknown = true;
     if duration < OUTAGE_THRESHOLD || status.ledger_index == 0 {
         return;
     }

@@ -1,0 +1,62 @@
+// The volunteer panel: the stage, state and credit of the selected identity, by default this node's.
+
+import { getElement, updateText } from "./dom.js";
+import { formatCompact, formatPercent } from "./format.js";
+
+const filterInput = getElement("identity-filter");
+
+export const getIdentityFilter = () => filterInput.value.trim().toLowerCase();
+
+function describeWork(member, overview) {
+  if (overview.is_availability_unknown) return "state unknown. No work: no coordinator is reachable";
+  if (member.state === "learner") return "catching up. No work until it has fetched the stage and is a replica";
+  if (member.state === "unavailable") return "unavailable. No work: it is unreachable or behind the saved step";
+  if (!overview.is_initialized) return "available. No work: the run is forming";
+  if (overview.saved_step >= overview.total_steps) return "available. Training has ended";
+  if (overview.is_paused) return "available. No work: training is paused";
+  const blockedIndex = overview.stages.findIndex((stage) => stage.available_quorum_replica_count < stage.quorum_size);
+  if (blockedIndex >= 0) return `available. No work: stage ${blockedIndex} has too few replicas`;
+  if (member.microbatch_count === 0) return "available. No work: the next step's plan does not include it";
+  return `available. Microbatches in the next step: ${member.microbatch_count}`;
+}
+
+function describeMembership(identity, overview) {
+  for (const [stageIndex, stage] of overview.stages.entries()) {
+    const member = stage.members.find((member) => member.identity === identity);
+    if (member) return `Stage ${stageIndex}, ${describeWork(member, overview)}.`;
+  }
+  const queueIndex = overview.join_queue.findIndex((joiner) => joiner.identity === identity);
+  if (queueIndex >= 0) return `Position ${queueIndex + 1} in the join queue. No work until it is admitted.`;
+  return "No work: it is not a member of a stage.";
+}
+
+function describeCredit(identity, { contributors }) {
+  const credit = contributors.find((contributor) => contributor.identity === identity);
+  if (!credit) return "No credit is listed.";
+  const [trained, served] = [credit.training_tokens, credit.served_tokens].map(formatCompact);
+  return `Credit: ${trained} tokens trained, ${served} served, a share of ${formatPercent(credit.share)}.`;
+}
+
+function findIdentities(prefix, overview) {
+  const members = overview.stages.flatMap((stage) => stage.members);
+  const entries = [overview, ...members, ...overview.join_queue, ...overview.contributors];
+  return [...new Set(entries.map((entry) => entry.identity))].filter((identity) => identity.startsWith(prefix));
+}
+
+export function renderIdentity(overview) {
+  const matches = findIdentities(getIdentityFilter() || overview.identity, overview);
+  const identity = matches.length === 1 ? matches[0] : "";
+  const label = identity === overview.identity ? "This node. " : "";
+  const description = identity
+    ? `${label}${describeMembership(identity, overview)} ${describeCredit(identity, overview)}`
+    : `${matches.length} identities match.`;
+  updateText("identity-key", identity);
+  updateText("identity-detail", description);
+}
+
+document.addEventListener("click", ({ target }) => {
+  if (target.name !== "identity") return;
+  filterInput.value = target.value;
+  filterInput.dispatchEvent(new Event("input"));
+  getElement("identity-detail").scrollIntoView({ block: "nearest" });
+});

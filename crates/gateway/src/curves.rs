@@ -1,0 +1,91 @@
+//! The loss and throughput curves, which have a bounded size and survive a restart.
+
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+const MAX_POINT_COUNT: usize = 512;
+
+/// Points of `(step, value)`. When it is full, every second point is dropped and later points are spaced as widely.
+#[derive(Clone, Default, PartialEq, Serialize)]
+#[serde(transparent)]
+pub(crate) struct Curve {
+    points: Vec<(u64, f64)>,
+    #[serde(skip)]
+    min_step_spacing: u64,
+}
+
+impl Curve {
+    /// The last point is always the newest value. It is replaced until it is far enough from the one before.
+    pub(crate) fn add_point(&mut self, step: u64, value: f64) {
+        if let [.., (previous_step, _), (last_step, _)] = self.points[..]
+            && last_step - previous_step < self.min_step_spacing
+        {
+            self.points.pop();
+        }
+        self.points.retain(|point| point.0 < step);
+        if self.points.len() == MAX_POINT_COUNT {
+            self.points = self.points.iter().copied().step_by(2).collect();
+            self.min_step_spacing = (step - self.points[0].0) / self.points.len() as u64;
+        }
+        self.points.push((step, value));
+    }
+}
+
+impl<'de> Deserialize<'de> for Curve {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut curve = Self::default();
+        for (step, value) in Vec::<(u64, f64)>::deserialize(deserializer)? {
+            curve.add_point(step, value);
+        }
+        if let [(first_step, _), .., (last_step, _)] = curve.points[..] {
+            curve.min_step_spacing = (last_step - first_step) / MAX_POINT_COUNT as u64;
+        }
+        Ok(curve)
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Curves {
+    pub(crate) training_loss: Curve,
+    pub(crate) validation_loss: Curve,
+    pub(crate) throughput: Curve,
+}
+
+impl Curves {
+    /// Returns empty curves if `path` is missing or corrupt, because only the dashboard depends on them.
+    pub(crate) fn read_file(path: &Path) -> Self {
+        std::fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(%error, path = %path.display(), "failed to read the dashboard's curves");
+            }
+            Self::default()
+        })
+    }
+
+    /// Replaces `path` atomically.
+    pub(crate) fn write_file(&self, path: &Path) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("partial");
+        std::fs::write(&temporary_path, serde_json::to_vec(self)?)?;
+        std::fs::File::open(&temporary_path)?.sync_data()?;
+        std::fs::rename(temporary_path, path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn curve_is_bounded_and_spans_the_whole_run_evenly() {
+        let mut curve = Curve::default();
+        for step in 1..=100_000 {
+            curve.add_point(step, 0.0);
+            curve.add_point(step, 1.0);
+            assert!(curve.points.len() <= MAX_POINT_COUNT);
+        }
+        assert_eq!((curve.points[0], curve.points[curve.points.len() - 1]), ((1, 1.0), (100_000, 1.0)));
+        assert!(curve.points.windows(2).all(|pair| (1..1000).contains(&(pair[1].0 - pair[0].0))));
+    }
+}
