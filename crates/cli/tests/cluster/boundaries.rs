@@ -30,6 +30,11 @@ fn train_and_serve(model_settings: &str, appended_config: &str) {
 }
 
 #[test]
+fn skip_boundary_trains_like_the_reference() {
+    train_and_serve("boundary_width = 8", "");
+}
+
+#[test]
 fn skip_boundary_with_whitened_rows_trains_like_the_reference() {
     train_and_serve("boundary_width = 8", "[codec]\nrow_coding = 'whitened'\nactivation_bits = 6\ngradient_bits = 5");
 }
