@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-# Measured values, from docs/performance.md.
+# Measured values, from journal/row-codec.md, journal/whitened-reduction.md and the `wide` benchmark.
 WHITENED_ROW_OVERHEAD_BITS = 0.3
 REDUCTION_BITS_BY_WHITENING_STEP = {1.0: 2.4, 1.5: 1.87}
 LINK_EFFICIENCY = 0.95

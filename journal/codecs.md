@@ -1,5 +1,7 @@
 # Bit widths, mean removal, entropy coding and narrow boundaries
 
+These are the first release's decisions. `row-codec.md`, `narrow-boundary.md` and `whitened-reduction.md` continue them.
+
 ## Problem
 
 Bytes bind wide models and slow uplinks. In `wide` at 8 bits, a node sends about 92 MB a step for the reduction and 17 MB
