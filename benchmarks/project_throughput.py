@@ -34,7 +34,7 @@ def project_stage(config: Config, index: int, hardware: argparse.Namespace) -> S
     """Assumes one block a stage, and the `skip` kind of narrow boundary."""
     model, codec = config["model"], config["codec"]
     width, length = model["width"], model["sequence_length"]
-    boundary_width: int = model.get("boundary_width", width)
+    boundary_width = model["boundary_width"]
     is_first, is_last = index == 0, index == model["stage_count"] - 1
     input_width, output_width = (width if is_end else boundary_width for is_end in (is_first, is_last))
     key_value_width = width * model["key_value_head_count"] // model["head_count"]
