@@ -84,6 +84,9 @@ had no violation.
 On 32 x 4 nodes with 80 ms round trips and a light model (FFN 32, 8,192 tokens), the latency was about 2.85 s and the mean
 period 1.43 s over 64 steps with three rotations. Stage 0 never waited more than 20 ms to start a step.
 
+Alternating runs of 26 steps, with the same links, width 32 and 4,096 tokens on four cores of a loaded machine, saved 1,413,
+1,495 and 1,365 tokens/s synchronously, and 2,835, 2,682 and 2,699 with overlap: 1.9 times.
+
 ## Decision
 
 Overlap is the default from 1,000 steps and 8 stages. The stage count stands in for latency, which is unknown when the
