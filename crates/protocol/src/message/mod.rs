@@ -146,6 +146,8 @@ impl Message {
         match self {
             Self::Step(message) if message.get_payload().is_some() => Priority::Tensor,
             Self::Transfer(TransferMessage::Chunk { .. }) => Priority::Bulk,
+            // A chunk that overtook its offer would be dropped, and then awaited until the source's timeout.
+            Self::Transfer(TransferMessage::Successors { is_pushed: true, .. }) => Priority::Bulk,
             Self::Feed(FeedMessage::Snapshot(_)) => Priority::Serving,
             Self::Admission(message) => message.get_priority(),
             Self::Serving(ServingMessage::Receipt { .. }) => Priority::Control,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::io::{TICK_INTERVAL, TransferSpool};
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::message::TransferMessage;
+use shapeshift_protocol::message::{Priority, TransferMessage};
 use shapeshift_protocol::version::Digest;
 use shapeshift_protocol::{Input, Message, restore_stored_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -45,6 +45,22 @@ fn catch_up_with_steps_that_are_shorter_than_a_round_trip() {
         cluster.is_serving(joiner)
     });
     assert!(has_joined, "{:?}", cluster.get_status(joiner));
+}
+
+#[test]
+fn catch_up_while_bulk_messages_overtake_control_messages() {
+    let (mut cluster, held_messages) = form_cluster(|_| true);
+    let (joiner, mut in_transit) = (cluster.invite_node(true), Vec::new());
+    let has_joined = (0..1200).any(|tick_index| {
+        cluster.run_for(TICK_INTERVAL);
+        let get_delay = |message: &Message| if message.get_priority() == Priority::Bulk { 5 } else { 7 };
+        in_transit.extend(held_messages.try_iter().map(|held| (tick_index + get_delay(&held.2), held)));
+        for (_, (sender, recipient, message)) in in_transit.extract_if(.., |(due_index, _)| *due_index == tick_index) {
+            cluster.handle_input(recipient, Input::Message { peer: cluster.nodes[sender].identity, message });
+        }
+        cluster.is_serving(joiner)
+    });
+    assert!(has_joined, "{:?}", cluster.get_status(joiner).activity);
 }
 
 #[test]
