@@ -32,7 +32,11 @@ def main() -> None:
     fault = json.loads(arguments.report.read_text())["faults"][0]
     steps, fault_time = read_lines(arguments.cluster_directory / "steps.jsonl"), fault["time"]
     normal_rate = compute_step_rate(steps, steps[WARM_UP_STEP_COUNT]["time"], fault_time)
-    intervals = [(0, RECOVERY_SECONDS), (RECOVERY_SECONDS, FAULT_SECONDS), (FAULT_SECONDS, steps[-1]["time"] - fault_time)]
+    intervals = [
+        (0, RECOVERY_SECONDS),
+        (RECOVERY_SECONDS, FAULT_SECONDS),
+        (FAULT_SECONDS, steps[-1]["time"] - fault_time),
+    ]
     print(f"normal step {1 / normal_rate:.2f} s", end="")
     for start, end in intervals:
         fraction = compute_step_rate(steps, fault_time + start, fault_time + end) / normal_rate
