@@ -104,10 +104,16 @@ def wait_for_middle_of_step(cluster: RunningCluster) -> None:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--real-size", action="store_true", help="use stages of 235M parameters")
+    parser.add_argument("--separate-cores", action="store_true", help="reserve half of the cores for the joiners")
     arguments = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
+    if arguments.separate_cores:
+        os.sched_setaffinity(0, cores[: (len(cores) + 1) // 2])
     config, scenario, stage_count = ("real-size", "join-real-size", 4) if arguments.real_size else ("wide", "join", 3)
     files = ROOT / f"benchmarks/configs/{config}.toml", ROOT / f"scenarios/{scenario}.toml"
     with start_cluster(arguments.output_directory, *files, "--stages", stage_count, "--steps", 1000) as cluster:
+        if arguments.separate_cores:
+            os.sched_setaffinity(0, cores[len(cores) // 2 :])
         if arguments.real_size:
             measure_real_size(cluster)
         else:
