@@ -14,7 +14,7 @@ from typing import Any
 import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_cluster
 from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
-from running_cluster import run_command
+from running_cluster import query_status, run_command
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -219,9 +219,11 @@ def test_missing_stage(page: Page, cluster: LocalCluster) -> None:
     expect(page.locator("#stages .member.available")).to_have_count(9)
 
 
-def test_sigterm_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("signal_numbers", [[signal.SIGTERM], [signal.SIGTERM, signal.SIGINT]])
+def test_stop_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalCluster, signal_numbers: list[int]) -> None:
     previous_overview = cluster.fetch_overview()
     gateway = next(node for node in cluster.read_nodes() if node["identity"] == previous_overview["identity"])
+    gateway_pid = query_status(Path(gateway["data_dir"]))["pid"]
     body = {"prompt": "The", "stream": True, "max_tokens": previous_overview["context_length"] - 3}
     headers = {"Authorization": f"Bearer {cluster.read_api_key()}", "Content-Type": "application/json"}
     last_events: list[str] = []
@@ -241,14 +243,16 @@ def test_sigterm_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalC
         try:
             cluster.wait_until("a complete stream", lambda: last_events)
         finally:
-            os.kill(gateway["pid"], signal.SIGTERM)
+            for signal_number in signal_numbers:
+                os.kill(gateway_pid, signal_number)
         for client in clients:
             client.result()
     assert all(event == "data: [DONE]" or event.startswith('data: {"error"') for event in last_events)
     assert any("shutting down" in event for event in last_events)
 
-    cluster.wait_until("the gateway's exit", lambda: not Path(f"/proc/{gateway['pid']}/exe").exists())
+    cluster.wait_until("the gateway's exit", lambda: not Path(f"/proc/{gateway_pid}/exe").exists())
     cluster.restart_nodes([gateway])
+    cluster.wait_until("the registration", lambda: query_status(Path(gateway["data_dir"])).get("is_registered"))
     cluster.wait_until("a later step", lambda: cluster.fetch_overview()["saved_step"] > previous_overview["saved_step"])
     assert cluster.fetch_overview()["history"]["training_loss"][0] == previous_overview["history"]["training_loss"][0]
 

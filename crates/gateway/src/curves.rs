@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const MAX_POINT_COUNT: usize = 512;
 
 /// Points of `(step, value)`. When it is full, every second point is dropped and later points are spaced as widely.
-#[derive(Clone, Default, PartialEq, Serialize)]
+#[derive(Clone, Default, Serialize)]
 #[serde(transparent)]
 pub(crate) struct Curve {
     points: Vec<(u64, f64)>,
@@ -46,7 +46,7 @@ impl<'de> Deserialize<'de> for Curve {
     }
 }
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Curves {
     pub(crate) training_loss: Curve,
     pub(crate) validation_loss: Curve,
@@ -62,6 +62,10 @@ impl Curves {
             }
             Self::default()
         })
+    }
+
+    pub(crate) fn count_points(&self) -> usize {
+        self.training_loss.points.len() + self.validation_loss.points.len() + self.throughput.points.len()
     }
 
     /// Replaces `path` atomically.

@@ -18,7 +18,7 @@ use crate::history::History;
 use crate::metrics::Metrics;
 use crate::overview::Overview;
 
-const CURVES_WRITE_INTERVAL: Duration = Duration::from_secs(30);
+const CURVES_WRITE_INTERVAL: Duration = Duration::from_secs(2);
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, content type and contents of each file of the dashboard.
 const ASSETS: [(&str, &str, &str); 9] = [
@@ -62,7 +62,7 @@ impl Dashboard {
         }
     }
 
-    /// Restores the curves from `path`, and writes their changes periodically and when `shutdown` closes.
+    /// Restores the curves from `path`, and writes new points periodically and when `shutdown` closes.
     pub(crate) async fn persist_curves(&self, path: &Path, mut shutdown: watch::Receiver<()>) {
         let mut stored_curves = Curves::read_file(path);
         self.lock_history().curves = stored_curves.clone();
@@ -70,7 +70,8 @@ impl Dashboard {
         while !is_shutting_down {
             is_shutting_down = tokio::time::timeout(CURVES_WRITE_INTERVAL, shutdown.changed()).await.is_ok();
             let (curves, output_path) = (self.lock_history().curves.clone(), path.to_owned());
-            if curves != stored_curves {
+            // In a long run, most steps only replace the last point, which the ledger also holds.
+            if curves.count_points() != stored_curves.count_points() {
                 let task = tokio::task::spawn_blocking(move || curves.write_file(&output_path).map(|()| curves));
                 match task.await.unwrap_or_else(|error| Err(error.into())) {
                     Ok(curves) => stored_curves = curves,

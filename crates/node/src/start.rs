@@ -134,11 +134,17 @@ impl StartedNode {
         self.0.handle.clone()
     }
 
+    /// Returns a future that stops the HTTP server, for a caller that exits before [`Self::run_to_exit`] has ended.
+    pub fn prepare_http_shutdown(&self) -> impl Future<Output = ()> + use<> {
+        let inference = self.0.inference.clone();
+        async move { inference.stop_http().await }
+    }
+
     /// Runs the event loop until the node has left the run or fails, then closes its connections.
     pub async fn run_to_exit(self) -> Result<(), NodeError> {
-        let (network, inference) = (self.0.transport.network.clone(), self.0.inference.clone());
+        let (network, http_shutdown) = (self.0.transport.network.clone(), self.prepare_http_shutdown());
         let result = tokio::spawn(self.0.run_to_exit()).await.unwrap_or(Err(NodeError::Stopped));
-        tokio::join!(network.close(), inference.wait_for_http_shutdown());
+        tokio::join!(network.close(), http_shutdown);
         result
     }
 }

@@ -198,7 +198,7 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
     print_line(&format!("Identity {}", options.secret_key.get_public_key()));
     let node = StartedNode::start(options).await?;
-    let handle = node.get_handle();
+    let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
     let leave_on_signal = async {
         signals.wait_for_signal().await;
         tracing::info!("leaving");
@@ -213,6 +213,7 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
         outcome = leave_on_signal => (outcome, true),
         never = show_status_line(&handle), if has_status_line => match never {},
     };
+    http_shutdown.await;
     if is_driver_running && let Some(reason) = find_handover_failure(&handle).await {
         tracing::error!(reason, "stopped without a handover");
         eprintln!(

@@ -65,8 +65,9 @@ impl Inference {
         Ok(())
     }
 
-    /// Waits, after the event loop has ended, until the answers in progress have reported that to their clients.
-    pub async fn wait_for_http_shutdown(&self) {
+    /// Ends the answers in progress with an error, and waits until the HTTP server has stopped.
+    pub async fn stop_http(&self) {
+        let _ = self.http_shutdown.set(());
         let Some(thread) = self.http_thread.lock().take() else { return };
         crate::dataset::run_blocking(move || drop(thread.join())).await;
     }
@@ -92,8 +93,8 @@ impl Inference {
         };
         let wait_for_exit = async {
             tokio::select! {
-                () = refresh_snapshot => {}
-                () = self.handle.0.closed() => {}
+                () = refresh_snapshot => drop(self.http_shutdown.set(())),
+                _ = self.http_shutdown.wait() => {}
             }
         };
         let config = GatewayConfig::default();
@@ -123,7 +124,7 @@ impl Inference {
             loop {
                 let response = tokio::select! {
                     response = pending.receive_response() => response.map_err(convert_error),
-                    () = self.handle.0.closed() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
+                    _ = self.http_shutdown.wait() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
                 };
                 match response {
                     Ok(ServingResponse::Tokens { position, tokens: samples, .. }) => {

@@ -18,7 +18,7 @@ use shapeshift_protocol::inference::{
 };
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
-use tokio::sync::{OnceCell, RwLock, mpsc};
+use tokio::sync::{OnceCell, RwLock, SetOnce, mpsc};
 
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
 use crate::dataset::run_blocking;
@@ -39,6 +39,7 @@ pub(crate) struct Inference {
     run: OnceLock<Run>,
     /// Each uncommitted charge holds a read guard.
     settlement_lock: RwLock<()>,
+    http_shutdown: SetOnce<()>,
     http_thread: Mutex<Option<std::thread::JoinHandle<()>>>,
     /// The ledger's API keys. The event loop updates them, so that a new key is valid as soon as it is committed.
     pub keys: Mutex<Arc<BTreeMap<KeyHash, String>>>,
@@ -68,6 +69,7 @@ impl Inference {
             subscribers: Mutex::default(),
             run: OnceLock::new(),
             settlement_lock: RwLock::default(),
+            http_shutdown: SetOnce::new(),
             http_thread: Mutex::default(),
             keys: Mutex::default(),
         })
