@@ -67,12 +67,14 @@ impl Ledger {
                 requirement,
             });
         }
+        // Any member qualifies, because the entry that made it a replica may have been lost with the other voters.
         let find_survivor = |voter: &PublicKey| {
-            self.find_member_id(voter).filter(|id| self.replicas[0].contains(id) && self.admission.is_active(*id))
+            let member_id = self.find_member_id(voter);
+            member_id.filter(|id| self.get_member_stage(*id) == Some(0) && !self.admission.is_removed(*id))
         };
         let survivors: Option<BTreeSet<MemberId>> = voters.iter().map(find_survivor).collect();
         let Some(survivors) = survivors.filter(|survivors| !survivors.is_empty()) else {
-            let requirement = "one or more replicas of stage 0".to_owned();
+            let requirement = "one or more members of stage 0".to_owned();
             return Err(AdmissionRefusal::InvalidValue { name: "voters", value: format!("{voters:?}"), requirement });
         };
 

@@ -17,6 +17,8 @@ use crate::version::Version;
 const SETTLING_TIME: Duration = Duration::from_millis(100);
 /// Without a reply for this long, reports also go to other voters, who name the coordinator.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(800);
+/// Without a reply for this long, reports also go to the members of stage 0 that are not voters.
+const VOTER_SEARCH_TIMEOUT: Duration = Duration::from_secs(6);
 /// Without a reply for this long, the lead lets another replica try.
 const DEMOTION_TIMEOUT: Duration = Duration::from_secs(8);
 const CERTIFICATE_RESEND_INTERVAL: Duration = Duration::from_secs(1);
@@ -122,6 +124,13 @@ impl Lead {
         if !self.has_coordinator_contact(now) {
             let others = context.ledger.replicas[0].iter().copied().filter(|voter| Some(*voter) != coordinator_id);
             recipients.extend(others.choose_multiple(&mut context.environment.rng, 2));
+        }
+        // Every voter of an old ledger may be gone, and another member of stage 0 may have become one since.
+        if now - self.contact_time.unwrap_or(self.start_time) > VOTER_SEARCH_TIMEOUT + self.timeout_margin {
+            let ledger = context.ledger;
+            let learners =
+                ledger.members.iter().filter(|(id, member)| member.stage_index == 0 && !ledger.is_replica(**id));
+            recipients.extend(learners.map(|(member_id, _)| *member_id).choose(&mut context.environment.rng));
         }
         for recipient in recipients {
             context.send(recipient, Message::Control(ControlMessage::Report(Box::new(report.clone()))));

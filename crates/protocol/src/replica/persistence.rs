@@ -1,6 +1,7 @@
 //! Writes the chain's versions to disk, one at a time and oldest first, and reads them back after a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -31,7 +32,7 @@ enum Activity {
     Idle,
     /// Segments from before the restart that are still candidates, and the version and segment being read.
     Restoring {
-        candidates: Vec<StoredSegment>,
+        candidates: Vec<Arc<StoredSegment>>,
         running: Option<(Version, Version)>,
     },
     Encoding,
@@ -51,16 +52,30 @@ pub(super) struct Persistence {
     /// The segments to delete, each with the ledger index that must be durable first.
     unused_segments: BTreeMap<Version, u64>,
     failure: Option<(Instant, String)>,
+    /// The versions on disk that were unsaved at the restart, with their segments. Other replicas' votes can still save
+    /// one, and this node may then be its last holder.
+    unsaved_versions: BTreeMap<Version, Arc<StoredSegment>>,
 }
 
 impl Persistence {
     pub fn new(contents: &StoredContents) -> Self {
-        let candidates = read_segments(contents);
+        let candidates = Vec::from_iter(read_segments(contents).into_iter().map(Arc::new));
+        let unsaved_versions = candidates
+            .iter()
+            .flat_map(|segment| segment.get_versions().into_iter().map(|version| (version, segment.clone())))
+            .collect();
         let names = contents.files.keys().chain(contents.logs.keys());
         let mut segments: BTreeMap<_, _> = names.filter_map(|name| Some((parse_segment_name(name)?, 0))).collect();
         segments.extend(candidates.iter().map(|segment| (segment.base, segment.records.len())));
         let activity = Activity::Restoring { candidates, running: None };
-        Self { activity, segments, durable_versions: BTreeMap::new(), unused_segments: BTreeMap::new(), failure: None }
+        Self {
+            activity,
+            segments,
+            durable_versions: BTreeMap::new(),
+            unused_segments: BTreeMap::new(),
+            failure: None,
+            unsaved_versions,
+        }
     }
 
     pub fn is_restoring(&self) -> bool {
@@ -85,9 +100,10 @@ impl Persistence {
         }
     }
 
-    /// Reads the saved version, or else the newest earlier one. Unsaved versions are ignored, because the
-    /// registration of this process has withdrawn the votes for them.
+    /// Reads the saved version, or else the newest earlier one. An unsaved version is not read until it is saved,
+    /// because the registration of this process has withdrawn the votes for it.
     pub fn start_restoration(&mut self, context: &mut Context, chain: &mut Chain) {
+        self.select_newly_saved_segment(context, chain);
         let Activity::Restoring { candidates, running: running @ None } = &mut self.activity else { return };
         let saved = context.ledger.get_saved_version(context.stage_index);
         let is_usable =
@@ -102,6 +118,19 @@ impl Persistence {
         let segment = candidates.swap_remove(index);
         *running = Some((version, segment.base));
         chain.load_base(context, version, segment.select_state(version));
+    }
+
+    fn select_newly_saved_segment(&mut self, context: &mut Context, chain: &mut Chain) {
+        let Some(saved) = context.ledger.get_saved_version(context.stage_index) else { return };
+        if !matches!(self.activity, Activity::Idle) || chain.is_deriving() {
+            return;
+        }
+        self.unsaved_versions
+            .retain(|version, segment| version.position >= saved.position && self.segments.contains_key(&segment.base));
+        if let Some(segment) = self.unsaved_versions.remove(&saved).filter(|_| chain.find(saved).is_none()) {
+            chain.clear(context);
+            self.activity = Activity::Restoring { candidates: vec![segment], running: None };
+        }
     }
 
     /// After a corrupt segment, the next candidate is tried; without any, the stage is fetched from peers.
