@@ -128,6 +128,31 @@ The goal of 80% is missed. A step takes 78 CPU seconds, 59 of them in passes, wh
 0's reduction (0.2 to 0.3 s), the longer routes that a full load needs, and churn are not in the roofline. In simulation,
 local search improves the planner's result by only 1 to 4%, so better routes alone cannot reach either goal.
 
+## Overlapped steps
+
+The period is the largest of half a stale stage's cycle, its busiest replica's work, and the step of the later stages as
+a synchronous pipeline of their own. The first of those has no slack, so it now gets as many shard owners as stage 0.
+A further candidate balances the two parts separately.
+
+Predicted means over 16 clusters like `uneven`, with 2 to 16 ms a microbatch. The synchronous step is 2.20 s.
+
+| Stale stages of 16 | The synchronous plan, s | Planned for the period, s |
+| --- | --- | --- |
+| 9 (the default) | 1.79 | 1.65 |
+| 13 | 1.67 | 1.56 |
+| 16 | 1.64 | 1.60 |
+
+**No gain was measured.** Every run draws other stages, and the spread between runs is far larger than the predicted
+8%. The later build also has the timeout margin, and in the second row a few unrelated commits.
+
+| `uneven`, the start of 1,000 steps | Before | After |
+| --- | --- | --- |
+| 32 Zen 3 vCPUs, alternating: tokens/s over only 1 to 5 steps after the fourth | 11,350, 18,391, 17,503 | 11,739, 14,413, 14,177 |
+| A quarter of the batch and link rates, both builds on each of six 8-vCPU VMs: mean step, s | 3.11, 4.72, 2.61, 8.18, 6.34, 2.35 | 2.79, 2.31, 6.29, 3.55, 7.16, 4.21 |
+
+The goal of 30,000 tokens/s is missed. At the 78 CPU seconds a step measured above, that Zen 3 machine is limited to
+27,000. A useful comparison needs the same draw for both builds.
+
 ## Not built
 
 - **Hedging.** A microbatch that two replicas compute would enter both gradient sums, and a sum cannot be split. Only a
