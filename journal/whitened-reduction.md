@@ -78,3 +78,28 @@ Their units are tokens, and Adam scales each row by itself, as the quantization 
 ignores its residual, so absent tokens become runs of zeros. In Medium with a vocabulary of 8,192 (base 2.7639), steps of
 1.0 and 1.5 cost 1.4% at 2.28 bits and 2.4% at 1.77. Sending these two matrices almost exactly gave 2.1% at 2.42 bits, so
 they get no finer step. A vocabulary of 128,000 and imported models were not measured.
+
+## Speed
+
+`wide` on 16 VMs with two vCPUs and bf16, 100 Mbit/s and 80 ms, 60,000-byte packets and whitened rows. The build used the
+dev profile with the model crate at level 3. One run each, in this order:
+
+| Reduction | Memory changes | Steps | Tokens/s | Uplink bytes a token | Median reduction, s | Median passes, s | Peak MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Whitened | No | 10 | 857 | | 6.6 | 9.7 | |
+| Whitened | Yes | 20 | 898 | 30,290 | 6.7 | 8.7 | 3,200 |
+| 8 bits | Yes | 4 | 713 | 97,120 | 10.8 | 8.3 | 2,980 |
+| Whitened | Yes | 4 | 884 | 29,330 | 6.3 | 9.0 | 2,570 |
+
+The last five training losses of the 20 steps averaged 2.022, as did the reference's. Its validation loss is missing,
+because I stopped the nodes before the probe had finished.
+
+These VMs ran a forward pass at about 210 GFLOP/s on both vCPUs together, so the step is now bound by computation: what is
+left of the reduction's time is mostly the weight gradients and the update. On a 32-vCPU Zen 3 without bf16, a release build
+spent 55% of all CPU time in the passes' microkernel and 15% in the update's, and was idle for 15%. So I found no large
+overhead in the passes. What remains is fewer operations; every replica repeats the same 480 GFLOP update.
+
+Zeroing fresh pages took 7% to 14% in two profiles. The "memory changes" address that: weight tapes are accumulated before
+queued passes, and freed memory is returned only at a new peak. They gained 5% here and 16% on the Zen 3, where the
+baseline was also the machine's first run. Single runs cannot tell that from noise, and the peak passed 3,000 MB, so they
+were not adopted. Microbatches of two sequences gained 11% in one pair of runs on the Zen 3, and were not adopted either.
