@@ -15,7 +15,7 @@ import time
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
@@ -34,6 +34,8 @@ PROMPTS = ["The ", "One morning, ", "She said that", "a"]
 MEMBERS = {"retry-a": 2, "retry-b": 2, "single-a": 1, "single-b": 1, "single-c": 1, "quota": 3, "quota-reuse": 1}
 TIMEOUT_MEMBER = "timeout"
 PROBE_TIMEOUT_SECONDS = 30
+# How `usage` marks an unconfirmed ledger and a stopped run.
+USAGE_NOTICES = ["is not final", "this is the last stored state"]
 
 
 def create_request() -> Record:
@@ -59,7 +61,9 @@ class Clients:
 
     def record_status(self, is_cluster: bool) -> None:
         directory, start_time = self.select_directory(is_cluster), time.time()
-        if status := query_status(directory):
+        with self.injector.status_lock if is_cluster else nullcontext():
+            status = query_status(directory)
+        if status:
             stages = {m["identity"]: stage["stage_index"] for stage in status["stages"] for m in stage["members"]}
             fields = {name: status[name] for name in ("epoch", "is_running", "is_registered", "is_coordinator")}
             fields |= {"step": status["saved_step"], "stages": stages, "wait_reasons": status["wait_reasons"]}
@@ -94,9 +98,10 @@ class Clients:
 
     def record_accounts(self) -> None:
         start_time = time.time()
-        if (result := self.run_cluster_command("usage", "--json")).returncode == 0:
-            # An unconfirmed ledger and a stopped run each get a notice.
-            usage, is_final = json.loads(result.stdout), not result.stderr
+        with self.injector.usage_lock:
+            result = self.run_cluster_command("usage", "--json")
+        if result.returncode == 0:
+            usage, is_final = json.loads(result.stdout), not any(notice in result.stderr for notice in USAGE_NOTICES)
             self.recorder.add_record("accounts", start_time=start_time, usage=usage, is_final=is_final)
 
     def record_deposit(self) -> None:

@@ -109,6 +109,8 @@ class FaultInjector:
         self.stage_count = 1 + max(node.stage_index for node in self.nodes)
         self.status: Record = {}
         self.has_emulated_links = self.nodes[0].read_link() is not None
+        # A command on a stopped cluster selects the newest disk and then reads it, so no disk may be replaced meanwhile.
+        self.status_lock, self.usage_lock = threading.Lock(), threading.Lock()
         self.copy_count = 0
         self.joiner_count = 0
 

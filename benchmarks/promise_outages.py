@@ -49,8 +49,9 @@ class OutageInjector(FaultInjector):
         self.expect_progress("P5 with killed minorities", lagging_nodes)
         self.sleep_randomly(4)
         self.stop_nodes(self.nodes)
-        for node, backup in backups.items():
-            restore_disk(node, backup)
+        with self.status_lock, self.usage_lock:
+            for node, backup in backups.items():
+                restore_disk(node, backup)
         return list(backups)
 
     def restart_holders_last(self) -> None:
@@ -85,7 +86,8 @@ class OutageInjector(FaultInjector):
         backup = self.back_up_disk(restored_node)
         time.sleep(8)
         self.stop_nodes(self.nodes)
-        restore_disk(restored_node, backup)
+        with self.status_lock, self.usage_lock:
+            restore_disk(restored_node, backup)
         self.start_all_nodes(delayed_nodes=holders)
 
         def is_forked() -> bool:

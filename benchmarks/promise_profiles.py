@@ -15,6 +15,18 @@ DEFAULT_CODECS_AND_MOMENTUM: dict[str, Record] = {
     "codec": {"activation_bits": 8, "gradient_bits": 8, "reduction_bits": 8},
     "optimizer": {"muon_momentum": 0.8, "adam_beta1": 0.9},
 }
+# The codecs of a wide model with few stages.
+WHITENED_CODECS = {
+    "row_coding": "whitened",
+    "activation_bits": 5,
+    "gradient_bits": 4,
+    "reduction_bits": 8,
+    "whitening_threshold": 0,
+}
+WHITENED_MODEL = {"stage_count": 3, "width": 64, "ffn_width": 128, "training_precision": "bf16"}
+OVERLAP = {"overlap_steps": True}
+# Steps are then slow enough for the clients to export consecutive ones, which promise_training.py recomputes.
+SLOW_ROUND_TRIP = "200ms"
 
 
 @dataclass(frozen=True)
@@ -23,8 +35,8 @@ class Profile:
 
     scenario: str
     overrides: dict[str, Record] = field(default_factory=dict)
-    # The limit on the difference from the loss of `reference`, if training is inexact by design. It is about three
-    # times the difference without faults. Such a run has no control cluster.
+    # The limit on the difference from the loss of `reference`, if training is inexact by design. It bounds only the
+    # drift, and the gradients show a wrong microbatch. Such a run has no control cluster.
     inexact_loss_tolerance: float | None = None
 
     def write_config(self, path: Path, eviction_timeout: str) -> None:
@@ -86,8 +98,24 @@ PROFILES = {
         inexact_loss_tolerance=0.004,
     ),
     "overlapped": Profile(
-        describe_links("30ms", ["100mbit"]),
-        {"training": STRIPES | {"overlap_steps": True, "max_unsaved_steps": 3}},
+        describe_links(SLOW_ROUND_TRIP, ["100mbit"]), {"training": STRIPES | OVERLAP}, inexact_loss_tolerance=0.03
+    ),
+    # The defaults of a long run with many stages: overlapped steps, momentum and 8-bit codecs.
+    "long": Profile(
+        describe_links("100ms", ["100mbit"]),
+        {"model": {"stage_count": 8, "training_precision": "bf16"}, **DEFAULT_CODECS_AND_MOMENTUM},
+        inexact_loss_tolerance=0.03,
+    ),
+    # The whitened reduction and whitened rows.
+    "whitened": Profile(
+        describe_links(SLOW_ROUND_TRIP, ["100mbit"]),
+        {"model": WHITENED_MODEL, "codec": WHITENED_CODECS, "training": STRIPES},
+        inexact_loss_tolerance=0.03,
+    ),
+    # The same with a narrow skip boundary and overlapped steps.
+    "narrow": Profile(
+        describe_links(SLOW_ROUND_TRIP, ["100mbit"]),
+        {"model": WHITENED_MODEL | {"boundary_width": 16}, "codec": WHITENED_CODECS, "training": STRIPES | OVERLAP},
         inexact_loss_tolerance=0.03,
     ),
 }

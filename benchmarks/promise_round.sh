@@ -27,6 +27,10 @@ defaults 205 --eviction-timeout 4s
 defaults 209 --eviction-timeout 1h
 uniform 210
 compressed 213
+overlapped 216
+long 219
+whitened 223
+narrow 227 --eviction-timeout 4s
 defaults 201 --fault restart_holders_last
 defaults 207 --fault restart_after_unwitnessed_commits
 END

@@ -10,11 +10,16 @@ import torch
 from llama import DEFAULT_CONFIG, Weights, compute_logits, load_stage
 from numpy.typing import NDArray
 from promise_billing import count_received_tokens, list_due_answers
+from promise_training import TrainingRun, estimate_multiplicities
 from running_cluster import Record, read_lines
 
 TOLERANCE = 1e-3
 LOSS_TOLERANCE = 0.002
 CONTROL_LOSS_TOLERANCE = 1e-5
+# Three roundings of an f32 loss. Staleness changes the loss by 4e-6 or more.
+PLANNED_LOSS_TOLERANCE = 1.5e-6
+# A lost or repeated microbatch changes its multiplicity by 1. The whitened codecs change it by up to 0.1.
+MULTIPLICITY_TOLERANCE = 0.15
 QUOTA_TOKENS = 600
 INITIAL_DEPOSIT = 10**9
 DEPOSITOR = "single-a"
@@ -47,6 +52,7 @@ class Verdicts:
             self.records[record["kind"]].append(record)
         torch.set_num_threads(1)
         self.model = self.records["config"][0]["model"]
+        self.export_paths: dict[int, list[Path]] = {}
         self.counts: Counter[str] = Counter()
         self.violations: dict[str, list[object]] = defaultdict(list)
         self.max_errors: dict[str, float] = defaultdict(float)
@@ -60,6 +66,9 @@ class Verdicts:
         error = float(np.abs(difference).max())
         self.max_errors[promise] = max(self.max_errors[promise], error)
         self.require_condition(promise, error <= tolerance, (error, evidence))
+
+    def require_evidence(self, promise: str) -> None:
+        self.require_condition("the record has evidence for a promise", self.counts[promise], promise)
 
     def check_durability(self) -> None:
         """Whatever a client has seen as saved bounds every observation that starts later."""
@@ -126,7 +135,9 @@ class Verdicts:
         for (step, epoch), exports in versions.items():
             if len(exports) < self.model["stage_count"]:
                 continue
-            stages = [load_stage(self.directory / "exports" / exports[index]["digest"]) for index in sorted(exports)]
+            paths = [self.directory / "exports" / exports[index]["digest"] for index in sorted(exports)]
+            self.export_paths.setdefault(step, paths)
+            stages = [load_stage(path) for path in paths]
             if (first_stages := models.setdefault(step, stages)) is not stages:
                 expected = evaluate_model(self.model, first_stages, tokens)
                 difference = evaluate_model(self.model, stages, tokens) - expected
@@ -137,6 +148,28 @@ class Verdicts:
                     ).max()
                     self.require_condition("stages of two epochs do not fit", error > 0.1, (step, epoch, index))
         return models
+
+    def check_gradients(self, run: TrainingRun) -> None:
+        promise = "P2: a stage applies each microbatch once"
+        for step in filter(run.has_gradients, self.export_paths):
+            for stage_index, gradients in enumerate(run.list_gradients(step)):
+                multiplicities = estimate_multiplicities(*gradients).numpy()
+                evidence = step, stage_index, multiplicities.round(2)
+                self.require_close(promise, multiplicities - 1, MULTIPLICITY_TOLERANCE, evidence)
+        if run.training["overlap_steps"] or not run.has_momentum:
+            self.require_evidence(promise)
+
+    def check_staleness(self, run: TrainingRun) -> None:
+        """An uncompressed overlapped step has the loss of its stale versions, or after an abort that of its parent."""
+        if not run.training["overlap_steps"] or run.codec["activation_bits"] < 32:
+            return
+        for step in read_lines(self.directory / "cluster/steps.jsonl"):
+            if {step["step"] - 2, step["step"] - 1} <= self.export_paths.keys() and step["loss"] is not None:
+                errors = np.abs(np.subtract(run.compute_planned_losses(step["step"]), step["loss"]))
+                promise = "P2: a step has the loss of " + ["its stale versions", "its parent"][errors.argmin()]
+                self.require_close(promise, errors.min(), PLANNED_LOSS_TOLERANCE, (errors, step))
+        counts = [self.counts[f"P2: a step has the loss of its {kind}"] for kind in ("stale versions", "parent")]
+        self.require_condition("most steps are overlapped", counts[0] > counts[1], counts)
 
     def check_answers(self, models: dict[int, list[Weights]]) -> None:
         first_answers: dict[str, Record] = {}
@@ -179,15 +212,17 @@ class Verdicts:
             totals |= {("deposits", row["member"]): row["balance"] + row["charged_amount"] for row in members}
             totals |= {("revenue", row["identity"]): row["revenue"] for row in volunteers}
             decreases = {key: (n, totals.get(key)) for key, n in highest_totals.items() if totals.get(key, 0) < n}
-            self.require_condition(
-                "charges, deposits and revenue never go back", not decreases, (record["time"], decreases)
-            )
+            if highest_totals:
+                evidence = record["time"], decreases
+                self.require_condition("charges, deposits and revenue never go back", not decreases, evidence)
             highest_totals |= {
                 key: total for key, total in totals.items() if record["is_final"] and key not in decreases
             }
             revenue = sum(row["revenue"] for row in volunteers) + record["usage"]["unallocated_revenue"]
             is_met = revenue == sum(row["charged_amount"] for row in members)
             self.require_condition("the volunteers' revenue equals the charges", is_met, record)
+        counts = Counter(record["is_final"] for record in self.records["accounts"])
+        self.require_condition("most usage reports are final", counts[True] > counts[False], counts)
 
     def check_privacy(self) -> None:
         for record in self.records["open_usage"]:
@@ -231,7 +266,7 @@ class Verdicts:
         """A run that ended early, or whose clients saw nothing, proves nothing."""
         self.require_condition("the run reached its end", self.records["end"], "no record of kind end")
         for promise in REQUIRED_PROMISES:
-            self.require_condition("the record has evidence for a promise", self.counts[promise], promise)
+            self.require_evidence(promise)
         for path in [*self.directory.glob("*.txt"), *self.directory.glob("cluster/*/stderr.txt")]:
             self.require_condition("no process panics", b"panicked" not in path.read_bytes(), path)
 
@@ -242,6 +277,9 @@ class Verdicts:
         self.check_losses()
         self.check_confinement()
         self.check_answers(self.check_exports())
+        run = TrainingRun(self.directory / "cluster", self.model, self.export_paths)
+        self.check_gradients(run)
+        self.check_staleness(run)
         self.check_usage()
         self.check_accounts()
         self.check_privacy()

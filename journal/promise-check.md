@@ -275,8 +275,9 @@ settings; and NaN or infinity in a replica's weights while rotation continues.
 ## Not checked
 
 Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, NAT and relays, separate machines, lying
-members, upgrades, chat requests, the division of revenue among volunteers, and the founders' recovery under load. P2 is checked only through
-losses and outputs, and with 8-bit codecs or overlapped steps too coarsely to show one wrong microbatch. P3 is checked
+members, upgrades, chat requests, the division of revenue among volunteers, and the founders' recovery under load. Gradients are checked only in
+steps that the clients exported whole, and not for a lost rounding residual. The choice of stale versions is checked only
+without compression. P3 is checked
 only through `status` and exports, not on the wire. Probes are compared with each other, not with NumPy. The number of
 durable copies at a save is checked only by surviving the loss of a minority's disks.
 
@@ -349,3 +350,24 @@ The review compared every test function of the two commits by name, and read the
 | `share_quota_between_gateways` waits before it refuses; the metering tests pin a step | Intended. The refusal still has exact numbers, and the former rules are tested as those of version 1. |
 | The CSV test uses its own columns | Yes for quoting. It no longer pins the columns of `usage`. |
 | Model and audit tests cover three kinds of boundary | Yes. The former shapes keep their limits, and the new default meets the 0.5% bound. |
+
+### From b019ebd to the last round
+
+This review read the differences of all tests, harnesses and checkers, and ran none of the Rust or Python tests.
+
+| Change | As strict? |
+| --- | --- |
+| `restart_after_unwitnessed_commits` signs a recovery after a fork | Intended, but the promise is weaker: one old disk can stop a run until the founders act. The fault keeps the history that lacks the entries, so a confirmed deposit among them would still be reported. A fork in any other fault still fails. |
+| A `usage` report with a notice bounds no later one | The rule is intended, but the check was weaker: any output on stderr exempted a report, and a run without one final report passed. It now matches the two notices, counts only reports that had a bound, and requires most to be final. |
+| `compressed` turns overlap off | Yes; that is its former workload and limit. But no run then had the defaults of a long run, which the profile `long` now has. |
+| `start_new_generation_from_surviving_voter` takes its state from memory | Intended. It lost only the assertions on a removed function, and a recovery takes its state from the ledger. |
+| The decoders' samples span a run | Yes, with the same count and bounds. No sample is a valid whitened row, so `row_codec.rs` has to cover that decoder. |
+| The planted unconfirmed report always runs with stopped witnesses | Yes for the checker, with 3 of 40 seeds as before. A quarter of the ordinary rollbacks have that schedule, and the main test requires at least 5 seeds that lose entries. |
+| The simulator ends a seed without a violation if it loses only unreported entries | Intended. It formerly replaced such a disk with an empty one. These seeds skip the liveness phase; the main test allows fewer than 100 of 1,250, and the other tests set no limit. |
+| The simulator's overlapped seeds and the overlap test lost the settings for stale rates | Yes. The settings were removed, and the tolerances are the same. |
+| The simulator has upgrades, and only vetted joiners before the activation | Intended; version 1 promises nothing about open members. |
+| The skip boundary's cluster test uses whitened rows | No. Its limit is the same, but it replaced the only test of that boundary with the default codec on real processes. |
+| The planner's tests set `stale_stage_count` to 0 | Yes, with the same thresholds and seeds. Two tests of overlap were added. |
+| The strict quorum's test | Yes. Its new assertions imply the former intersection with every majority. The quorum is intentionally no longer the smallest such set. |
+| All voters sign the eviction in the equivocation tests | Yes; it makes the attacker stronger. |
+| The Python tests share the benchmarks' harness and PyTorch model | Yes, with the same timeouts and tolerances. They also require that `local` still runs at the end. mypy no longer checks them. |

@@ -1,0 +1,155 @@
+"""Recomputes single training steps of check_promises.py in PyTorch, from exported stages and the token shards."""
+
+import json
+import math
+import struct
+from functools import reduce
+from pathlib import Path
+
+import torch
+from blake3 import blake3
+from llama import DEFAULT_CONFIG, Weights, compute_logits, load_stage
+from running_cluster import Record
+from safetensors import safe_open
+from safetensors.torch import load_file
+from torch import Tensor
+from torch.nn import functional
+
+SHARD_HEADER_BYTES = 12
+FEISTEL_ROUND_COUNT = 6
+BLOCK_MATRICES = ["query", "key", "value", "attention_output", "gate", "up", "down"]
+# The built-in corpus is ASCII, so only folds change the embedding's rows from this one on.
+FIRST_UNUSED_TOKEN = 128
+
+
+def compute_sequence_start(data_seed: bytes, sequence_index: int, token_count: int, sequence_length: int) -> int:
+    """Return the offset of a training sequence, in the keyed order of crates/data."""
+    pass_length = (token_count - 1) // sequence_length
+    pass_index, index = divmod(sequence_index, pass_length)
+    key = blake3(struct.pack("<Q", pass_index), key=data_seed).digest()
+
+    def hash_value(round_index: int, value: int) -> int:
+        return int.from_bytes(blake3(struct.pack("<QQ", round_index, value), key=key).digest(8), "little")
+
+    half_range = 1 << (pass_length.bit_length() + 1) // 2
+    while True:
+        left, right = divmod(index, half_range)
+        for round_index in range(FEISTEL_ROUND_COUNT):
+            left, right = right, left ^ hash_value(round_index, right) % half_range
+        if (index := left * half_range + right) < pass_length:
+            return index * sequence_length + hash_value(FEISTEL_ROUND_COUNT, 0) % sequence_length
+
+
+def list_trained_matrices(stage: Weights) -> list[str]:
+    """Return the names in the order of `optimizer.momentum`."""
+    block_indices = sorted({int(name.split(".")[1]) for name in stage if name.startswith("blocks.")})
+    names = ["embedding", *(f"blocks.{index}.{name}" for index in block_indices for name in BLOCK_MATRICES), "head"]
+    return [name for name in names if name in stage]
+
+
+def compute_whitening_matrix(matrices: Tensor) -> Tensor:
+    """Return the inverse fourth root of the damped Gram matrix of the rows of `matrices`."""
+    values, vectors = torch.linalg.eigh((matrices @ matrices.mT).sum(0))
+    return torch.matmul(vectors * (values + 0.1 * values.mean()) ** -0.25, vectors.T)
+
+
+def read_epoch(path: Path) -> int:
+    with safe_open(path, "numpy") as stage:
+        return int(stage.metadata()["epoch"])
+
+
+def join_versions(older: list[Weights], newer: list[Weights], stale_stage_count: int) -> list[Weights]:
+    """Return the leading stages of `older` and the others of `newer`, which may belong to different epochs.
+
+    The frozen exits of full-width boundaries map the embedding's basis to each boundary's.
+    """
+    older_rows, newer_rows = (stages[0]["embedding"][FIRST_UNUSED_TOKEN:] for stages in (older, newer))
+    older_rows = reduce(torch.matmul, [stage["exit"] for stage in older[: stale_stage_count - 1]], older_rows)
+    newer_rows = reduce(torch.matmul, [stage["exit"] for stage in newer[:stale_stage_count]], newer_rows)
+    last_stale_stage = older[stale_stage_count - 1] | {"exit": torch.linalg.lstsq(older_rows, newer_rows).solution}
+    return [*older[: stale_stage_count - 1], last_stale_stage, *newer[stale_stage_count:]]
+
+
+class TrainingRun:
+    """The batches and exported versions of one run. `export_paths` maps a step to its stages from one epoch."""
+
+    def __init__(self, cluster_directory: Path, model: Record, export_paths: dict[int, list[Path]]) -> None:
+        self.model, self.export_paths = DEFAULT_CONFIG | model, export_paths
+        config = json.loads((cluster_directory / "genesis.json").read_text())["config"]
+        self.training, self.optimizer, self.codec = config["training"], config["optimizer"], config["codec"]
+        self.has_momentum = bool(self.optimizer["muon_momentum"] or self.optimizer["adam_beta1"])
+        (shard,) = json.loads((cluster_directory / "dataset/manifest.json").read_text())["training"]
+        self.tokens = (cluster_directory / f"dataset/{shard['hash']}.tokens").read_bytes()[SHARD_HEADER_BYTES:]
+
+    def compute_sequence_losses(self, step: int, stages: list[Weights], data_seed: Tensor) -> list[Tensor]:
+        """Return each sequence's share of the mean loss on the batch of `step`."""
+        length, batch_tokens = self.model["sequence_length"], self.training["batch_tokens"]
+        losses = []
+        for index in range((step - 1) * batch_tokens // length, step * batch_tokens // length):
+            start = compute_sequence_start(data_seed.numpy().tobytes(), index, len(self.tokens), length)
+            tokens = [self.tokens[(start + offset) % len(self.tokens)] for offset in range(length + 1)]
+            logits = compute_logits(tokens[:-1], stages, self.model)
+            losses.append(functional.cross_entropy(logits, torch.tensor(tokens[1:]), reduction="sum") / batch_tokens)
+        return losses
+
+    def load_version(self, step: int) -> tuple[list[Weights], Tensor]:
+        """Return the stages and the data seed."""
+        paths = self.export_paths[step]
+        return [load_stage(path) for path in paths], load_file(paths[0])["data_seed"]
+
+    def compute_planned_losses(self, step: int) -> tuple[float, float]:
+        """Return the loss of `step` with stale stages, and without them as after an abort."""
+        (older, data_seed), (newer, _) = self.load_version(step - 2), self.load_version(step - 1)
+        overlapped = join_versions(older, newer, math.ceil(self.training["stale_stage_fraction"] * len(newer)))
+        with torch.no_grad():
+            losses = [sum(self.compute_sequence_losses(step, stages, data_seed)) for stages in (overlapped, newer)]
+        return float(losses[0]), float(losses[1])
+
+    def has_gradients(self, step: int) -> bool:
+        """With momentum, the gradient follows only from a step and its parent in the same epoch."""
+        if not self.has_momentum:
+            return step > 0
+        parents = self.export_paths.get(step - 1)
+        return step > 1 and parents is not None and read_epoch(parents[0]) == read_epoch(self.export_paths[step][0])
+
+    def read_applied_gradients(self, step: int, stage_index: int, stage: Weights) -> list[Tensor]:
+        """Return each matrix's clipped gradient, from the change of `optimizer.momentum` in `step`."""
+        names = list_trained_matrices(stage)
+        paths = [self.export_paths[index][stage_index] for index in (step - self.has_momentum, step)]
+        sizes = [stage[name].numel() for name in names]
+        momenta = [torch.split(load_file(path)["optimizer.momentum"], sizes) for path in paths]
+        gradients = []
+        for name, previous, current in zip(names, *momenta, strict=True):
+            is_muon = name.startswith("blocks.")
+            decay_rate = self.optimizer["muon_momentum" if is_muon else "adam_beta1"]
+            gradients.append((current.double() - decay_rate * previous.double()) / (1 if is_muon else 1 - decay_rate))
+        return gradients
+
+    def list_gradients(self, step: int) -> list[tuple[Tensor, Tensor]]:
+        """Return, for each stage, one row with the gradient of each sequence of `step`, and the applied gradient.
+
+        The sequences' gradients use the weights after the update, which the long warm-up keeps close to those before
+        it. Each matrix is whitened, or the codecs' noise in its few dominant directions would not average out.
+        """
+        stages, data_seed = self.load_version(step)
+        matrices = [stage[name] for stage in stages for name in list_trained_matrices(stage)]
+        losses = self.compute_sequence_losses(step, stages, data_seed)
+        gradients = zip(*(torch.autograd.grad(loss, matrices) for loss in losses), strict=True)
+        results = []
+        for stage_index, stage in enumerate(stages):
+            sequence_parts, applied_parts = [], []
+            for applied in self.read_applied_gradients(step, stage_index, stage):
+                exact = torch.stack(next(gradients))
+                clipping_factor = (exact.sum(0).norm() / self.optimizer["max_gradient_norm"]).clamp(min=1)
+                left, right = compute_whitening_matrix(exact), compute_whitening_matrix(exact.mT)
+                rows = (left @ exact @ right).flatten(1)
+                scale = rows.sum(0).square().mean().rsqrt()
+                sequence_parts.append(scale * rows)
+                applied_parts.append(scale * clipping_factor * (left @ applied.view_as(exact[0]) @ right).flatten())
+            results.append((torch.cat(sequence_parts, 1), torch.cat(applied_parts)))
+        return results
+
+
+def estimate_multiplicities(sequence_gradients: Tensor, applied_gradient: Tensor) -> Tensor:
+    """Return how often each sequence counted, by least squares. A codec's noise averages out over the stage."""
+    return torch.squeeze(torch.linalg.lstsq(sequence_gradients.T, applied_gradient[:, None]).solution)
