@@ -40,10 +40,11 @@ All used `benchmarks/join.py` on 8 cores of a machine with a load average of 50 
 | 1 | Five stages, two unsaved steps | 9.1 GB | Stopped at the budget of 50 GB for all nodes |
 | 2 | Four stages, one unsaved step | 7.4 to 8.4 GB | 1.13 without a replay, 1.36 with one |
 | 3 | Snapshots refer to the state instead of copying it | 6.2 to 7.1 GB | 1.36 and 1.54, both with a replay |
+| 4 | None | 6.5 to 7.2 GB | 1.35 and 1.30, both with a replay |
 
 The guess that a joiner's assembly of the snapshot in memory mattered was wrong: without a replay the joiner peaked at
 3.2 GB, under half of what it needs for training. The excess over the link time is the replay: 16 to 35 s for an update
-and 6 to 13 s for a fold, on cores that six replicas saturate. A source's copy cost 1.4 GB, and without it the download
+and 4 to 13 s for a fold, on cores that six replicas saturate. A source's copy cost 1.4 GB, and without it the download
 starts 0.7 s after the registration instead of 2.7 s.
 
 Not tried: updating each matrix as soon as its part of the snapshot has arrived, which would hide the replay.
