@@ -71,3 +71,23 @@ a witness. Until the first save, vetted members without a certificate are theref
 Half of the seeds use the default 8-bit codecs. At width 8 the distance from the exact update, relative to its length,
 had a median of 0.03, a 99th percentile of 0.26 and a maximum of 0.53 in 7,638 stage updates. Those seeds therefore use a
 tolerance of 0.8, and the uncompressed half keeps 0.02. All seeds also [compare gradients](simulator.md#checking-quantized-steps).
+
+## Stalls after a recovery
+
+At 81785a7, 5 of 20,000 simulator seeds stalled after majorities were lost.
+
+| Seeds | Stall | Fix |
+| --- | --- | --- |
+| 5982, 7471 | The recovery named a survivor whose promotion was in no surviving ledger, and was refused | It may name any member of stage 0 that is not removed |
+| 16386, 3565 | A node's ledger named only lost voters, so its reports reached nobody | After 6 s without a reply, a lead also reports to the other members of stage 0 |
+| 17598 | A replica restarted with a durable unsaved version. The others' votes then saved it, and the others were lost | The replica reads that version from its disk once it is saved |
+
+With the fixes on that commit, the first four seeds pass with the same lost machines. Seed 17598 takes another course, so
+it proves nothing. `crates/simulator/tests/scripted/recovery.rs` therefore scripts each stall, and each test fails without its fix.
+
+A review of the fixes changed two things. A recovery could make an evicted or queued member a voter without access to
+stage 0; it now activates its voters. The unsaved versions were matched to segments by name, so a segment that was deleted
+and written again could in principle have passed for the old one; they are now dropped when their segment becomes unused.
+
+An unsaved version that begins its own segment is still deleted after the restart. The save does not count that copy,
+because the registration has withdrawn its vote.

@@ -88,6 +88,8 @@ impl Ledger {
         for lost in std::mem::replace(&mut self.replicas[0], survivors.clone()).difference(&survivors) {
             self.deactivate_lost_replica(*lost);
         }
+        // The entry that activated a survivor may have been lost too.
+        survivors.iter().for_each(|survivor| self.activate_member(*survivor));
         let toggled = self.get_toggled_voters(&self.replicas[0]);
         let admission = &mut self.admission;
         admission.voter_set = admission.voter_set.derive_next(&toggled);

@@ -241,6 +241,15 @@ impl Ledger {
         self.admission.queue.retain(|queued| *queued != member_id);
     }
 
+    /// Gives a member that is not removed access to its stage, without pacing.
+    pub(super) fn activate_member(&mut self, member_id: MemberId) {
+        let epoch = self.get_saved_position().map_or(0, |position| position.epoch);
+        if let Some(record) = self.admission.records.get_mut(&member_id) {
+            record.grant_access(epoch);
+        }
+        self.admission.queue.retain(|queued| *queued != member_id);
+    }
+
     /// Activates the queued members that pacing allows. It runs after every entry.
     pub(crate) fn release_waiting_members(&mut self) {
         let epoch = self.get_saved_position().map_or(0, |position| position.epoch);

@@ -125,8 +125,7 @@ impl Persistence {
         if !matches!(self.activity, Activity::Idle) || chain.is_deriving() {
             return;
         }
-        self.unsaved_versions
-            .retain(|version, segment| version.position >= saved.position && self.segments.contains_key(&segment.base));
+        self.unsaved_versions.retain(|version, _| *version == saved || version.position > saved.position);
         if let Some(segment) = self.unsaved_versions.remove(&saved).filter(|_| chain.find(saved).is_none()) {
             chain.clear(context);
             self.activity = Activity::Restoring { candidates: vec![segment], running: None };
@@ -151,6 +150,8 @@ impl Persistence {
         self.durable_versions.retain(|version, _| chain.find(*version).is_some() || Some(*version) == needed_parent);
         let used_segments: BTreeSet<_> = self.durable_versions.values().copied().collect();
         for (segment, _) in self.segments.extract_if(.., |segment, _| !used_segments.contains(segment)) {
+            // A later segment may have the same base, but lack the log records that made these versions durable.
+            self.unsaved_versions.retain(|_, stored| stored.base != segment);
             self.unused_segments.insert(segment, context.ledger.index);
             context.environment.ledger_log.required_index = context.ledger.index;
         }

@@ -11,6 +11,7 @@ mod founders;
 mod joining;
 mod ledger_driver;
 mod open_members;
+mod recovery;
 mod relaying;
 mod resources;
 mod serving;

@@ -1,0 +1,148 @@
+//! The survivors of a lost majority continue even if their ledgers or their loaded versions are outdated.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use shapeshift_protocol::Message;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::{AdmissionMessage, ControlMessage};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use super::ledger_driver::LedgerDriver;
+
+fn holds_saved_version(cluster: &TestCluster, index: usize) -> bool {
+    let version = cluster.get_process(index).unwrap().get_saved_state().map(|(version, _)| version);
+    version == cluster.ledger.get_saved_version(cluster.nodes[index].stage_index.unwrap())
+}
+
+/// Returns a paused run whose voters are all lost, and the index of a learner that holds stage 0.
+fn create_cluster_without_voters() -> (TestCluster, usize) {
+    let mut config = create_config(3, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    let first_joiner = cluster.nodes.len();
+    // A joiner that never reports that it is current is not promoted.
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        if let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message {
+            heartbeat.report.health.is_current &= sender < first_joiner;
+        }
+        true
+    });
+    let learner = loop {
+        let index = cluster.invite_node(true);
+        cluster.wait_until(|cluster| cluster.nodes[index].stage_index.is_some());
+        if cluster.nodes[index].stage_index == Some(0) {
+            break index;
+        }
+    };
+    cluster.run_for(Duration::from_secs(10));
+    cluster.wait_until(|cluster| holds_saved_version(cluster, learner));
+    assert_eq!(cluster.list_replicas(0), [0, 1, 2]);
+    (0..3).for_each(|index| cluster.stop_node(index));
+    cluster.interceptor = Box::new(|_, _, _| true);
+    (cluster, learner)
+}
+
+fn recover_run(cluster: &mut TestCluster, voter: usize) {
+    let voters = vec![cluster.nodes[voter].identity];
+    cluster.execute_action(voter, FounderAction::Recover { generation: 1, voters });
+}
+
+#[test]
+fn restarted_replica_reads_a_version_from_its_disk_that_is_saved_after_the_restart() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let [first_peer, second_peer, survivor] = cluster.list_replicas(1).try_into().unwrap();
+    let step = cluster.ledger.get_saved_step() + 2;
+    let limit_saved_step = |cluster: &mut TestCluster, max_step: u64, isolated_index: Option<usize>| {
+        cluster.interceptor = Box::new(move |_, recipient, message| {
+            if let Message::Control(ControlMessage::Report(report)) = message {
+                report.certificates.retain(|certificate| certificate.record.version.position.step <= max_step);
+            }
+            Some(recipient) != isolated_index || !matches!(message, Message::Step(_) | Message::Transfer(_))
+        });
+    };
+    limit_saved_step(&mut cluster, step - 1, None);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.restart_node(survivor);
+    limit_saved_step(&mut cluster, step - 1, Some(survivor));
+    cluster.wait_until(|cluster| holds_saved_version(cluster, survivor));
+    assert_eq!(cluster.ledger.get_saved_step(), step - 1);
+
+    limit_saved_step(&mut cluster, step, Some(survivor));
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == step);
+    let holders = &cluster.ledger.saved.as_ref().unwrap().stages[1].holders;
+    assert!(!holders.contains(&cluster.get_member_id(survivor).unwrap()));
+    [first_peer, second_peer].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.wait_until(|cluster| holds_saved_version(cluster, survivor));
+
+    // The version is still on the disk after the unused segments are deleted.
+    cluster.run_for(Duration::from_secs(10));
+    cluster.restart_node(survivor);
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.invite_node(true);
+    cluster.wait_for_steps(3);
+}
+
+#[test]
+fn recovery_makes_a_learner_of_stage_0_a_voter() {
+    let (mut cluster, learner) = create_cluster_without_voters();
+    recover_run(&mut cluster, learner);
+    assert_eq!(cluster.list_replicas(0), [learner]);
+    let successor = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(successor));
+    cluster.execute_action(learner, FounderAction::Resume);
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn stage_whose_ledger_names_only_lost_voters_finds_the_recovered_run() {
+    let (mut cluster, learner) = create_cluster_without_voters();
+    let replicas: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
+    cluster.interceptor = Box::new(move |_, recipient, message| {
+        !replicas.contains(&recipient) || matches!(message, Message::Admission(AdmissionMessage::LedgerIndexRequest))
+    });
+    recover_run(&mut cluster, learner);
+    replicas.into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.run_for(Duration::from_secs(30));
+
+    // The restarted nodes have new addresses, so only a peer that they have contacted can reach them.
+    let mut connections = BTreeSet::new();
+    cluster.interceptor = Box::new(move |sender, recipient, _| {
+        connections.insert((sender, recipient));
+        !replicas.contains(&recipient) || connections.contains(&(recipient, sender))
+    });
+    for index in replicas {
+        cluster.restart_node(index);
+        assert_eq!(cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation_number(), 0);
+    }
+    cluster.wait_until(|cluster| replicas.iter().all(|index| cluster.is_serving(*index)));
+}
+
+#[test]
+fn recovery_activates_an_evicted_voter() {
+    let mut driver = LedgerDriver::form(create_config(3, 4), 1);
+    let evicted = *driver.ledger.replicas[0].last().unwrap();
+    driver.update_replicas(&[evicted].into());
+    assert!(!driver.ledger.admission.is_active(evicted));
+    let voters = vec![driver.ledger.members[&evicted].public_key];
+    let proposal = driver.run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+    driver.ledger.execute_proposal(&proposal, 0).unwrap();
+    assert!(driver.ledger.is_voter(evicted) && driver.ledger.admission.is_active(evicted));
+}
+
+#[test]
+fn recovery_refuses_open_and_removed_members_and_those_of_other_stages() {
+    let mut driver = LedgerDriver::form(create_config(3, 4), 1);
+    let open_member = driver.admit_identities(&[false])[0];
+    let LedgerDriver { mut run, mut ledger } = driver;
+    let [removed_member, last_stage_member] = [0, 2].map(|stage_index| *ledger.replicas[stage_index].last().unwrap());
+    let removal = FounderAction::RemoveIdentity(ledger.members[&removed_member].public_key);
+    ledger.execute_proposal(&run.create_proposal(removal, 2), 0).unwrap();
+    for member_id in [open_member, removed_member, last_stage_member] {
+        let voters = vec![ledger.members[&member_id].public_key];
+        let proposal = run.create_proposal(FounderAction::Recover { generation: 1, voters }, 2);
+        let refusal = ledger.execute_proposal(&proposal, 0).unwrap_err().to_string();
+        assert!(refusal.contains("members of stage 0"), "{refusal}");
+    }
+}
