@@ -2,6 +2,8 @@
 //! changes.
 
 mod fork;
+mod ledger_updates;
+mod status;
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -16,20 +18,16 @@ use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
     BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, StageGroup, WitnessSurvey,
-    describe_handover_wait, describe_outage,
+    describe_handover_wait,
 };
-use crate::event::Event;
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
-use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason, Input, StoredContents};
+use crate::io::{ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
-use crate::ledger::{Command, DeliveredHistory, Entry, Ledger, MemberId, Registration};
-use crate::message::{
-    AdmissionMessage, ControlMessage, Endorsement, EntryBatch, FeedMessage, Message, Snapshot, WitnessReport,
-};
+use crate::ledger::{Command, DeliveredHistory, Ledger, MemberId, Registration};
+use crate::message::{AdmissionMessage, ControlMessage, Message};
 use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::Serving;
-use crate::status::Status;
 use crate::version::Version;
 
 /// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
@@ -309,206 +307,6 @@ impl Participant {
         }
     }
 
-    fn handle_feed_message(
-        &mut self,
-        environment: &mut Environment,
-        peer: PublicKey,
-        sender: MemberId,
-        message: FeedMessage,
-    ) {
-        let sender_stage = self.get_ledger().members[&sender].stage_index;
-        match message {
-            FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
-            FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
-            FeedMessage::WitnessRequest { survey_id } => {
-                let (ledger_index, announcement) =
-                    (self.get_ledger().index, self.group.announcements.get_witnessed_announcement());
-                let report = WitnessReport { survey_id, ledger_index, announcement, is_registered: self.is_registered };
-                environment.send_public_message(peer, FeedMessage::WitnessReport(Box::new(report)));
-            }
-            FeedMessage::WitnessReport(report) => {
-                let Some(survey) = &mut self.witness_survey else { return };
-                if let Some(announcement) = report.announcement {
-                    self.group.announcements.handle_announcement(
-                        &mut self.process.get_context(environment),
-                        sender,
-                        announcement,
-                    );
-                }
-                self.process.feed.observe_peer_index(environment, peer, report.ledger_index);
-                survey.record_report(sender, *report);
-            }
-            FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),
-            FeedMessage::Durable(state) => {
-                self.confirmer.record_holder(&mut self.process.get_context(environment), sender, state);
-                self.serving.handle_confirmation(&mut self.process.get_context(environment));
-            }
-            _ if sender_stage != 0 && ![0, sender_stage].contains(&self.process.stage_index) => {
-                environment.reject_message(peer, format_args!("stage {sender_stage} may not send ledger entries"));
-            }
-            FeedMessage::ForkNotice { generation_number } => {
-                self.handle_fork_notice(environment, peer, generation_number)
-            }
-            FeedMessage::Entries(batch) => {
-                if let Some(batch) = self.process.feed.verify_batch(environment, peer, *batch) {
-                    self.append_entries(environment, batch.entries, Some(batch.endorsement));
-                }
-            }
-            FeedMessage::Snapshot(snapshot) => self.install_snapshot(environment, peer, *snapshot),
-        }
-    }
-
-    fn handle_consensus_event(&mut self, environment: &mut Environment, event: ConsensusEvent) {
-        match event {
-            _ if self.fork.is_some() => {}
-            ConsensusEvent::Committed(entry) => {
-                if !self.delivered_history.append_entry(&entry, self.process.feed.get_ledger()) {
-                    self.record_fork(environment, None, None);
-                } else if entry.follows_index(self.get_ledger().index) {
-                    self.append_entries(environment, vec![entry], None);
-                }
-            }
-            ConsensusEvent::Restored(bytes) => match Ledger::from_bytes(&bytes) {
-                Ok(ledger) if ledger.conflicts_with(self.get_ledger()) => {
-                    self.record_fork(environment, Some(&ledger), None)
-                }
-                Ok(ledger) => {
-                    self.delivered_history = DeliveredHistory::from_ledger(&ledger);
-                    self.install_ledger(environment, ledger.into());
-                }
-                Err(error) => environment.reject_message(environment.public_key, error),
-            },
-            ConsensusEvent::WitnessesRequired => {
-                self.witness_survey = Some(WitnessSurvey::new(&mut self.process.get_context(environment)));
-            }
-            // A late event from the generation that a founders' recovery has ended.
-            ConsensusEvent::Leader { term, .. } if term < self.get_ledger().get_generation().first_index => {}
-            ConsensusEvent::Leader { peer, term } => {
-                let ledger = self.process.feed.get_ledger();
-                let member_id = peer.and_then(|peer| ledger.find_member_id(&peer));
-                let leader = member_id.map(|member_id| (term, member_id));
-                self.group.announcements.set_consensus_leader(&self.process.get_context(environment), leader);
-                self.coordinator = (member_id == Some(self.process.member_id)).then(|| {
-                    environment.emit_event(Event::BecameCoordinator { term });
-                    Coordinator::new(ledger, environment.now, self.last_rotation.1)
-                });
-                self.advance_control(environment);
-            }
-        }
-    }
-
-    fn install_snapshot(&mut self, environment: &mut Environment, peer: PublicKey, snapshot: Snapshot) {
-        match self.process.feed.verify_snapshot(environment, &snapshot) {
-            Ok(Some(other)) if other.ledger.conflicts_with(self.get_ledger()) => {
-                self.admission.disregard_ledger(self.process.feed.get_ledger(), &peer);
-                self.record_fork(environment, Some(&other.ledger), Some(snapshot));
-            }
-            Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
-            Ok(None) => {}
-            Err(error) => environment.reject_message(peer, error),
-        }
-    }
-
-    fn install_ledger(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
-        if let Err(error) = environment.check_ledger_version(&endorsed.ledger) {
-            return self.request_exit(environment, error.into());
-        }
-        let is_new_generation = endorsed.ledger.get_generation_number() != self.get_ledger().get_generation_number();
-        if self.process.feed.install_ledger(environment, endorsed) {
-            if is_new_generation {
-                (self.coordinator, self.witness_survey, self.fork) = (None, None, None);
-                // The recovered history may lack this process's registration, although no other has replaced it.
-                self.is_registered &= self.process.get_context(environment).is_registered();
-                self.announced_members.clear();
-            }
-            self.handle_ledger_change(environment);
-        }
-    }
-
-    /// Applies and relays authentic `entries` that follow the ledger.
-    fn append_entries(&mut self, environment: &mut Environment, entries: Vec<Entry>, endorsement: Option<Endorsement>) {
-        let Process { member_id, stage_index, incarnation, .. } = self.process;
-        let mut events = Vec::new();
-        let observe_command = |ledger: &Ledger, command: &Command| {
-            // The saves after a successor's registration count the successor's votes, not this process's.
-            let is_replaced = ledger.members.get(&member_id).is_none_or(|member| member.incarnation != incarnation);
-            if !(self.is_registered && is_replaced) {
-                events.extend(Event::from_command(ledger, stage_index, command));
-            }
-        };
-        let sync = self.group.is_lead();
-        if let Err(reason) =
-            self.process.feed.append_entries(environment, (&entries, endorsement), sync, observe_command)
-        {
-            return self.request_exit(environment, reason);
-        }
-        let mut recipients = self.group.get_followers(&self.process.get_context(environment));
-        recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
-        // Consensus delivers the entry to voters. One that it misses pulls the entry after the lead's next heartbeat.
-        recipients.retain(|recipient| !self.get_ledger().replicas[0].contains(recipient));
-        if !recipients.is_empty()
-            && let Some(endorsement) = self.process.feed.get_endorsement(environment)
-        {
-            let message = Message::Feed(FeedMessage::Entries(Box::new(EntryBatch { entries, endorsement })));
-            let context = &mut self.process.get_context(environment);
-            recipients.into_iter().for_each(|recipient| context.send(recipient, message.clone()));
-        }
-        events.into_iter().for_each(|event| environment.emit_event(event));
-        self.handle_ledger_change(environment);
-    }
-
-    fn handle_ledger_change(&mut self, environment: &mut Environment) {
-        if self.has_exited {
-            return;
-        }
-        let context = &mut self.process.get_context(environment);
-        let ledger = context.ledger;
-        if !ledger.members.contains_key(&context.member_id) || ledger.admission.is_removed(context.member_id) {
-            return self.request_exit(environment, ExitReason::Removed);
-        }
-        match (self.is_registered, context.is_registered()) {
-            (true, false) => return self.request_exit(environment, ExitReason::Fenced),
-            (false, true) => {
-                self.is_registered = true;
-                let Context { stage_index, incarnation, .. } = *context;
-                let (ledger_index, saved) = (ledger.index, ledger.get_saved_position());
-                context.emit_event(Event::Registered { stage_index, incarnation, ledger_index, saved });
-            }
-            _ => {}
-        }
-        announce_addresses(context, &mut self.announced_members);
-        let rotation_count = ledger.saved.as_ref().map(|_| ledger.rotation_count);
-        if self.last_rotation.0 != rotation_count {
-            self.last_rotation = (rotation_count, context.now);
-        }
-        self.confirmer.handle_ledger_change(context);
-        self.admission.handle_ledger_change(context);
-        self.serving.handle_ledger_change(context, |version| self.replica.find_state(version));
-        self.replica.handle_ledger_change(context, self.group.is_established_lead(context.now));
-        if let Some(coordinator) = &mut self.coordinator {
-            coordinator.handle_ledger_change(context);
-        }
-        let ledger_index = ledger.index;
-        self.record_witness(environment, ledger_index);
-        self.advance_control(environment);
-    }
-
-    /// Tells consensus that an entry is committed, so that a voter with an old disk cannot help to lose it.
-    fn record_witness(&mut self, environment: &mut Environment, index: u64) {
-        if self.process.stage_index == 0 && index > self.witnessed_index {
-            self.witnessed_index = index;
-            environment.outbox.request_consensus(ConsensusRequest::SetWitnessedIndex(index));
-        }
-    }
-
-    fn advance_witness_survey(&mut self, environment: &mut Environment) {
-        let context = &mut self.process.get_context(environment);
-        if self.witness_survey.take_if(|survey| survey.describe_wait(context.ledger).is_none()).is_some() {
-            context.environment.outbox.request_consensus(ConsensusRequest::ConfirmWitnessQuorum);
-        }
-        self.witness_survey.iter_mut().for_each(|survey| survey.send_requests(context));
-    }
-
     /// Refreshes this node's report, and lets the lead and the coordinator act.
     fn advance_control(&mut self, environment: &mut Environment) {
         if self.has_exited {
@@ -563,60 +361,6 @@ impl Participant {
     fn request_exit(&mut self, environment: &mut Environment, reason: ExitReason) {
         self.has_exited = true;
         environment.outbox.request_exit(reason);
-    }
-
-    pub fn get_status(&self, environment: &Environment) -> Status {
-        let ledger = self.get_ledger();
-        let coordinator = self
-            .group
-            .announcements
-            .get_announcement()
-            .and_then(|announcement| ledger.members.get(&announcement.member_id));
-        let mut status = Status {
-            stage_index: Some(self.process.stage_index),
-            is_registered: self.is_registered,
-            is_lead: self.group.is_lead(),
-            confirmed_ledger_index: environment.confirmation.ledger_index,
-            confirmed_step: environment.confirmation.saved_position.map(|position| position.step),
-            is_coordinator: self.coordinator.is_some(),
-            coordinator: coordinator.map(|member| member.public_key),
-            serving: self.serving.get_status(&ledger.serving),
-            ..Status::from_ledger(ledger)
-        };
-        if !self.group.has_coordinator_contact(environment.now) {
-            status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
-            describe_outage(&mut status, environment.now - self.contact_time);
-        }
-        let (run_version, max_version) = (ledger.get_protocol_version(), environment.max_protocol_version);
-        if run_version < max_version {
-            status.warnings.push(format!(
-                "the run stays at protocol version {run_version} until enough available replicas of every stage \
-                 support version {max_version}"
-            ));
-        }
-        let rotation_age = environment.now - self.last_rotation.1;
-        if ledger.saved.is_some() && self.delay_monitor.is_rotation_overdue(ledger, rotation_age) {
-            let (epoch, seconds) = (status.epoch, rotation_age.as_secs());
-            status.wait_reasons.push(format!("rotation is overdue: epoch {epoch} has lasted at least {seconds} s"));
-        }
-        self.replica.describe_activity(ledger, environment.now, &mut status);
-        self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
-        self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
-        if self.leave_deadline.is_some() {
-            "leaving: handing work to the other replicas".clone_into(&mut status.activity);
-            status.handover_wait_reason = self.describe_handover_wait(environment.now);
-            status.wait_reasons.splice(..0, status.handover_wait_reason.clone());
-        }
-        status
-    }
-}
-
-/// Gives the transport the addresses of members that are new or have registered again.
-fn announce_addresses(context: &mut Context, announced_members: &mut BTreeMap<MemberId, u64>) {
-    for (member_id, member) in &context.ledger.members {
-        if announced_members.insert(*member_id, member.registration_count) != Some(member.registration_count) {
-            context.environment.outbox.set_addresses(member.public_key, member.addresses.clone());
-        }
     }
 }
 

@@ -1,0 +1,53 @@
+//! Collects the status of an admitted node from its ledger and its roles.
+
+use super::Participant;
+use crate::context::Environment;
+use crate::control::describe_outage;
+use crate::status::Status;
+
+impl Participant {
+    pub fn get_status(&self, environment: &Environment) -> Status {
+        let ledger = self.get_ledger();
+        let coordinator = self
+            .group
+            .announcements
+            .get_announcement()
+            .and_then(|announcement| ledger.members.get(&announcement.member_id));
+        let mut status = Status {
+            stage_index: Some(self.process.stage_index),
+            is_registered: self.is_registered,
+            is_lead: self.group.is_lead(),
+            confirmed_ledger_index: environment.confirmation.ledger_index,
+            confirmed_step: environment.confirmation.saved_position.map(|position| position.step),
+            is_coordinator: self.coordinator.is_some(),
+            coordinator: coordinator.map(|member| member.public_key),
+            serving: self.serving.get_status(&ledger.serving),
+            ..Status::from_ledger(ledger)
+        };
+        if !self.group.has_coordinator_contact(environment.now) {
+            status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
+            describe_outage(&mut status, environment.now - self.contact_time);
+        }
+        let (run_version, max_version) = (ledger.get_protocol_version(), environment.max_protocol_version);
+        if run_version < max_version {
+            status.warnings.push(format!(
+                "the run stays at protocol version {run_version} until enough available replicas of every stage \
+                 support version {max_version}"
+            ));
+        }
+        let rotation_age = environment.now - self.last_rotation.1;
+        if ledger.saved.is_some() && self.delay_monitor.is_rotation_overdue(ledger, rotation_age) {
+            let (epoch, seconds) = (status.epoch, rotation_age.as_secs());
+            status.wait_reasons.push(format!("rotation is overdue: epoch {epoch} has lasted at least {seconds} s"));
+        }
+        self.replica.describe_activity(ledger, environment.now, &mut status);
+        self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
+        self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
+        if self.leave_deadline.is_some() {
+            "leaving: handing work to the other replicas".clone_into(&mut status.activity);
+            status.handover_wait_reason = self.describe_handover_wait(environment.now);
+            status.wait_reasons.splice(..0, status.handover_wait_reason.clone());
+        }
+        status
+    }
+}
