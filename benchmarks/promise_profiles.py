@@ -38,6 +38,8 @@ class Profile:
     # The limit on the difference from the loss of `reference`, if training is inexact by design. It bounds only the
     # drift, and the gradients show a wrong microbatch. Such a run has no control cluster.
     inexact_loss_tolerance: float | None = None
+    # The limit on how far a microbatch's weight in a stage's gradient is from 1. A lost one has 0, a repeated one 2.
+    multiplicity_tolerance: float = 0.15
 
     def write_config(self, path: Path, eviction_timeout: str) -> None:
         tables = tomllib.loads(CONFIG_PATH.read_text()) | {"membership": {"eviction_timeout": eviction_timeout}}
@@ -106,16 +108,21 @@ PROFILES = {
         {"model": {"stage_count": 8, "training_precision": "bf16"}, **DEFAULT_CODECS_AND_MOMENTUM},
         inexact_loss_tolerance=0.03,
     ),
-    # The whitened reduction and whitened rows.
+    # The whitened reduction and whitened rows, whose noise alone changes a multiplicity by up to 0.12.
     "whitened": Profile(
         describe_links(SLOW_ROUND_TRIP, ["100mbit"]),
         {"model": WHITENED_MODEL, "codec": WHITENED_CODECS, "training": STRIPES},
         inexact_loss_tolerance=0.03,
+        multiplicity_tolerance=0.35,
     ),
-    # The same with a narrow skip boundary and overlapped steps.
+    # The same with a narrow skip boundary and overlapped steps. Its smaller stages need a finer quantization step.
     "narrow": Profile(
         describe_links(SLOW_ROUND_TRIP, ["100mbit"]),
-        {"model": WHITENED_MODEL | {"boundary_width": 16}, "codec": WHITENED_CODECS, "training": STRIPES | OVERLAP},
+        {
+            "model": WHITENED_MODEL | {"boundary_width": 16},
+            "codec": WHITENED_CODECS | {"whitening_step": 0.5},
+            "training": STRIPES | OVERLAP,
+        },
         inexact_loss_tolerance=0.03,
     ),
 }

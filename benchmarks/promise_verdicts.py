@@ -18,8 +18,6 @@ LOSS_TOLERANCE = 0.002
 CONTROL_LOSS_TOLERANCE = 1e-5
 # Three roundings of an f32 loss. Staleness changes the loss by 4e-6 or more.
 PLANNED_LOSS_TOLERANCE = 1.5e-6
-# A lost or repeated microbatch changes its multiplicity by 1. The whitened codecs change it by up to 0.1.
-MULTIPLICITY_TOLERANCE = 0.15
 QUOTA_TOKENS = 600
 INITIAL_DEPOSIT = 10**9
 DEPOSITOR = "single-a"
@@ -151,11 +149,12 @@ class Verdicts:
 
     def check_gradients(self, run: TrainingRun) -> None:
         promise = "P2: a stage applies each microbatch once"
+        tolerance = self.records["config"][0]["multiplicity_tolerance"]
         for step in filter(run.has_gradients, self.export_paths):
             for stage_index, gradients in enumerate(run.list_gradients(step)):
                 multiplicities = estimate_multiplicities(*gradients).numpy()
                 evidence = step, stage_index, multiplicities.round(2)
-                self.require_close(promise, multiplicities - 1, MULTIPLICITY_TOLERANCE, evidence)
+                self.require_close(promise, multiplicities - 1, tolerance, evidence)
         if run.training["overlap_steps"] or not run.has_momentum:
             self.require_evidence(promise)
 

@@ -272,6 +272,36 @@ deposit; misspelled names; concurrent, overflowing and interrupted deposits; rep
 only a peer names; nine unsupported model configurations; `end-training` followed by a restart; nine invalid run
 settings; and NaN or infinity in a replica's weights while rotation continues.
 
+## Round seven
+
+A fourth model, which also wrote none of the product, added the mechanisms that round six omitted. A loss cannot show one
+wrong microbatch under a lossy codec. A control cluster is no exact oracle for overlapped steps either, because each abort
+makes one step synchronous. `promise_training.py` therefore recomputes single steps from the exports:
+
+- **Gradients.** The exported momentum reveals the applied gradient. Least squares on each sequence's PyTorch gradient
+  gives its *multiplicity*, which must be 1. This runs in every profile.
+- **Staleness.** An uncompressed step's loss must be within 1.5e-6 of that of its planned versions, also across a fold, or
+  of its parent's. The two differed by 3.8e-6 to 5.8e-5. Most steps must be stale; the check does not know which ones
+  followed an abort.
+
+| `--profile` | What it exercises | Largest deviation of a multiplicity without faults | Limit |
+| --- | --- | --- | --- |
+| `overlapped` | Uncompressed overlapped steps, now on 200 ms round trips | 0.001 | 0.15 |
+| `long` | 8 stages with a long run's defaults: overlap, momentum and 8 bits | 0.009 | 0.15 |
+| `whitened` | Whitened rows at 5 and 4 bits, and the whitened reduction at its default step of 1.5 with full feedback | 0.12 | 0.35 |
+| `narrow` | The same with a skip boundary of 16 values, overlap and a step of 0.5 | 0.07; 0.15 at the default step | 0.15 |
+
+In each of 195 stage gradients, a microbatch was removed, repeated, or removed from a third of the values. Those gave
+deviations of at least 0.96, 0.94 and 0.23. That build's default step was 1. The limit of `whitened` can miss the third kind.
+
+A trial of the four profiles with 60 faults gave two reports, and the check changed after each. No second reviewer has
+checked these changes.
+
+| Report | Cause | Change |
+| --- | --- | --- |
+| A multiplicity of 0.83 in `narrow`, 28 s after the last restart | Plain least squares depends on a few dominant directions, in which the codecs' noise does not average out. It also missed 28 of the 195 planted thirds. | The fit whitens each matrix. On the same record, that multiplicity is 0.95 and the largest deviation 0.10. The limit is unchanged. |
+| `status` of a stopped cluster showed step 201 after 207, once | Probably the injector: it replaced four disks during that call, which selects the newest disk and then reads it again. The next call showed 207. | Disks are replaced only between calls of `status` and `usage`. No report is exempt. |
+
 ## Not checked
 
 Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, NAT and relays, separate machines, lying
@@ -361,13 +391,19 @@ This review read the differences of all tests, harnesses and checkers, and ran n
 | A `usage` report with a notice bounds no later one | The rule is intended, but the check was weaker: any output on stderr exempted a report, and a run without one final report passed. It now matches the two notices, counts only reports that had a bound, and requires most to be final. |
 | `compressed` turns overlap off | Yes; that is its former workload and limit. But no run then had the defaults of a long run, which the profile `long` now has. |
 | `start_new_generation_from_surviving_voter` takes its state from memory | Intended. It lost only the assertions on a removed function, and a recovery takes its state from the ledger. |
-| The decoders' samples span a run | Yes, with the same count and bounds. No sample is a valid whitened row, so `row_codec.rs` has to cover that decoder. |
-| The planted unconfirmed report always runs with stopped witnesses | Yes for the checker, with 3 of 40 seeds as before. A quarter of the ordinary rollbacks have that schedule, and the main test requires at least 5 seeds that lose entries. |
+| The decoders' samples span a run | Yes, with the same count and bounds. No sample is a valid whitened row, but `row_codec.rs` mutates those. |
+| The planted unconfirmed report always runs with stopped witnesses | Yes for the checker, and it still needs 3 of 40 seeds. A quarter of the ordinary rollbacks have that schedule, and the main test requires at least 5 seeds that lose entries. |
 | The simulator ends a seed without a violation if it loses only unreported entries | Intended. It formerly replaced such a disk with an empty one. These seeds skip the liveness phase; the main test allows fewer than 100 of 1,250, and the other tests set no limit. |
 | The simulator's overlapped seeds and the overlap test lost the settings for stale rates | Yes. The settings were removed, and the tolerances are the same. |
 | The simulator has upgrades, and only vetted joiners before the activation | Intended; version 1 promises nothing about open members. |
-| The skip boundary's cluster test uses whitened rows | No. Its limit is the same, but it replaced the only test of that boundary with the default codec on real processes. |
+| The skip boundary's cluster test uses whitened rows | No. Its limit is the same, but it replaced the only test of that boundary with the default codec on real processes. That test is back. |
 | The planner's tests set `stale_stage_count` to 0 | Yes, with the same thresholds and seeds. Two tests of overlap were added. |
 | The strict quorum's test | Yes. Its new assertions imply the former intersection with every majority. The quorum is intentionally no longer the smallest such set. |
 | All voters sign the eviction in the equivocation tests | Yes; it makes the attacker stronger. |
 | The Python tests share the benchmarks' harness and PyTorch model | Yes, with the same timeouts and tolerances. They also require that `local` still runs at the end. mypy no longer checks them. |
+| The simulator's reference rounds rows as the cluster does | Yes. The tolerance and seeds are the same, and a wrong microbatch still shows. It no longer bounds the row codec's own error, which the model's tests do. The remaining 0.042 of seed 15816 is unexplained, and close to the limit of 0.05. |
+| The whitened reduction's feedback test failed, and now uses a fine step and a share of 0.8 | Yes: its bound of 0.02 is 2.5% of the expected share instead of 6.4%. It no longer measures the share at a coarse step, which was 10% below the formula. |
+| The whitened reduction's cluster test failed, and now halves the default step | No. On seeds 3 to 5 without faults, its model ends 2.1%, 3.8% and 2.4% above `reference` with the default step, and 0.6%, 2.8% and 1.3% with half of it; the limit is 2%. A model this small is not whitened by default, so no test bounds the default's loss. |
+| The GPU's passes got wider tolerances after a failure: 0.015 for f16 and 0.1 for bf16 | No. Narrow rows justify them, but they apply to the regular shapes too. The f32 limit of 2e-5 still covers the shared logic. |
+| The 0.5% rotation test covers the skip boundary | Yes, with the same bound and seed. It passes partly by chance: on other seeds, full width reaches 0.61%. |
+| The storage, capacity, gateway and dashboard tests follow new signatures, and the curve test moved | Yes. No assertion is weaker. |
