@@ -1,6 +1,7 @@
 //! Builds a run's configuration from a TOML file and the flags that override it.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -36,6 +37,9 @@ pub struct RunOptions {
     /// The time between rotations. [default: 30s, or longer if its snapshots would exceed 25 GB a day]
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
     pub rotation_interval: Option<Duration>,
+    /// The cached text of `config`, which may be a pipe that can be read only once.
+    #[arg(skip)]
+    config_text: Arc<OnceLock<String>>,
 }
 
 impl RunOptions {
@@ -84,7 +88,16 @@ impl RunOptions {
     /// Returns whether the file sets `key` in the table `section`.
     pub fn has_file_setting(&self, section: &str, key: &str) -> anyhow::Result<bool> {
         let Some(path) = &self.config else { return Ok(false) };
-        Ok(read_toml::<toml::Table>("--config", path)?.get(section).is_some_and(|table| table.get(key).is_some()))
+        let settings: toml::Table = parse_toml("--config", path, self.read_config_text(path)?)?;
+        Ok(settings.get(section).is_some_and(|table| table.get(key).is_some()))
+    }
+
+    fn read_config_text(&self, path: &Path) -> anyhow::Result<&str> {
+        if let Some(text) = self.config_text.get() {
+            return Ok(text);
+        }
+        let text = read_option_file("--config", path)?;
+        Ok(self.config_text.get_or_init(|| text))
     }
 
     /// Applies the file's settings and then the flags to `base`, and validates the result.
@@ -96,7 +109,7 @@ impl RunOptions {
 
     fn apply_options(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
         let mut config = match &self.config {
-            Some(path) => apply_config_file(&base, path)?,
+            Some(path) => apply_config_file(&base, path, self.read_config_text(path)?)?,
             None => base,
         };
         config.model.stage_count = self.stages.unwrap_or(config.model.stage_count);
@@ -111,11 +124,11 @@ impl RunOptions {
     }
 }
 
-/// Returns `base` with the settings of the file at `path`. An imported model keeps its shape.
-fn apply_config_file(base: &RunConfig, path: &Path) -> anyhow::Result<RunConfig> {
+/// Returns `base` with the settings in `text`, the file at `path`. An imported model keeps its shape.
+fn apply_config_file(base: &RunConfig, path: &Path, text: &str) -> anyhow::Result<RunConfig> {
     // Only an error from the file's own text has a line number.
-    read_toml::<RunConfig>("--config", path)?;
-    let mut settings: toml::Table = read_toml("--config", path)?;
+    parse_toml::<RunConfig>("--config", path, text)?;
+    let mut settings: toml::Table = parse_toml("--config", path, text)?;
     if !base.imported_digests.is_empty()
         && let Some(toml::Value::Table(model)) = settings.get_mut("model")
     {
@@ -142,9 +155,15 @@ fn merge_settings(prefix: &str, config: &mut Value, settings: toml::Table) -> an
 
 /// Reads the TOML file that the option `option_name` names.
 pub fn read_toml<T: DeserializeOwned>(option_name: &str, path: &Path) -> anyhow::Result<T> {
-    let text = shapeshift_data::read_text_file(path)
-        .with_context(|| format!("cannot read {option_name} {}", path.display()))?;
-    toml::from_str(&text).map_err(|error| anyhow!("invalid {option_name} {}: {error}", path.display()))
+    parse_toml(option_name, path, &read_option_file(option_name, path)?)
+}
+
+fn read_option_file(option_name: &str, path: &Path) -> anyhow::Result<String> {
+    shapeshift_data::read_text_file(path).with_context(|| format!("cannot read {option_name} {}", path.display()))
+}
+
+fn parse_toml<T: DeserializeOwned>(option_name: &str, path: &Path, text: &str) -> anyhow::Result<T> {
+    toml::from_str(text).map_err(|error| anyhow!("invalid {option_name} {}: {error}", path.display()))
 }
 
 /// Describes each parameter whose value differs between the stored and the requested configuration.
@@ -168,18 +187,34 @@ fn collect_differences(path: &str, stored: &Value, requested: &Value, difference
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
+    use std::io::Write;
+    use std::os::fd::AsRawFd;
+
     use shapeshift_model::RowCoding;
 
     use super::*;
 
+    pub fn create_options(config_path: &Path) -> RunOptions {
+        RunOptions { config: Some(config_path.into()), ..RunOptions::default() }
+    }
+
+    #[test]
+    fn piped_config_is_applied() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(b"training.steps = 7").unwrap();
+        drop(writer);
+        let options = create_options(Path::new(&format!("/dev/fd/{}", reader.as_raw_fd())));
+        assert_eq!(options.build_config().unwrap().training.steps, 7);
+        assert!(options.has_step_count().unwrap());
+    }
+
     #[test]
     fn defaults_follow_the_length_of_a_new_run_only() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let options = RunOptions { config: Some(file.path().into()), ..RunOptions::default() };
         let build_config = |settings: &str| {
             std::fs::write(&file, format!("[training]\n{settings}")).unwrap();
-            options.build_config().unwrap()
+            create_options(file.path()).build_config().unwrap()
         };
         assert_eq!(build_config("steps = 100").optimizer, OptimizerConfig::default());
         assert_eq!(build_config("steps = 1000\n[optimizer]\nmuon_momentum = 0.8").optimizer.muon_momentum, 0.8);
@@ -195,14 +230,13 @@ mod tests {
             assert_eq!((training.overlap_steps, training.max_unsaved_steps), expected, "{settings}");
         }
         assert!(build_config("steps = 1000").optimizer.muon_momentum > OptimizerConfig::default().muon_momentum);
-        let resumed = options.override_config(RunConfig::default()).unwrap();
+        let resumed = create_options(file.path()).override_config(RunConfig::default()).unwrap();
         assert_eq!((resumed.optimizer, resumed.training.overlap_steps), (OptimizerConfig::default(), false));
     }
 
     #[test]
     fn only_wide_boundaries_are_whitened_by_default() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let options = RunOptions { config: Some(file.path().into()), ..RunOptions::default() };
         for (settings, expected) in [
             ("model.width = 1024", (RowCoding::Fixed, 8, 8)),
             ("model = { width = 2048, boundary_width = 256 }", (RowCoding::Fixed, 8, 8)),
@@ -212,7 +246,7 @@ mod tests {
             ("model.width = 2048\ncodec.row_coding = 'fixed'", (RowCoding::Fixed, 8, 8)),
         ] {
             std::fs::write(&file, settings).unwrap();
-            let codec = options.build_config().unwrap().codec;
+            let codec = create_options(file.path()).build_config().unwrap().codec;
             assert_eq!((codec.row_coding, codec.activation_bits, codec.gradient_bits), expected, "{settings}");
         }
     }
@@ -238,10 +272,9 @@ mod tests {
         let imported_digests = vec![shapeshift_protocol::version::Digest([0; 32]); 32];
         let text = toml::to_string(&RunConfig { imported_digests, ..RunConfig::default() }).unwrap();
         let released_text = text.replace("block_layout = \"balanced\"", "");
-        let options = RunOptions { config: Some(file.path().into()), ..RunOptions::default() };
         for (text, expected) in [(text, BlockLayout::Balanced), (released_text, BlockLayout::Even)] {
             std::fs::write(&file, text).unwrap();
-            assert_eq!(options.build_config().unwrap().model.block_layout, expected);
+            assert_eq!(create_options(file.path()).build_config().unwrap().model.block_layout, expected);
         }
     }
 
