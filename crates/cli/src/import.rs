@@ -48,14 +48,7 @@ pub fn import_model(
         sequence_length <= max_length,
         "--context-length is {sequence_length}, but max_position_embeddings of {source} is {max_length}"
     );
-    let defaults = RunConfig { optimizer: create_fine_tuning_optimizer(), ..RunConfig::default() };
-    RunConfig { optimizer: config.optimizer, training: config.training, .. } = run.override_defaults(defaults)?;
-    if !run.has_step_count()? {
-        config.training.steps = 0;
-    }
-    if run.batch_tokens.is_none() {
-        config.training.batch_tokens = config.training.batch_tokens.next_multiple_of(sequence_length.max(1));
-    }
+    apply_import_defaults(run, sequence_length, &mut config)?;
     config.model = ModelConfig { sequence_length, max_haar_width, training_precision, ..model.get_config().clone() };
     config.imported_digests.clear();
     config.validate()?;
@@ -79,6 +72,22 @@ pub fn import_model(
     }
     write_private_file(&output_directory.join(CONFIG_FILE_NAME), toml::to_string(&config)?.as_bytes())?;
     Ok(config)
+}
+
+/// Replaces the defaults in `config` that assume random initial weights. Explicit settings in `run` are kept.
+fn apply_import_defaults(run: &RunOptions, sequence_length: usize, config: &mut RunConfig) -> anyhow::Result<()> {
+    let defaults = RunConfig { optimizer: create_fine_tuning_optimizer(), ..RunConfig::default() };
+    let RunConfig { optimizer, training, codec, .. } = run.override_defaults(defaults)?;
+    (config.optimizer, config.training) = (optimizer, training);
+    config.codec.whitening_step = codec.whitening_step;
+    config.codec.whitening_feedback = codec.whitening_feedback;
+    if !run.has_step_count()? {
+        config.training.steps = 0;
+    }
+    if run.batch_tokens.is_none() && !run.has_file_setting("training", "batch_tokens")? {
+        config.training.batch_tokens = config.training.batch_tokens.next_multiple_of(sequence_length.max(1));
+    }
+    Ok(())
 }
 
 /// Returns the default optimizer of an imported model. The rates for random initial weights would erase what it has
@@ -130,4 +139,39 @@ pub fn write_stages(stages: &Pipeline, output_directory: &Path) -> anyhow::Resul
         write_private_file(&output_directory.join(get_stage_file_name(stage_index)), &stage.to_safetensors(0, 0))?;
     }
     Ok(stages.iter().map(|stage| Digest(stage.get_digest())).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::run_config::tests::create_options;
+
+    fn build_import_config(settings: &str, sequence_length: usize) -> RunConfig {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, settings).unwrap();
+        let run = create_options(file.path());
+        let mut config = run.build_config().unwrap();
+        apply_import_defaults(&run, sequence_length, &mut config).unwrap();
+        config.model.sequence_length = sequence_length;
+        config
+    }
+
+    #[test]
+    fn whitening_of_an_import_does_not_depend_on_the_step_count() {
+        for (settings, expected) in [
+            ("training.steps = 10", (1.0, 1.0 / 3.0)),
+            ("training.steps = 1000", (1.0, 1.0 / 3.0)),
+            ("codec = { whitening_step = 0.5, whitening_feedback = 0.25 }", (0.5, 0.25)),
+        ] {
+            let codec = build_import_config(settings, 512).codec;
+            assert_eq!((codec.whitening_step, codec.whitening_feedback), expected, "{settings}");
+        }
+    }
+
+    #[test]
+    fn only_the_default_batch_size_is_rounded() {
+        assert_eq!(build_import_config("", 384).training.batch_tokens % 384, 0);
+        let error = build_import_config("training.batch_tokens = 4096", 384).validate().unwrap_err().to_string();
+        assert!(error.contains("batch_tokens") && error.contains("4096"), "{error}");
+    }
 }
