@@ -23,7 +23,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let proposal = line.parse().with_context(|| format!("proposal {} is invalid", index + 1))?;
         let proposal = seal_proposal(&arguments.data_dir, proposal)?;
         match submit_proposal(&arguments.data_dir, &proposal)? {
-            Execution::Committed | Execution::Confirmed => has_committed = true,
+            Execution::Committed | Execution::Confirmed { .. } => has_committed = true,
             Execution::Replayed => eprintln!("Skipped proposal {}: {}.", index + 1, describe_replay(&proposal)),
         }
     }

@@ -6,6 +6,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::Context;
 use shapeshift_node::create_private_directory;
@@ -18,7 +19,7 @@ const RECORD_EXTENSION: &str = "txt";
 pub struct PendingProposal {
     pub proposal: Proposal,
     pub path: PathBuf,
-    _locked_file: File,
+    locked_file: File,
 }
 
 fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
@@ -38,7 +39,7 @@ impl PendingProposal {
             let path = file.path().with_extension(RECORD_EXTENSION);
             let locked_file = file.persist_noclobber(&path)?;
             [&path, &directory].into_iter().try_for_each(|path| sync_parent_directory(path))?;
-            anyhow::Ok(Self { proposal: proposal.clone(), path, _locked_file: locked_file })
+            anyhow::Ok(Self { proposal: proposal.clone(), path, locked_file })
         };
         write_record().with_context(|| format!("cannot record the proposal in {}", directory.display()))
     }
@@ -72,10 +73,16 @@ impl PendingProposal {
         }
         match file.try_lock() {
             // The previous holder may have removed the record since it was opened.
-            Ok(()) => Ok(path.exists().then(|| Self { proposal, path: path.to_owned(), _locked_file: file })),
+            Ok(()) => Ok(path.exists().then(|| Self { proposal, path: path.to_owned(), locked_file: file })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
+    }
+
+    /// Returns the time of the first submission. A record is written once.
+    pub fn read_submission_time(&self) -> anyhow::Result<SystemTime> {
+        let result = self.locked_file.metadata().and_then(|metadata| metadata.modified());
+        result.with_context(|| format!("cannot read the modification time of {}", self.path.display()))
     }
 
     /// Deletes the record durably, after which an equal command is a new proposal.

@@ -1,7 +1,7 @@
 //! Submits proposals through a running node. The outcome is committed, refused or unknown.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
@@ -18,6 +18,8 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// At this interval every poll also submits the proposal again.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A command that matches an older record is probably a new action rather than a retry.
+const MAX_RETRY_AGE: Duration = Duration::from_secs(24 * 3600);
 
 /// How a proposal came to be executed.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,7 +27,7 @@ pub enum Execution {
     /// It committed while this command waited.
     Committed,
     /// It committed after an earlier command had ended with an unknown outcome.
-    Confirmed,
+    Confirmed { submitted_at: SystemTime },
     /// It had been executed, and no command was waiting for that.
     Replayed,
 }
@@ -44,10 +46,14 @@ pub fn submit_action(
     })?;
     let reused_id = id.or(record.as_ref().map(|record| record.proposal.terms.id));
     let proposal = founders.create_proposal(genesis, action.clone(), reused_id, validity)?;
+    let recorded_action = record.as_ref().map_or(action, |record| &record.proposal.terms.action).clone();
     match execute_proposal(directory, &proposal, &description, record)? {
         Execution::Replayed => bail!("{}", describe_replay(&proposal)),
+        Execution::Confirmed { submitted_at } if id.is_none() && action.is_cumulative() => {
+            eprintln!("{}", check_retry_age(&founders.describe_action(genesis, &recorded_action)?, submitted_at)?);
+        }
         // Later proposals may have reverted a setting, as `resume` reverts `pause`.
-        Execution::Confirmed if id.is_none() && !action.is_cumulative() => {
+        Execution::Confirmed { .. } if id.is_none() => {
             let proposal = founders.create_proposal(genesis, action.clone(), None, validity)?;
             if fetch_ledger(directory)?.check_proposal(&proposal, get_unix_time()).is_ok() {
                 execute_proposal(directory, &proposal, &description, None)?;
@@ -56,6 +62,18 @@ pub fn submit_action(
         _ => {}
     }
     Ok(())
+}
+
+/// Returns the notice for a command that only confirmed the recorded action, as an error after [`MAX_RETRY_AGE`].
+fn check_retry_age(recorded_description: &str, submitted_at: SystemTime) -> anyhow::Result<String> {
+    let notice = format!(
+        "Nothing new was applied: this command was treated as a retry of the proposal of {} to \
+         {recorded_description}. To apply it as a new action, repeat the command.",
+        humantime::format_rfc3339_seconds(submitted_at)
+    );
+    let age = submitted_at.elapsed().unwrap_or_default();
+    ensure!(age <= MAX_RETRY_AGE, "the earlier attempt is more than a day old. {notice}");
+    Ok(notice)
 }
 
 /// Submits a signed proposal, unless it may duplicate another one whose outcome is unknown.
@@ -112,8 +130,10 @@ fn execute_proposal(
         )
     })?;
     if was_executed {
-        eprintln!("Committed by an earlier attempt whose outcome was unknown: {description}.");
-        return record.remove().map(|()| Execution::Confirmed);
+        let submitted_at = record.read_submission_time()?;
+        let time = humantime::format_rfc3339_seconds(submitted_at);
+        eprintln!("Committed by an earlier attempt whose outcome was unknown: {recorded_action} (submitted {time}).");
+        return record.remove().map(|()| Execution::Confirmed { submitted_at });
     }
     eprintln!("Committed: {description}.");
     record.remove().map(|()| Execution::Committed)
@@ -151,5 +171,20 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
         }
         tokio::time::sleep(poll_interval).await;
         poll_interval = (poll_interval * 2).min(MAX_POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn confirmation_reports_that_nothing_was_applied_and_fails_after_a_day() {
+        let notice = check_retry_age("deposit 5", SystemTime::now() - MAX_RETRY_AGE / 2).unwrap();
+        let error = check_retry_age("deposit 5", SystemTime::UNIX_EPOCH).unwrap_err().to_string();
+        assert!(error.contains("1970-01-01T00:00:00Z"), "{error}");
+        for expected in ["Nothing new was applied", "deposit 5", "repeat the command"] {
+            assert!(notice.contains(expected) && error.contains(expected), "{notice}\n{error}");
+        }
     }
 }
