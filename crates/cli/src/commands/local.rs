@@ -1,13 +1,11 @@
 //! `shapeshift local`: starts a cluster of node processes, trains and stops.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use shapeshift_node::control::{ControlClient, ControlRequest};
+use shapeshift_node::control::ControlRequest;
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
-use shapeshift_protocol::Ledger;
 use shapeshift_protocol::inference::Sampling;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::AccountUpdate;
@@ -17,11 +15,10 @@ use tokio::time::Instant;
 use crate::address::check_http_address;
 use crate::cluster::{AppliedOptions, ClusterOptions, open_cluster};
 use crate::corpus::get_validation_sequence_count;
-use crate::founder::{Founders, submit_action, wait_for_accounting};
+use crate::founder::{Founders, request_ledger, submit_action, wait_for_accounting};
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
-use crate::target::find_node;
 
 const PROPOSAL_VALIDITY: Duration = Duration::from_secs(3600);
 /// Long enough for three rotations at the default interval, and short enough to end within two minutes on any machine.
@@ -123,18 +120,6 @@ fn get_time_limit(cluster: &Cluster, arguments: &Arguments) -> Option<Duration> 
             .then_some(DEMONSTRATION_TIME_LIMIT))
 }
 
-/// Asks another node if the selected one fails before it answers.
-async fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
-    let mut failed_nodes = BTreeSet::new();
-    loop {
-        let node_directory = find_node(directory).await?;
-        let result = ControlClient::get_ledger(&node_directory).await;
-        if result.is_ok() || !failed_nodes.insert(node_directory) {
-            return Ok(result?);
-        }
-    }
-}
-
 /// Has the founders sign a step count or a rotation interval that differs from the one in the previous command.
 async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
     let (directory, run) = (supervisor.cluster.directory.0.clone(), &arguments.cluster.run);
@@ -142,7 +127,7 @@ async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Argument
     let (total_steps, interval) = (config.training.steps, config.rotation.interval);
     let mut applied = AppliedOptions::read_record(&supervisor.cluster)?;
     let current_steps = supervisor.get_run_status().map_or(0, |status| status.total_steps);
-    let ledger = supervisor.supervise_during(fetch_ledger(&directory)).await??;
+    let ledger = supervisor.supervise_during(request_ledger(&directory)).await??;
     if run.has_step_count()? {
         let time_limit = get_time_limit(&supervisor.cluster, arguments);
         let is_limit_raised =

@@ -1,5 +1,6 @@
 //! Reads a node's ledger.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -14,16 +15,26 @@ const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the ledger of the node in `directory`, or of a running node of the local cluster there.
 pub fn fetch_ledger(directory: &Path) -> anyhow::Result<Ledger> {
-    crate::runtime::block_on(async {
-        Ok(ControlClient::get_ledger(&crate::target::find_node(directory).await?).await?)
-    })
+    crate::runtime::block_on(request_ledger(directory))
+}
+
+/// The asynchronous form of [`fetch_ledger`]. Asks another node if the selected one fails before it answers.
+pub async fn request_ledger(directory: &Path) -> anyhow::Result<Ledger> {
+    let mut failed_nodes = BTreeSet::new();
+    loop {
+        let node_directory = crate::target::find_node(directory).await?;
+        let result = ControlClient::get_ledger(&node_directory).await;
+        if result.is_ok() || !failed_nodes.insert(node_directory) {
+            return Ok(result?);
+        }
+    }
 }
 
 /// Returns the ledger once an upgraded run has activated [`Feature::Accounting`], or else after a timeout.
 pub async fn wait_for_accounting(directory: &Path) -> anyhow::Result<Ledger> {
     let deadline = Instant::now() + ACTIVATION_TIMEOUT;
     loop {
-        let ledger = ControlClient::get_ledger(&crate::target::find_node(directory).await?).await?;
+        let ledger = request_ledger(directory).await?;
         if ledger.is_active(Feature::Accounting) || Instant::now() >= deadline {
             return Ok(ledger);
         }
