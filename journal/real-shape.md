@@ -33,7 +33,7 @@ over 180 s in an end stage, for the total to stay under 100 GB a day.
 
 ## Runs
 
-All used `benchmarks/join.py` on 8 cores of a machine with a load average of 50 to 200.
+All used `benchmarks/join.py` on 8 cores of a machine with a load average of 40 to 200.
 
 | Run | Change | Peak of a replica | Join over link time |
 | --- | --- | --- | --- |
@@ -41,6 +41,7 @@ All used `benchmarks/join.py` on 8 cores of a machine with a load average of 50 
 | 2 | Four stages, one unsaved step | 7.4 to 8.4 GB | 1.13 without a replay, 1.36 with one |
 | 3 | Snapshots refer to the state instead of copying it | 6.2 to 7.1 GB | 1.36 and 1.54, both with a replay |
 | 4 | None | 6.5 to 7.2 GB | 1.35 and 1.30, both with a replay |
+| 5 | Four cores for the cluster, four for the joiner | 6.3 to 7.6 GB | 1.15 with a fold to replay, 1.22 with an update and a fold |
 
 The guess that a joiner's assembly of the snapshot in memory mattered was wrong: without a replay the joiner peaked at
 3.2 GB, under half of what it needs for training. The excess over the link time is the replay: 16 to 35 s for an update
