@@ -60,3 +60,8 @@ the code under test. The checker instead recovers the gradient from two consecut
 | Default | 4,008 | 0.013 | 0.018 | 0.025 |
 
 The tolerance is 0.05.
+
+One of 20,000 seeds then exceeded it: seed 15816 had 0.056 at one stage, with whitened reductions and no fault near. The
+reference used exact rows, so the error included the 8-bit rounding of rows of eight values. It now rounds rows as the
+cluster does, and the same step has 0.042, with 0.018 to 0.022 at its other stages. The tolerance is unchanged. The
+remainder is probably the reduction's rounding and the previous step's residual; it was not separated.

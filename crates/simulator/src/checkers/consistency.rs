@@ -109,7 +109,11 @@ impl World {
         let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
         let batch = batch.map_err(|error| error.to_string())?;
         let stale_stages = (0..stale_stage_count).map(|index| self.get_stale_state(position, index));
-        let emulation = ClusterEmulation { stale_stage_count: config.get_stale_stage_count(), ..Default::default() };
+        // Rows are rounded alike on every route, so the reference does the same. Reductions depend on the plan.
+        let CodecConfig { activation_bits, gradient_bits, .. } = config.codec;
+        let codec = CodecConfig { activation_bits, gradient_bits, ..CodecConfig::UNCOMPRESSED };
+        let emulation =
+            ClusterEmulation { codec, stale_stage_count: config.get_stale_stage_count(), ..Default::default() };
         let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
             .and_then(|reference| reference.with_emulation(emulation))
             .map_err(|error| error.to_string())?
@@ -120,6 +124,7 @@ impl World {
         for (stage_index, expected) in reference.get_stages().iter().enumerate() {
             let error =
                 compute_gradient_error(&config.optimizer, [&parents[stage_index], expected, &stages[stage_index]]);
+            self.trace(0, format_args!("the gradient of step {step} at stage {stage_index} has error {error:.4}"));
             if error.is_nan() || error > GRADIENT_TOLERANCE {
                 return Err(format!("the gradient of stage {stage_index} has a relative error of {error}"));
             }
