@@ -9,6 +9,8 @@ use crate::ElementType;
 fn compare_passes(config: ModelConfig, training_precision: TrainingPrecision) {
     let max_error = match (training_precision, get_test_adapter().properties.get_operand_type()) {
         (TrainingPrecision::F32, _) | (_, ElementType::F32) => 2e-5,
+        (_, ElementType::F16) if config == create_regular_config() => 6e-3,
+        (_, ElementType::Bf16) if config == create_regular_config() => 5e-2,
         // Narrow rows amplify rounding: the CPU's own bf16 passes have errors of up to 3e-2 here.
         (_, ElementType::F16) => 1.5e-2,
         (_, ElementType::Bf16) => 1e-1,
