@@ -28,3 +28,11 @@ A confirmation needs to know what is durable, and the log did not. Under a backl
 at the next entry. After a failed append it kept appending records that a reader ignores. In both cases the sync before the
 deletion of a segment covered nothing. The writer now follows the result of each write, and a deletion waits for it. The
 price: a node whose disk is too full for the ledger frees nothing by itself.
+
+## Previous replica sets
+
+A cluster test once trained for 30 s without confirming anything. Only a confirmation retired a stage's previous replica
+set, and confirmations ran on demand. A voter that had never been asked therefore still required a majority of a set from
+long ago. A scripted test reproduces such a stall. Nodes of stage 0 now confirm each change at once. Doing so on all 640
+nodes would cost about 25,000 messages a change, so the others keep the old behavior: with only bare majorities in every
+stage, their `status` can warn and their `submit` can report an unknown outcome.

@@ -76,6 +76,11 @@ impl LedgerConfirmer {
                 *sets = ReplicaSets { present: replicas.collect(), previous, change_index: ledger.index };
             }
         }
+        // Only a confirmation retires a previous set, and it needs that set's majority. Stage 0 reports to users, so it
+        // confirms a change at once, before that majority can leave.
+        let has_previous_set = self.stages.iter().any(|sets| !sets.previous.is_empty());
+        context.environment.confirmation.is_requested |=
+            has_previous_set && context.stage_index == 0 && ledger.saved.is_some();
     }
 
     pub fn record_request(&mut self, sender: MemberId, state: LedgerStateId) {

@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod coalition;
+mod confirmation;
 mod containment;
 mod control_bytes;
 mod durability;
