@@ -72,10 +72,12 @@ impl RunOptions {
         Ok(())
     }
 
-    /// Like [`Self::override_config`] for a new run, in which overlap raises the default of `max_unsaved_steps`.
+    /// Like [`Self::override_config`] for a new run, in which overlap changes the defaults of `max_unsaved_steps` and
+    /// `whitening_step`.
     pub fn override_defaults(&self, mut defaults: RunConfig) -> anyhow::Result<RunConfig> {
         if self.apply_options(defaults.clone())?.training.overlap_steps {
             defaults.training.max_unsaved_steps = OVERLAP_UNSAVED_STEP_COUNT;
+            defaults.codec = defaults.codec.fit_to_overlap();
         }
         self.override_config(defaults)
     }
@@ -232,6 +234,22 @@ pub mod tests {
         assert!(build_config("steps = 1000").optimizer.muon_momentum > OptimizerConfig::default().muon_momentum);
         let resumed = create_options(file.path()).override_config(RunConfig::default()).unwrap();
         assert_eq!((resumed.optimizer, resumed.training.overlap_steps), (OptimizerConfig::default(), false));
+    }
+
+    #[test]
+    fn overlap_lowers_the_default_whitening_step() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (settings, expected) in [
+            ("training.steps = 999", (1.5, 1.0)),
+            ("training.steps = 1000", (0.6, 1.0)),
+            ("training = { steps = 999, overlap_steps = true }", (0.6, 1.0)),
+            ("training = { steps = 1000, overlap_steps = false }", (1.5, 1.0)),
+            ("training.steps = 1000\ncodec.whitening_step = 1.5", (1.5, 1.0)),
+        ] {
+            std::fs::write(&file, settings).unwrap();
+            let codec = create_options(file.path()).build_config().unwrap().codec;
+            assert_eq!((codec.whitening_step, codec.whitening_feedback), expected, "{settings}");
+        }
     }
 
     #[test]

@@ -22,6 +22,8 @@ const DEFAULT_WHITENING_STEP: f32 = 1.0;
 const DEFAULT_WHITENING_FEEDBACK: f32 = 1.0 / 3.0;
 /// Gives 1.9 bits a value.
 const COARSE_WHITENING_STEP: f32 = 1.5;
+/// Gives about 3.1 bits a value.
+const FINE_WHITENING_STEP: f32 = 0.6;
 
 /// Bits per value on each kind of link: 2 to 8, 16, or 32 for uncompressed f32. `journal/codecs.md` gives the cost in
 /// loss of each width.
@@ -96,6 +98,12 @@ impl CodecConfig {
             // Full feedback adds noise to each update, which only the higher momentum of a long run averages out.
             600.. => Self { whitening_step: COARSE_WHITENING_STEP, whitening_feedback: 1.0, ..self },
         }
+    }
+
+    /// Chooses the reduction of a run with overlapped steps, whose staleness already costs over 1% of loss
+    /// (`journal/whitened-reduction.md`).
+    pub fn fit_to_overlap(self) -> Self {
+        Self { whitening_step: FINE_WHITENING_STEP, ..self }
     }
 
     /// Checks that every bit width is supported.
