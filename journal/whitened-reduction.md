@@ -72,6 +72,28 @@ the scales. The remainder is not white. On a GPU, where the products are free, t
 | Decay 0.3 or 0.9 for the directions, instead of 0.7 | Within noise |
 | A Muon rate 1.25 times as high, because noise dilutes the update | Medium +2.3% against +2.6%. Not adopted |
 
+## With overlapped steps
+
+8 stages of width 64, 4,096 tokens x 1,000 steps, that length's optimizer defaults, 4 replicas, 8-bit boundaries and no
+rotation. Overlap makes 5 stages stale. The synchronous, uncompressed base is 1.1183 with seed 1 and 1.1175 with seed 2.
+
+| Step | Feedback | Other change | Synchronous, seed 1 | Overlapped, seed 1 | Overlapped, seed 2 |
+| --- | --- | --- | --- | --- | --- |
+| | | 8-bit reduction | | +1.0% | +0.7% |
+| 1.5 | 1 | | +1.5% | +6.6% | +4.1% |
+| 1.5 | 1 | `stale_gradient_weight` 1 | | +2.8% | |
+| 1.5 | 1 | 8 replicas | | +5.7% | |
+| 1.5 | 1/3 | | +2.6% | +4.6% | |
+| 1.0 | 1 | | +0.9% | +2.4% | +2.6% |
+| 1.0 | 1/3 | | | +2.3% | |
+| 0.6 | 1 | | | **+1.8%** | **+1.9%** |
+| 0.4 | 1 | | | +1.5% | |
+
+With a `stale_gradient_weight` of 1 the two costs roughly add up. The default of 4 amplifies the newest rounding error, so
+`CodecConfig::fit_to_overlap` selects 0.6, the coarsest measured step within 2%. Its 3.1 bits a value are extrapolated.
+This model has only four directions, and the codec alone costs it twice as much as in Long, so wider models may tolerate a
+coarser step. That was not measured, nor was the combination with whitened rows.
+
 ## Embedding and head
 
 Their units are tokens, and Adam scales each row by itself, as the quantization step does. A unit whose gradient is zero
