@@ -252,6 +252,8 @@ def test_stop_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalClus
 
     cluster.wait_until("the gateway's exit", lambda: not Path(f"/proc/{gateway_pid}/exe").exists())
     cluster.restart_nodes([gateway])
+    new_pid = cluster.restarted_processes[-1].pid
+    cluster.wait_until("the entry in nodes.json", lambda: any(node["pid"] == new_pid for node in cluster.read_nodes()))
     cluster.wait_until("the registration", lambda: query_status(Path(gateway["data_dir"])).get("is_registered"))
     cluster.wait_until("a later step", lambda: cluster.fetch_overview()["saved_step"] > previous_overview["saved_step"])
     assert cluster.fetch_overview()["history"]["training_loss"][0] == previous_overview["history"]["training_loss"][0]
