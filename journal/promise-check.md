@@ -302,6 +302,41 @@ checked these changes.
 | A multiplicity of 0.83 in `narrow`, 28 s after the last restart | Plain least squares depends on a few dominant directions, in which the codecs' noise does not average out. It also missed 28 of the 195 planted thirds. | The fit whitens each matrix. On the same record, that multiplicity is 0.95 and the largest deviation 0.10. The limit is unchanged. |
 | `status` of a stopped cluster showed step 201 after 207, once | Probably the injector: it replaced four disks during that call, which selects the newest disk and then reads it again. The next call showed 207. | Disks are replaced only between calls of `status` and `usage`. No report is exempt. |
 
+### Results
+
+Commit ef082c3 ran the 11 runs of `promise_round.sh` once, concurrently on 12 cores, in 8 minutes. **Nine passed and two
+failed.** The later change of the overlapped default of `whitening_step` is not in that build.
+
+| Violations of comparisons | 137 faults |
+| --- | --- |
+| P1: a probe is at least as new as every earlier report | 0 of 7,478 |
+| P1: probes of one version are bit-identical | 0 of 4,524 |
+| P1: replicas export the same bytes | 0 of 14,954 |
+| The cluster's `status` never goes back | **89** of 11,727, in two episodes |
+| P2: a stage applies each microbatch once | 0 of 2,784; within 0.15 in `whitened`, 0.063 in `narrow` and 0.015 elsewhere |
+| P2: a step of `overlapped` has the loss of its stale versions, or of its parent | 0 of 29 and 0 of 4; within 4.1e-7 |
+| P2: a step's loss equals the control's | 0 of 292; within 7e-7 |
+| P2: a step's loss follows `reference` | 0 of 3,250; within 0.0049 |
+| P3: an identity has one stage | 0 of 502,535 |
+| P4: an answer equals its recomputation | 0 of 4,343; within 4.3e-7 |
+| P5: two rotations commit with minorities down | 0 of 46; within 6.3 s |
+| Charges, deposits and revenue never go back | 0 of 5,744 |
+| Usage is within the clients' bounds, and deposits count once | 0 of 88 |
+| Runs that forked | 1, as documented, and continued by a recovery |
+
+Both failures (`defaults` 204 and `overlapped` 216) occurred in `restart_in_random_order`. A save committed about 50 ms or
+less before all nodes were killed, and only one or two nodes had applied it. `status` of the stopped cluster showed that
+step. After the injector had restored one old disk a stage, it showed the previous step for 22 s and 14 s. The step
+reappeared when the voters elected a coordinator, so nothing was lost. No status fell below one that a running node had
+given.
+
+`consensus.md` says that commands on a stopped node do not confirm their entries, so the check demands more than the
+documents promise. It was not changed or rerun, and it can fail in this way again. Either `status` must show only
+confirmed saves, or the check must let only those bound later reports.
+
+The gradient check covered 53% of the steps of `overlapped`, 17% of `long`, 91% of `whitened` and 59% of `narrow`, but only
+21 steps of the five `defaults` runs, whose steps are too fast to export consecutively.
+
 ## Not checked
 
 Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, NAT and relays, separate machines, lying
@@ -403,7 +438,8 @@ This review read the differences of all tests, harnesses and checkers, and ran n
 | The Python tests share the benchmarks' harness and PyTorch model | Yes, with the same timeouts and tolerances. They also require that `local` still runs at the end. mypy no longer checks them. |
 | The simulator's reference rounds rows as the cluster does | Yes. The tolerance and seeds are the same, and a wrong microbatch still shows. It no longer bounds the row codec's own error, which the model's tests do. The remaining 0.042 of seed 15816 is unexplained, and close to the limit of 0.05. |
 | The whitened reduction's feedback test failed, and now uses a fine step and a share of 0.8 | Yes: its bound of 0.02 is 2.5% of the expected share instead of 6.4%. It no longer measures the share at a coarse step, which was 10% below the formula. |
-| The whitened reduction's cluster test failed, and now halves the default step | No. On seeds 3 to 5 without faults, its model ends 2.1%, 3.8% and 2.4% above `reference` with the default step, and 0.6%, 2.8% and 1.3% with half of it; the limit is 2%. A model this small is not whitened by default, so no test bounds the default's loss. |
-| The GPU's passes got wider tolerances after a failure: 0.015 for f16 and 0.1 for bf16 | No. Narrow rows justify them, but they apply to the regular shapes too. The f32 limit of 2e-5 still covers the shared logic. |
+| The whitened reduction's cluster test failed, and now halves the default step | No. On seeds 3 to 5 without faults, its model ends 2.1%, 3.8% and 2.4% above `reference` with the default step, and 0.6%, 2.8% and 1.3% with half of it; the limit is 2%. A model this small is not whitened by default, and no cluster test bounds the default's loss. |
+| The GPU's passes got wider tolerances after a failure: 0.015 for f16 and 0.1 for bf16 | No. Narrow rows justify them, but they apply to the regular shapes too. Those now have 0.006 and 0.05. |
 | The 0.5% rotation test covers the skip boundary | Yes, with the same bound and seed. It passes partly by chance: on other seeds, full width reaches 0.61%. |
-| The storage, capacity, gateway and dashboard tests follow new signatures, and the curve test moved | Yes. No assertion is weaker. |
+| The dashboard test waits until `nodes.json` lists the restarted gateway | Yes. It adds a condition to the setup and changes no assertion. |
+| The configuration, storage, capacity, gateway and dashboard tests follow new signatures, and the curve test moved | Yes. No assertion is weaker. |
