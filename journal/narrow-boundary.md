@@ -107,3 +107,5 @@ synchronous and at full width, it reaches 2.314, and 2.557, 2.730 and 2.847 in r
 Below 384 the assumed GPUs limit the step. The embedding and head stages have 0.8B parameters, whose reduction takes 30 s.
 So the configuration needs all stages stale and a batch of 16.8M tokens; at 8.4M it projects to 225,000 tokens/s. What
 that batch costs in loss is unmeasured. So is an embedding and a head of the boundary's width, which would lift this limit.
+
+The rejected variants are in [patches/boundary-variants.patch](patches/boundary-variants.patch), which applies to b20428f.
