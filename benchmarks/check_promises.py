@@ -52,22 +52,26 @@ class Clients:
         self.is_stopping = threading.Event()
         self.is_abandoned = False
 
-    def repeat_call(self, function: Callable[[], None]) -> None:
+    def repeat_call(self, function: Callable[[], object]) -> None:
         while not self.is_stopping.wait(0.15):
             function()
 
     def select_directory(self, is_cluster: bool) -> Path:
         return self.cluster_directory if is_cluster else random.choice(self.injector.nodes).directory
 
-    def record_status(self, is_cluster: bool) -> None:
+    def record_status(self, is_cluster: bool) -> bool:
+        """Return whether the node has confirmed the reported ledger, including its epoch."""
         directory, start_time = self.select_directory(is_cluster), time.time()
         with self.injector.status_lock if is_cluster else nullcontext():
-            status = query_status(directory)
-        if status:
+            if not (status := query_status(directory)):
+                return False
             stages = {m["identity"]: stage["stage_index"] for stage in status["stages"] for m in stage["members"]}
             fields = {name: status[name] for name in ("epoch", "is_running", "is_registered", "is_coordinator")}
             fields |= {"step": status["saved_step"], "stages": stages, "wait_reasons": status["wait_reasons"]}
+            fields |= {name: status[name] for name in ("confirmed_step", "warnings")}
+            fields["is_confirmed"] = 0 < status["ledger_index"] <= status["confirmed_ledger_index"]
             self.recorder.add_record("status", source=directory.name, start_time=start_time, **fields)
+            return bool(fields["is_confirmed"])
 
     def record_probe(self, is_cluster: bool) -> None:
         directory, start_time = self.select_directory(is_cluster), time.time()
@@ -159,7 +163,7 @@ class Clients:
         asyncio.run(self.record_answers(member, client_index))
 
     def list_tasks(self) -> list[Callable[[], None]]:
-        observers: list[Callable[[], None]] = [partial(self.record_status, flag) for flag in (True, False)]
+        observers: list[Callable[[], object]] = [partial(self.record_status, flag) for flag in (True, False)]
         observers += [partial(self.record_probe, flag) for flag in (True, False, False)]
         observers += [partial(self.record_export, index) for index in range(self.injector.stage_count)]
         observers += [self.record_accounts, self.record_deposit, self.record_timeouts]
@@ -247,6 +251,7 @@ def record_run(
                 clients.is_stopping.set()
         for future in futures:
             future.result()
+        injector.expect_condition("the last status is confirmed", partial(clients.record_status, is_cluster=True))
         record_usage(injector)
     step_count = cluster.read_steps()[-1]["step"]
     record_reference(recorder, [*training_options, "--data-dir", output_directory / "reference"], step_count)

@@ -49,10 +49,15 @@ class OutageInjector(FaultInjector):
         self.expect_progress("P5 with killed minorities", lagging_nodes)
         self.sleep_randomly(4)
         self.stop_nodes(self.nodes)
+        self.restore_old_disks(backups)
+        return list(backups)
+
+    def restore_old_disks(self, backups: dict[Node, Path]) -> None:
+        """Replace disks of a stopped cluster."""
         with self.status_lock, self.usage_lock:
+            self.recorder.add_record("old_disks")
             for node, backup in backups.items():
                 restore_disk(node, backup)
-        return list(backups)
 
     def restart_holders_last(self) -> None:
         """The nodes that return first have all missed or forgotten the last saves. In an odd stage, they are a majority."""
@@ -86,8 +91,7 @@ class OutageInjector(FaultInjector):
         backup = self.back_up_disk(restored_node)
         time.sleep(8)
         self.stop_nodes(self.nodes)
-        with self.status_lock, self.usage_lock:
-            restore_disk(restored_node, backup)
+        self.restore_old_disks({restored_node: backup})
         self.start_all_nodes(delayed_nodes=holders)
 
         def is_forked() -> bool:

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from bisect import bisect
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -21,8 +22,17 @@ PLANNED_LOSS_TOLERANCE = 1.5e-6
 QUOTA_TOKENS = 600
 INITIAL_DEPOSIT = 10**9
 DEPOSITOR = "single-a"
+STATUS_NOTICES = ["too few replicas have confirmed", "this is the last stored state"]
+PROBE_PROMISE = "P1: a probe is at least as new as every earlier report"
+CONFIRMED_STATUS_PROMISE = "P1: the cluster's status is at least as new as every confirmed report"
+MONOTONIC_STATUS_PROMISE = "P1: the cluster's status goes back only when old disks are restored"
+UNCONFIRMED_SAVE_PROMISE = "P1: the next confirmed status includes an unconfirmed save"
 REQUIRED_PROMISES = [
-    "P1: a probe is at least as new as every earlier report",
+    PROBE_PROMISE,
+    CONFIRMED_STATUS_PROMISE,
+    MONOTONIC_STATUS_PROMISE,
+    UNCONFIRMED_SAVE_PROMISE,
+    "an unconfirmed save has a notice",
     "P1: replicas export the same bytes",
     "P2: the loss follows the reference",
     "P3: an identity has one stage",
@@ -37,6 +47,10 @@ def evaluate_model(model: Record, stages: list[Weights], tokens: list[int]) -> A
     """Return the next-token log-probabilities after each of `tokens`, in f64."""
     with torch.no_grad():
         return compute_logits(tokens, stages, DEFAULT_CONFIG | model).log_softmax(-1).numpy()
+
+
+def summarize_report(record: Record) -> Record:
+    return {name: value for name, value in record.items() if name not in ("values", "stages")}
 
 
 class Verdicts:
@@ -68,23 +82,64 @@ class Verdicts:
     def require_evidence(self, promise: str) -> None:
         self.require_condition("the record has evidence for a promise", self.counts[promise], promise)
 
+    def require_lower_bounds(self, promise: str, bounds: list[Record], records: list[Record]) -> None:
+        """Each of `records` must reach the step and the epoch of all `bounds` that ended before it started."""
+        pending = sorted(bounds, key=lambda bound: -bound["time"])
+        step, epoch = 0, 0
+        for record in sorted(records, key=lambda record: record["start_time"]):
+            while pending and pending[-1]["time"] < record["start_time"]:
+                bound = pending.pop()
+                step, epoch = max(step, bound["step"]), max(epoch, bound["epoch"])
+            if step or epoch:
+                is_met = record["step"] >= step and record["epoch"] >= epoch
+                self.require_condition(promise, is_met, (step, epoch, summarize_report(record)))
+
+    def list_cluster_statuses(self) -> list[Record]:
+        return [record for record in self.records["status"] if record["source"] == "cluster"]
+
+    def list_confirmed_versions(self) -> list[Record]:
+        """A status with an unconfirmed ledger confirms only `confirmed_step`, and no epoch."""
+        versions = list(self.records["probe"])
+        for status in self.records["status"]:
+            epoch = status["epoch"] if status["is_confirmed"] else 0
+            versions.append({"time": status["time"], "step": status["confirmed_step"] or 0, "epoch": epoch})
+        for answer in self.records["answer"]:
+            versions += [{"time": answer["time"], "step": step, "epoch": epoch} for step, epoch in answer["versions"]]
+        return versions
+
+    def check_cluster_status(self) -> None:
+        """Only old disks in a stopped cluster may lower its status, and never below a confirmed version."""
+        statuses = self.list_cluster_statuses()
+        self.require_lower_bounds(CONFIRMED_STATUS_PROMISE, self.list_confirmed_versions(), statuses)
+        restore_times = [record["time"] for record in self.records["old_disks"]]
+        for _, group in itertools.groupby(statuses, lambda status: bisect(restore_times, status["time"])):
+            interval_statuses = list(group)
+            self.require_lower_bounds(MONOTONIC_STATUS_PROMISE, interval_statuses, interval_statuses)
+
+    def check_unconfirmed_saves(self) -> None:
+        """An unconfirmed save has a notice, and the next confirmed status includes it unless the ledger forked."""
+        confirmed_statuses = [status for status in self.list_cluster_statuses() if status["is_confirmed"]]
+        for status in self.records["status"]:
+            evidence = summarize_report(status)
+            if not status["is_running"]:
+                self.require_condition("a stopped node confirms no save", status["confirmed_step"] is None, evidence)
+            # The JSON of a single running node marks an unconfirmed save only by `confirmed_step`.
+            is_notice_expected = status["source"] == "cluster" or not status["is_running"]
+            if is_notice_expected and (status["confirmed_step"] or 0) < status["step"]:
+                has_notice = any(text in str(status["warnings"] + status["wait_reasons"]) for text in STATUS_NOTICES)
+                self.require_condition("an unconfirmed save has a notice", has_notice, evidence)
+            if not status["is_confirmed"]:
+                later = next((other for other in confirmed_statuses if other["start_time"] > status["time"]), None)
+                is_met = later is not None and (
+                    (later["step"] >= status["step"] and later["epoch"] >= status["epoch"])
+                    or any(status["start_time"] < fork["time"] < later["time"] for fork in self.records["fork"])
+                )
+                self.require_condition(UNCONFIRMED_SAVE_PROMISE, is_met, evidence)
+
     def check_durability(self) -> None:
-        """Whatever a client has seen as saved bounds every observation that starts later."""
+        """Whatever a client has seen as saved, confirmed or not, bounds every probe that starts later."""
         observations = [record for kind in ("status", "probe", "export") for record in self.records[kind]]
-        observations.sort(key=lambda record: record["time"])
-        cluster_statuses = [record for record in self.records["status"] if record["source"] == "cluster"]
-        for promise, records in [
-            ("P1: a probe is at least as new as every earlier report", self.records["probe"]),
-            ("P1: the cluster's status never goes back", cluster_statuses),
-        ]:
-            earlier = observations if records is not cluster_statuses else cluster_statuses
-            newest, index = earlier[0] | {"step": 0, "epoch": 0}, 0
-            for record in sorted(records, key=lambda record: record["start_time"]):
-                while index < len(earlier) and earlier[index]["time"] < record["start_time"]:
-                    newest, index = max(newest, earlier[index], key=lambda r: (r["step"], r["epoch"])), index + 1
-                evidence = [{k: v for k, v in r.items() if k not in ("values", "stages")} for r in (newest, record)]
-                is_met = record["step"] >= newest["step"] and record["epoch"] >= newest["epoch"]
-                self.require_condition(promise, is_met, evidence)
+        self.require_lower_bounds(PROBE_PROMISE, observations, self.records["probe"])
         positions = {(record["step"], record["epoch"]) for record in observations}
         positions |= {tuple(version) for answer in self.records["answer"] for version in answer["versions"]}
         for pair in itertools.pairwise(sorted(positions)):
@@ -272,6 +327,8 @@ class Verdicts:
     def check_record(self) -> bool:
         """Print every promise with its evidence, and return whether all were kept."""
         self.check_durability()
+        self.check_cluster_status()
+        self.check_unconfirmed_saves()
         self.check_probes()
         self.check_losses()
         self.check_confinement()
