@@ -294,8 +294,8 @@ makes one step synchronous. `promise_training.py` therefore recomputes single st
 In each of 195 stage gradients, a microbatch was removed, repeated, or removed from a third of the values. Those gave
 deviations of at least 0.96, 0.94 and 0.23. That build's default step was 1. The limit of `whitened` can miss the third kind.
 
-A trial of the four profiles with 60 faults gave two reports, and the check changed after each. No second reviewer has
-checked these changes.
+A trial of the four profiles with 60 faults gave two reports, and the check changed after each. Round eight
+reviews these changes.
 
 | Report | Cause | Change |
 | --- | --- | --- |
@@ -336,6 +336,60 @@ confirmed saves, or the check must let only those bound later reports.
 
 The gradient check covered 53% of the steps of `overlapped`, 17% of `long`, 91% of `whitened` and 59% of `narrow`, but only
 21 steps of the five `defaults` runs, whose steps are too fast to export consecutively.
+
+## Round eight
+
+A fifth model, which wrote none of the product or the earlier checks, read the two failed records. **The check was wrong.**
+P1 promises that training resumes from the last saved step. Both runs did: the first status of a registered coordinator
+had step 46 and 158, the steps in question, and no later probe had a lower one. Only stopped nodes had shown those steps,
+as "the last stored state", and the lower statuses came from stopped or unregistered nodes.
+
+These checks replace it, and each run must have evidence for all four. The check of probes is as before: every earlier
+report bounds them, confirmed or not. No second reviewer has checked the replacement.
+
+| Check | Regression planted in both failed records, and detected in both |
+| --- | --- |
+| Every `confirmed_step`, probe and answer bounds all later cluster statuses, including stopped ones | The save is marked as confirmed; a stopped status is one more step lower; it is one epoch lower |
+| Between two restorations of old disks in a stopped cluster, its status never goes back. This is the former check | No restoration precedes the lower status; a running cluster goes back |
+| An unconfirmed save has a notice, and a stopped node confirms none | The notice is missing |
+| The next confirmed cluster status includes every unconfirmed save, unless a fork was reported in between | The save is missing from it; no status is confirmed |
+
+Those records lack `confirmed_step`, warnings and the time of the restoration, so they were filled in, with every status of a
+registered node as confirmed. Both then pass. The last check compares only steps and epochs. The JSON of a single running
+node has no notice, and marks an unconfirmed save only by `confirmed_step`.
+
+### Review of round seven's changes
+
+| Change | As strict? |
+| --- | --- |
+| The gradient fit whitens each matrix | Yes. Both sides get the same invertible map, which depends only on PyTorch's gradients. In 300 stage gradients of this round, every planted lost or repeated microbatch was detected, with a deviation of at least 0.89. A microbatch missing from a third of the values was detected in all 249 of `overlapped`, `long` and `narrow`, but in only 32 of 51 of `whitened`, whose limit was later raised to 0.35. |
+| Disks are replaced only between calls of `status` and `usage` | Yes for what is promised. `read_newest_stopped_node` does read the selected disk twice, which fits the report. All nodes are stopped at that time, so their faults are the same. A command that runs during a restoration is no longer tested. |
+
+### Results
+
+After a trial with one fault and another seed, which passed, the round ran once with unchanged seeds, concurrently on 32
+shared cores, in 7 minutes. **All 11 runs passed.** No cluster status went back at all, so round seven's case did not recur,
+and the former check would have passed too.
+
+| Violations of comparisons | 137 faults |
+| --- | --- |
+| P1: a probe is at least as new as every earlier report | 0 of 7,045 |
+| P1: probes of one version are bit-identical | 0 of 4,306 |
+| P1: replicas export the same bytes | 0 of 20,460 |
+| P1: the cluster's status is at least as new as every confirmed report | 0 of 14,292 |
+| P1: the cluster's status goes back only when old disks are restored | 0 of 14,274, with 20 restorations |
+| P1: the next confirmed status includes the version of an unconfirmed ledger | 0 of 20,835 |
+| An unconfirmed save has a notice | 0 of 4,145 |
+| P2: a stage applies each microbatch once | 0 of 3,072; within 0.16 in `whitened`, 0.085 in `narrow` and 0.023 elsewhere |
+| P2: a step of `overlapped` has the loss of its stale versions, or of its parent | 0 of 26 and 0 of 4; within 3.5e-7 |
+| P2: a step's loss equals the control's | 0 of 511; within 7e-7 |
+| P2: a step's loss follows `reference` | 0 of 4,123; within 0.0027 |
+| P3: an identity has one stage | 0 of 584,104 |
+| P4: an answer equals its recomputation | 0 of 5,457; within 6e-7 |
+| P5: two rotations commit with minorities down | 0 of 46; within 5.3 s |
+| Charges, deposits and revenue never go back | 0 of 6,929 |
+| Usage is within the clients' bounds, and deposits count once | 0 of 88 |
+| Runs that forked | 1, as documented, and continued by a recovery |
 
 ## Not checked
 
