@@ -70,9 +70,10 @@ pub fn send_signal(process_id: u32, signal: Signal) {
     let _ = rustix::process::kill_process(Pid::from_raw(process_id as i32).unwrap(), signal);
 }
 
-/// A zombie has no command line, and counts as ended.
+/// A zombie counts as ended once its other threads have exited, because they keep its sockets and locks open.
 pub fn is_running(process_id: u32) -> bool {
-    std::fs::read(format!("/proc/{process_id}/cmdline")).is_ok_and(|command_line| !command_line.is_empty())
+    std::fs::read_to_string(format!("/proc/{process_id}/status"))
+        .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
 
 impl NodeEntry {
