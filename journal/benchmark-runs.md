@@ -35,10 +35,11 @@ Runs of 11 synchronous steps alternated with 9c0113a on 32 vCPUs. `dorado` is li
 | --- | --- | --- | --- |
 | ae8cf29 | Without bf16 | 10,018, 10,514, 10,565; 10,517, 10,477, 10,503 | 17,701, 21,752, 22,164; 19,376, 18,718, 20,809 |
 | 33103cf | Without bf16 | 10,041, 10,488, 10,451; 10,416, 10,419, 10,476 | 14,620, 17,232, 20,199; 16,603, 17,550, 17,151 |
+| d7ac461 | Zen 5 | Not run | 33,404, 35,757, 36,173; 33,650, 36,591, 34,574 |
 
-Between the two, a profile of 100 nodes showed zstd at 1.8% of all samples, and MessagePack at 0.5% more than postcard.
+Between the first two, a profile of 100 nodes showed zstd at 1.8% of all samples, and MessagePack at 0.5% more than postcard.
 Compression now uses level 2 instead of 5, once for a broadcast, which raises a heartbeat from 124 to 144 bytes. Two checks
-also left the event loop. These changes were not timed separately. The hosts were noisy: 9c0113a's fastest `dorado` runs
+also left the event loop. These changes were not timed separately. The hosts without bf16 were noisy: 9c0113a's fastest `dorado` runs
 had the quietest host, and beat every later run. Starting 640 processes takes 8.0 s instead of 5.4 s.
 
 ## On separate machines
