@@ -14,6 +14,8 @@ fn leaves_no_process_behind() {
         local.wait_for_output("saved step");
         let nodes = workspace.read_nodes();
         assert!(nodes.len() == 9 && nodes.iter().all(|node| is_running(node.pid)));
+        // A process that has begun to exit has no command line.
+        assert!(nodes.iter().all(|node| !std::fs::read(format!("/proc/{}/cmdline", node.pid)).unwrap().is_empty()));
         send_signal(nodes[4].pid, Signal::STOP);
         send_signal(local.get_id(), signal);
         assert!(!local.wait_for_exit().success());
