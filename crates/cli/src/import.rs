@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use shapeshift_audit::Pipeline;
 use shapeshift_data::{ChatMessage, TOKENIZER_SETTINGS_FILE_NAMES, Tokenizer};
 use shapeshift_import::ImportedModel;
-use shapeshift_model::{ModelConfig, OptimizerConfig, Seed, StageState};
+use shapeshift_model::{ModelConfig, Seed, StageState};
 use shapeshift_node::{create_private_directory, get_stage_file_name, write_private_file};
 use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::version::Digest;
@@ -42,17 +42,15 @@ pub fn import_model(
     let model = ImportedModel::open(source, stage_count).with_context(|| format!("cannot import {source}"))?;
     check_tokenizer(&model).with_context(|| format!("cannot import {source}"))?;
     let max_length = model.get_max_context_length();
-    let file_length = run.has_file_setting("model", "sequence_length")?.then_some(config.model.sequence_length);
+    let file_length = run.has_setting("model", "sequence_length")?.then_some(config.model.sequence_length);
     let sequence_length = options.context_length.or(file_length).unwrap_or(DEFAULT_CONTEXT_LENGTH.min(max_length));
     ensure!(
         sequence_length <= max_length,
         "--context-length is {sequence_length}, but max_position_embeddings of {source} is {max_length}"
     );
-    apply_import_defaults(run, sequence_length, &mut config)?;
     config.model = ModelConfig { sequence_length, max_haar_width, training_precision, ..model.get_config().clone() };
     config.imported_digests.clear();
-    config.validate()?;
-    run.set_default_rotation_interval(&mut config)?;
+    run.derive_import_defaults(&mut config)?;
     create_private_directory(output_directory)?;
     for stage_index in 0..stage_count {
         let random_seed = Seed::from_bytes(generate_random_bytes()?);
@@ -72,34 +70,6 @@ pub fn import_model(
     }
     write_private_file(&output_directory.join(CONFIG_FILE_NAME), toml::to_string(&config)?.as_bytes())?;
     Ok(config)
-}
-
-/// Replaces the defaults in `config` that assume random initial weights. Explicit settings in `run` are kept.
-fn apply_import_defaults(run: &RunOptions, sequence_length: usize, config: &mut RunConfig) -> anyhow::Result<()> {
-    let defaults = RunConfig { optimizer: create_fine_tuning_optimizer(), ..RunConfig::default() };
-    let RunConfig { optimizer, training, codec, .. } = run.override_defaults(defaults)?;
-    (config.optimizer, config.training) = (optimizer, training);
-    config.codec.whitening_step = codec.whitening_step;
-    config.codec.whitening_feedback = codec.whitening_feedback;
-    if !run.has_step_count()? {
-        config.training.steps = 0;
-    }
-    if run.batch_tokens.is_none() && !run.has_file_setting("training", "batch_tokens")? {
-        config.training.batch_tokens = config.training.batch_tokens.next_multiple_of(sequence_length.max(1));
-    }
-    Ok(())
-}
-
-/// Returns the default optimizer of an imported model. The rates for random initial weights would erase what it has
-/// learned (`journal/import-fidelity.md`).
-fn create_fine_tuning_optimizer() -> OptimizerConfig {
-    OptimizerConfig {
-        muon_learning_rate: 0.0006,
-        boundary_learning_rate: 0.00002,
-        embedding_learning_rate: 0.00015,
-        head_learning_rate: 0.03,
-        ..OptimizerConfig::default()
-    }
 }
 
 /// Refuses a tokenizer with which the run could not answer: one that cannot be loaded or cannot render a chat.
@@ -146,14 +116,13 @@ mod tests {
     use super::*;
     use crate::run_config::tests::create_options;
 
-    fn build_import_config(settings: &str, sequence_length: usize) -> RunConfig {
+    fn build_import_config(settings: &str, sequence_length: usize) -> anyhow::Result<RunConfig> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, settings).unwrap();
         let run = create_options(file.path());
         let mut config = run.build_config().unwrap();
-        apply_import_defaults(&run, sequence_length, &mut config).unwrap();
         config.model.sequence_length = sequence_length;
-        config
+        run.derive_import_defaults(&mut config).map(|()| config)
     }
 
     #[test]
@@ -163,15 +132,15 @@ mod tests {
             ("training.steps = 1000", (1.0, 1.0 / 3.0)),
             ("codec = { whitening_step = 0.5, whitening_feedback = 0.25 }", (0.5, 0.25)),
         ] {
-            let codec = build_import_config(settings, 512).codec;
+            let codec = build_import_config(settings, 512).unwrap().codec;
             assert_eq!((codec.whitening_step, codec.whitening_feedback), expected, "{settings}");
         }
     }
 
     #[test]
     fn only_the_default_batch_size_is_rounded() {
-        assert_eq!(build_import_config("", 384).training.batch_tokens % 384, 0);
-        let error = build_import_config("training.batch_tokens = 4096", 384).validate().unwrap_err().to_string();
+        assert_eq!(build_import_config("", 384).unwrap().training.batch_tokens % 384, 0);
+        let error = build_import_config("training.batch_tokens = 4096", 384).unwrap_err().to_string();
         assert!(error.contains("batch_tokens") && error.contains("4096"), "{error}");
     }
 }

@@ -178,7 +178,7 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
     }
     let dataset = options.get_corpus(directory).prepare_for_run(&mut config, &directory.get_dataset_path())?;
     if options.trained_model.is_none() {
-        options.run.set_default_rotation_interval(&mut config)?;
+        options.run.derive_defaults(&mut config)?;
     }
     let node_count = count_nodes(&config);
     let (host, first_port) = choose_loopback_address();

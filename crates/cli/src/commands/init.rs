@@ -46,7 +46,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let mut config = run.build_config()?;
     fit_config_to_dataset(&mut config, &manifest, "--dataset")?;
-    run.set_default_rotation_interval(&mut config)?;
+    run.derive_defaults(&mut config)?;
     let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;
     shapeshift_node::write_json(&output, &genesis)?;
     let (placement, stage_count) = (&genesis.config.placement, genesis.config.model.stage_count);

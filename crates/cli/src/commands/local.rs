@@ -128,7 +128,7 @@ async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Argument
     let mut applied = AppliedOptions::read_record(&supervisor.cluster)?;
     let current_steps = supervisor.get_run_status().map_or(0, |status| status.total_steps);
     let ledger = supervisor.supervise_during(request_ledger(&directory)).await??;
-    if run.has_step_count()? {
+    if run.has_setting("training", "steps")? {
         let time_limit = get_time_limit(&supervisor.cluster, arguments);
         let is_limit_raised =
             applied.reached_time_limit.is_some_and(|reached| time_limit.is_none_or(|limit| limit > reached));
@@ -149,7 +149,7 @@ async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Argument
             ));
         }
     }
-    let has_interval = run.rotation_interval.is_some() || run.has_file_setting("rotation", "interval")?;
+    let has_interval = run.has_setting("rotation", "interval")?;
     if has_interval && interval != applied.rotation_interval {
         if interval != ledger.rotation_interval {
             execute_action(supervisor, FounderAction::SetRotationInterval(interval)).await?;

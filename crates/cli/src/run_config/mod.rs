@@ -1,21 +1,20 @@
 //! Builds a run's configuration from a TOML file and the flags that override it.
 
+mod defaults;
+mod settings;
+
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use shapeshift_model::{BlockLayout, CodecConfig, OptimizerConfig};
+use shapeshift_model::BlockLayout;
 use shapeshift_protocol::config::RunConfig;
 
-/// Overlap raises the loss of a shorter run by more than the codecs leave of the 2% bound (`journal/staleness.md`).
-const MIN_OVERLAP_STEP_COUNT: u64 = 1000;
-/// With fewer stages, propagation and filling the pipeline are a small part of a step.
-const MIN_OVERLAP_STAGE_COUNT: usize = 8;
-/// Two steps in flight, and two whose saves are being committed.
-const OVERLAP_UNSAVED_STEP_COUNT: u64 = 4;
+use self::defaults::InitialWeights;
+use self::settings::ExplicitSettings;
 
 #[derive(Clone, Default, clap::Args)]
 pub struct RunOptions {
@@ -37,122 +36,63 @@ pub struct RunOptions {
     /// The time between rotations. [default: 30s, or longer if its snapshots would exceed 25 GB a day]
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
     pub rotation_interval: Option<Duration>,
-    /// The cached text of `config`, which may be a pipe that can be read only once.
+    /// Parsed once, because `config` may be a pipe.
     #[arg(skip)]
-    config_text: Arc<OnceLock<String>>,
+    settings: Arc<OnceLock<ExplicitSettings>>,
 }
 
 impl RunOptions {
-    /// Returns the validated configuration of a new run, whose defaults depend on its length and its shape.
+    /// Returns the validated configuration of a new run.
     pub fn build_config(&self) -> anyhow::Result<RunConfig> {
-        let mut defaults = RunConfig::default();
-        let RunConfig { model, codec, training, imported_digests, .. } = self.apply_options(defaults.clone())?;
-        if imported_digests.is_empty() {
-            defaults.optimizer = OptimizerConfig::create_for_length(training.steps);
-            let model_codec = CodecConfig::create_for_model(&model);
-            if codec.row_coding == model_codec.row_coding || !self.has_file_setting("codec", "row_coding")? {
-                defaults.codec = model_codec;
-            }
-            defaults.codec = defaults.codec.fit_to_length(training.steps);
-            defaults.training.overlap_steps = training.steps >= MIN_OVERLAP_STEP_COUNT
-                && model.stage_count >= MIN_OVERLAP_STAGE_COUNT
-                && (training.max_unsaved_steps > 2 || !self.has_file_setting("training", "max_unsaved_steps")?);
-        } else {
+        let settings = self.load_settings()?;
+        let mut config = settings.override_config(&RunConfig::default())?;
+        if !config.imported_digests.is_empty() {
             // The `import` command of version 0.1.0 wrote its stage files in this layout, and did not name it.
-            defaults.model.block_layout = BlockLayout::Even;
+            settings.apply_defaults(&mut config, |config| config.model.block_layout = BlockLayout::Even)?;
         }
-        self.override_defaults(defaults)
+        self.derive_defaults(&mut config)?;
+        Ok(config)
     }
 
-    /// Derives `rotation.interval` from the final model of a new run, unless a flag or the file sets it.
-    pub fn set_default_rotation_interval(&self, config: &mut RunConfig) -> anyhow::Result<()> {
-        if self.rotation_interval.is_none() && !self.has_file_setting("rotation", "interval")? {
-            config.rotation.interval = config.compute_default_rotation_interval();
-        }
-        Ok(())
+    /// Derives the defaults of a new run again, after its model has changed, and validates the result.
+    pub fn derive_defaults(&self, config: &mut RunConfig) -> anyhow::Result<()> {
+        let is_random = config.imported_digests.is_empty();
+        let initial_weights = if is_random { InitialWeights::Random } else { InitialWeights::Imported };
+        defaults::derive_defaults(config, self.load_settings()?, initial_weights)
     }
 
-    /// Like [`Self::override_config`] for a new run, in which overlap changes the defaults of `max_unsaved_steps` and
-    /// `whitening_step`.
-    pub fn override_defaults(&self, mut defaults: RunConfig) -> anyhow::Result<RunConfig> {
-        if self.apply_options(defaults.clone())?.training.overlap_steps {
-            defaults.training.max_unsaved_steps = OVERLAP_UNSAVED_STEP_COUNT;
-            defaults.codec = defaults.codec.fit_to_overlap();
-        }
-        self.override_config(defaults)
+    /// Like [`Self::derive_defaults`], for an imported model whose digests are not yet known.
+    pub fn derive_import_defaults(&self, config: &mut RunConfig) -> anyhow::Result<()> {
+        defaults::derive_defaults(config, self.load_settings()?, InitialWeights::Imported)
     }
 
-    /// Returns whether `--steps` or the file sets the step count.
-    pub fn has_step_count(&self) -> anyhow::Result<bool> {
-        Ok(self.steps.is_some() || self.has_file_setting("training", "steps")?)
+    /// Returns whether a flag or the file sets `key` in the table `section`.
+    pub fn has_setting(&self, section: &str, key: &str) -> anyhow::Result<bool> {
+        Ok(self.load_settings()?.has_setting(section, key))
     }
 
-    /// Returns whether the file sets `key` in the table `section`.
-    pub fn has_file_setting(&self, section: &str, key: &str) -> anyhow::Result<bool> {
-        let Some(path) = &self.config else { return Ok(false) };
-        let settings: toml::Table = parse_toml("--config", path, self.read_config_text(path)?)?;
-        Ok(settings.get(section).is_some_and(|table| table.get(key).is_some()))
-    }
-
-    fn read_config_text(&self, path: &Path) -> anyhow::Result<&str> {
-        if let Some(text) = self.config_text.get() {
-            return Ok(text);
-        }
-        let text = read_option_file("--config", path)?;
-        Ok(self.config_text.get_or_init(|| text))
-    }
-
-    /// Applies the file's settings and then the flags to `base`, and validates the result.
+    /// Applies the file's settings and the flags to the configuration of an existing run, and validates the result.
     pub fn override_config(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
-        let config = self.apply_options(base)?;
+        let config = self.load_settings()?.override_config(&base)?;
         config.validate()?;
         Ok(config)
     }
 
-    fn apply_options(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
-        let mut config = match &self.config {
-            Some(path) => apply_config_file(&base, path, self.read_config_text(path)?)?,
-            None => base,
-        };
-        config.model.stage_count = self.stages.unwrap_or(config.model.stage_count);
-        config.training.steps = self.steps.unwrap_or(config.training.steps);
-        config.training.batch_tokens = self.batch_tokens.unwrap_or(config.training.batch_tokens);
-        config.rotation.interval = self.rotation_interval.unwrap_or(config.rotation.interval);
-        if let Some(replica_count) = self.replicas {
-            config.placement.formation_size = replica_count.into();
-            config.placement.formation_sizes.clear();
+    fn load_settings(&self) -> anyhow::Result<&ExplicitSettings> {
+        if let Some(settings) = self.settings.get() {
+            return Ok(settings);
         }
-        Ok(config)
+        let mut settings = self.config.as_deref().map(ExplicitSettings::read_file).transpose()?.unwrap_or_default();
+        settings.insert_flag("model", "stage_count", self.stages);
+        settings.insert_flag("training", "steps", self.steps);
+        settings.insert_flag("training", "batch_tokens", self.batch_tokens);
+        let interval = self.rotation_interval.map(|interval| humantime::format_duration(interval).to_string());
+        settings.insert_flag("rotation", "interval", interval);
+        settings.insert_flag("placement", "formation_size", self.replicas);
+        let default_sizes = serde_json::to_value(RunConfig::default().placement.formation_sizes)?;
+        settings.insert_flag("placement", "formation_sizes", self.replicas.map(|_| default_sizes));
+        Ok(self.settings.get_or_init(|| settings))
     }
-}
-
-/// Returns `base` with the settings in `text`, the file at `path`. An imported model keeps its shape.
-fn apply_config_file(base: &RunConfig, path: &Path, text: &str) -> anyhow::Result<RunConfig> {
-    // Only an error from the file's own text has a line number.
-    parse_toml::<RunConfig>("--config", path, text)?;
-    let mut settings: toml::Table = parse_toml("--config", path, text)?;
-    if !base.imported_digests.is_empty()
-        && let Some(toml::Value::Table(model)) = settings.get_mut("model")
-    {
-        model.retain(|key, _| key == "stage_count");
-    }
-    // Unlike TOML, JSON can represent an unset option whose default is set.
-    let mut config = serde_json::to_value(base)?;
-    let result = merge_settings("", &mut config, settings).and_then(|()| Ok(serde_json::from_value(config)?));
-    result.with_context(|| format!("invalid --config {}", path.display()))
-}
-
-fn merge_settings(prefix: &str, config: &mut Value, settings: toml::Table) -> anyhow::Result<()> {
-    for (key, value) in settings {
-        match value {
-            toml::Value::Table(table) if config[&key].is_object() => {
-                merge_settings(&format!("{prefix}{key}."), &mut config[&key], table)?;
-            }
-            toml::Value::Float(number) if !number.is_finite() => bail!("{prefix}{key} is {number}, but must be finite"),
-            value => config[&key] = serde_json::to_value(value)?,
-        }
-    }
-    Ok(())
 }
 
 /// Reads the TOML file that the option `option_name` names.
@@ -193,7 +133,7 @@ pub mod tests {
     use std::io::Write;
     use std::os::fd::AsRawFd;
 
-    use shapeshift_model::RowCoding;
+    use shapeshift_model::{OptimizerConfig, RowCoding};
 
     use super::*;
 
@@ -208,7 +148,7 @@ pub mod tests {
         drop(writer);
         let options = create_options(Path::new(&format!("/dev/fd/{}", reader.as_raw_fd())));
         assert_eq!(options.build_config().unwrap().training.steps, 7);
-        assert!(options.has_step_count().unwrap());
+        assert!(options.has_setting("training", "steps").unwrap());
     }
 
     #[test]
@@ -275,9 +215,7 @@ pub mod tests {
         let get_seconds = |settings: &str, rotation_interval| {
             std::fs::write(&file, format!("[model]\nwidth = 4096\n{settings}")).unwrap();
             let options = RunOptions { config: Some(file.path().into()), rotation_interval, ..RunOptions::default() };
-            let mut config = options.build_config().unwrap();
-            options.set_default_rotation_interval(&mut config).unwrap();
-            config.rotation.interval.as_secs()
+            options.build_config().unwrap().rotation.interval.as_secs()
         };
         assert!(get_seconds("", None) > 1000);
         assert_eq!(get_seconds("[rotation]\ninterval = '30s'", None), 30);
