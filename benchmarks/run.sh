@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs one benchmark on a local cluster, then `reference` with the same seed, and compares their validation losses.
 #
-# Usage: benchmarks/run.sh peer|dorado|uneven|wide|held-out-long|held-out-odd [OPTIONS]
+# Usage: benchmarks/run.sh peer|peer-real-links|dorado|commons|uneven|wide|held-out-long|held-out-odd [OPTIONS]
 #
 # OPTIONS, such as `--steps 10`, go to both commands. Environment variables:
 #   CORPUS             the corpus (default: corpus/gcide.txt, fetched if it is missing)
@@ -13,7 +13,7 @@ root=$(cd "$(dirname "$0")/.." && pwd)
 
 name=${1:-}
 if [[ ! -f $root/benchmarks/configs/$name.toml ]]; then
-    echo "unknown benchmark '$name': expected peer, dorado, uneven, wide, held-out-long or held-out-odd" >&2
+    echo "unknown benchmark '$name': expected the name of a file in benchmarks/configs, such as peer" >&2
     exit 2
 fi
 shift

@@ -31,6 +31,8 @@ pub enum Feature {
     WhitenedReduction,
     /// A genesis may set `model.block_layout`.
     BlockLayout,
+    /// The draw follows what applicants claim about their machines.
+    MachineClaims,
 }
 
 impl Feature {

@@ -4,7 +4,6 @@ use std::path::Path;
 
 use shapeshift_model::get_encoded_byte_count;
 use shapeshift_protocol::RunConfig;
-use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::ledger::disk_budget::LOG_BYTES_PER_PARAMETER;
 
 use crate::error::NodeError;
@@ -19,10 +18,14 @@ const DISK_BYTES_PER_PARAMETER: u64 = 6 + LOG_BYTES_PER_PARAMETER + 10;
 const BASE_BYTES: u64 = 64 << 20;
 const MAX_TAPE_BYTES: u64 = 1 << 30;
 
-/// Checks everything that a node needs before it first joins. It checks every stage that the node can receive, because
-/// the stage is drawn only after the invitation is spent.
-pub(crate) fn check_capacity(config: &RunConfig, settings: &NodeSettings, directory: &Path) -> Result<(), NodeError> {
-    let (limits, stages) = (&settings.limits, list_possible_stages(config, settings.invitation.as_deref()));
+/// Checks everything that a node needs before it first joins, for each of `stages`.
+pub(crate) fn check_capacity(
+    config: &RunConfig,
+    settings: &NodeSettings,
+    directory: &Path,
+    stages: &[usize],
+) -> Result<(), NodeError> {
+    let limits = &settings.limits;
     let find_maximum =
         |estimate: fn(&RunConfig, usize) -> u64| stages.iter().map(|index| estimate(config, *index)).max().unwrap_or(0);
     let (memory_bytes, disk_bytes) = (find_maximum(estimate_memory_bytes), find_maximum(estimate_disk_bytes));
@@ -30,14 +33,6 @@ pub(crate) fn check_capacity(config: &RunConfig, settings: &NodeSettings, direct
     check_resource("memory", memory_bytes, "the available memory", get_available_memory_bytes())?;
     check_resource("disk space", disk_bytes, "--max-disk", limits.disk_bytes)?;
     check_resource("disk space", disk_bytes, "the free space of --data-dir", get_available_disk_bytes(directory))
-}
-
-/// A node without an invitation is a first voter.
-fn list_possible_stages(config: &RunConfig, invitation: Option<&str>) -> Vec<usize> {
-    let Some(invitation) = invitation else { return vec![0] };
-    let is_open = invitation.parse::<InvitationToken>().is_ok_and(|token| !token.get_terms().is_vetted);
-    let stage_count = config.model.stage_count;
-    (0..stage_count).filter(|index| !is_open || !config.placement.is_guarded(*index, stage_count)).collect()
 }
 
 /// The check of every start. It omits free memory, disk space and retained tensors, because a temporary shortage or a
@@ -98,8 +93,6 @@ pub(crate) fn get_tape_byte_limit(limits: &Limits) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use shapeshift_protocol::{Genesis, GenesisContents};
-
     use super::*;
 
     #[test]
@@ -112,14 +105,6 @@ mod tests {
             |estimate: fn(&RunConfig, usize) -> u64| [0, 1, 31].map(|index| estimate(&config, index) / 1_000_000_000);
         assert_eq!(list_gigabytes(estimate_state_bytes), [23, 10, 23]);
         assert_eq!(list_gigabytes(estimate_retained_bytes), [3, 6, 3]);
-
-        let (founders, voters, dataset_digest, nonce) = Default::default();
-        let genesis = Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce });
-        let open_token = InvitationToken::new_open(&genesis, [1; 32], 0);
-        let vetted_token = InvitationToken::new_vetted(&genesis, open_token.get_terms().key, 0);
-        assert_eq!(list_possible_stages(&genesis.config, None), [0]);
-        assert_eq!(list_possible_stages(&genesis.config, Some(&open_token.to_string())), [1]);
-        assert_eq!(list_possible_stages(&genesis.config, Some(&vetted_token.to_string())).len(), 32);
     }
 
     #[test]
@@ -129,6 +114,7 @@ mod tests {
                 &RunConfig::default(),
                 &NodeSettings { limits, ..NodeSettings::default() },
                 &std::env::temp_dir(),
+                &[0],
             )
         };
         check_limits(Limits::default()).unwrap();

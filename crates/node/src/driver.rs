@@ -15,7 +15,7 @@ use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
 
 use crate::breakpoint::Breakpoints;
-use crate::capacity::{check_capacity, check_memory_limits, estimate_disk_bytes};
+use crate::capacity::{check_memory_limits, estimate_disk_bytes};
 use crate::compute::ComputePool;
 use crate::consensus;
 use crate::directory::NodeDirectory;
@@ -23,6 +23,7 @@ use crate::disk::StorageThread;
 use crate::error::NodeError;
 use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
 use crate::history::HistoryWriter;
+use crate::machine_claim::build_machine_claim;
 use crate::recording::Recorder;
 use crate::resources::get_peak_memory_bytes;
 use crate::run_log::{RunLog, log_event};
@@ -189,7 +190,7 @@ impl Driver {
                 }
             }
             Output::GenesisReceived(genesis) => {
-                check_capacity(&genesis.config, &self.settings, &self.directory.0)?;
+                self.node.set_machine_claim(build_machine_claim(&genesis.config, &self.settings, &self.directory.0)?);
                 self.transport.configure_run(&genesis);
             }
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,

@@ -17,6 +17,7 @@ mod file_transfer;
 mod handle;
 mod history;
 mod import;
+mod machine_claim;
 mod overview;
 mod protocol_version;
 mod recording;

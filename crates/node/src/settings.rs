@@ -41,6 +41,12 @@ pub struct NodeSettings {
     /// Where the node computes.
     #[serde(skip_serializing_if = "DeviceSelection::is_auto")]
     pub device: DeviceSelection,
+    /// The name of the machine's region, for the placement draw.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+    /// The rate of the machine's uplink, for the placement draw.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_bits_per_second: Option<u64>,
     /// What the node may use of its machine.
     pub limits: Limits,
     /// Set by `local` for the nodes of its cluster.
@@ -69,6 +75,9 @@ pub struct Supervision {
     pub lock_path: PathBuf,
     /// The value of `--seed`, which fixes the initial weights and the data order.
     pub seed: Option<u64>,
+    /// The stage that a scenario's `pinned_draw` gives the node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub requested_stage: Option<usize>,
     /// The emulated link.
     pub link: Option<LinkConditions>,
     /// How many times longer each compute job takes. Values up to 1 have no effect.

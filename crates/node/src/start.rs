@@ -56,8 +56,9 @@ impl StartedNode {
         let network_config = options.build_network_config()?;
         let contact_addresses = list_addresses(options.get_run_contacts()?.1);
         let StartOptions { directory, settings, secret_key, genesis, invitation } = options;
-        if let Some(genesis) = genesis.as_ref().filter(|_| !directory.get_state_path().exists()) {
-            check_capacity(&genesis.config, &settings, &directory.0)?;
+        if let Some(genesis) = genesis.as_ref().filter(|_| invitation.is_none() && !directory.get_state_path().exists())
+        {
+            check_capacity(&genesis.config, &settings, &directory.0, &[0])?;
         }
         let backend = Arc::new(GpuBackend::new(GpuDevice::new(settings.device)));
         let supervision = settings.supervision.clone().unwrap_or_default();

@@ -18,7 +18,7 @@ use crate::io::{
     ExitReason, FOLLOWER_TICK_INTERVAL, Input, JobResult, NodeOptions, Output, StoredContents, TICK_INTERVAL,
 };
 use crate::ledger::Ledger;
-use crate::ledger::admission::{InvitationError, InvitationToken};
+use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim};
 use crate::message::Message;
 use crate::participant::{Participant, read_stored_fork};
 use crate::replica::{check_download_records, check_update_records};
@@ -106,6 +106,11 @@ impl Node {
     /// Replaces the credit that each peer starts with. A simulation scales it down with the model.
     pub fn set_send_window(&mut self, byte_count: NonZeroUsize) {
         self.environment.outbox.set_window_bytes(byte_count.get());
+    }
+
+    /// Describes this machine for the placement draw. The driver calls it on `Output::GenesisReceived`.
+    pub fn set_machine_claim(&mut self, claim: MachineClaim) {
+        self.applicant.iter_mut().for_each(|(applicant, _)| applicant.claim = claim);
     }
 
     /// Extends the timeouts after which this node suspects or replaces a peer.

@@ -44,6 +44,8 @@ pub struct ClusterReport {
     pub max_control_uplink_bytes_per_second: f64,
     pub departure_count: u64,
     pub faults: Vec<FaultRecord>,
+    /// The stage of each initial node, in the form of a scenario's `pinned_draw`.
+    pub draw: Vec<Option<usize>>,
 }
 
 /// A fault of the scenario that has fired.

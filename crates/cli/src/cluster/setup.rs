@@ -101,6 +101,7 @@ impl ClusterOptions {
         if self.run.replicas.is_none() {
             scenario.set_replica_counts(&mut config)?;
         }
+        scenario.allow_pinned_draw(&mut config).context("invalid --scenario")?;
         let node_count = count_nodes(&config);
         ensure!(node_count <= MAX_NODE_COUNT, "stages and replicas give {node_count} nodes, above {MAX_NODE_COUNT}");
         scenario.validate(config.model.stage_count, node_count).context("invalid --scenario")?;

@@ -68,6 +68,13 @@ pub struct Arguments {
     http: Option<SocketAddr>,
     #[command(flatten)]
     device: DeviceOption,
+    /// This machine's region, as the collective names it, such as europe. The draw prefers a stage that lacks it.
+    #[arg(long, value_name = "NAME", help_heading = "Placement")]
+    region: Option<String>,
+    /// The rate of this machine's uplink, such as 50mbit. The draw prefers a stage that lacks capacity. It limits
+    /// nothing. [default: --max-upload, or 100mbit]
+    #[arg(long, value_name = "RATE", help_heading = "Placement")]
+    uplink: Option<BitRate>,
     /// The threads for one computation. [default: all cores]
     #[arg(long, value_name = "N", help_heading = "Limits")]
     threads: Option<NonZeroUsize>,
@@ -96,6 +103,8 @@ impl Arguments {
         settings.listen = self.listen.or(settings.listen);
         settings.relay = self.relay.clone().or(settings.relay.take());
         settings.is_relay_only = self.relay_only.unwrap_or(settings.is_relay_only);
+        settings.region = self.region.clone().or(settings.region.take());
+        settings.uplink_bits_per_second = self.uplink.map(|rate| rate.0).or(settings.uplink_bits_per_second);
         settings.http = self.http.or(settings.http);
         settings.device = self.device.check_selection()?.unwrap_or(settings.device);
         if !self.advertise.is_empty() {

@@ -14,6 +14,7 @@ mod lifecycle;
 mod options;
 mod outages;
 mod overlap;
+mod placement;
 mod quorums;
 mod released_data;
 mod restarts;

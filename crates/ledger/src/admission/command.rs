@@ -225,10 +225,14 @@ impl Ledger {
         let Some(draw) = self.admission.reveal_secret(round, secret)? else { return Ok(()) };
         let is_restricted = self.restricts_open_members();
         let assignments = self.admission.assign_candidates(draw, &self.genesis.config, &self.member_ids, is_restricted);
-        for (Candidate { contact, terms }, stage_index) in assignments {
+        for (Candidate { contact, terms, claim }, stage_index) in assignments {
             let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
-            let record =
-                MemberRecord { invitation: Some(terms), status: AdmissionStatus::Inactive, exposure: Vec::new() };
+            let record = MemberRecord {
+                invitation: Some(terms),
+                status: AdmissionStatus::Inactive,
+                exposure: Vec::new(),
+                claim,
+            };
             self.admission.records.insert(member_id, record);
             self.enqueue_member(member_id);
         }

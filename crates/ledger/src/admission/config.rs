@@ -30,6 +30,12 @@ pub struct PlacementConfig {
     /// It gives the extraction audit a control in which the coalition must succeed. It is off because any coalition
     /// can then collect the model. Turn it on only in that control; see `journal/placement.md`.
     pub disable_defenses: bool,
+    /// Gives a vetted identity the stage that it requests.
+    ///
+    /// It lets benchmarks repeat one draw. It is off because a coalition could then choose the stages that it lacks.
+    /// Only a scenario's `pinned_draw` turns it on; see `journal/placement-by-capacity.md`.
+    #[serde(skip_serializing_if = "crate::encoding::is_default")]
+    pub allow_stage_requests: bool,
 }
 
 /// An invalid value in [`PlacementConfig`].
@@ -52,6 +58,7 @@ impl Default for PlacementConfig {
             formation_sizes: Vec::new(),
             newcomer_stage_fraction: 0.25,
             disable_defenses: false,
+            allow_stage_requests: false,
         }
     }
 }

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::claim::MachineClaim;
 use super::command::AdmissionRefusal;
 use super::invitation::InvitationTerms;
-use super::placement::{Eligibility, draw_stage};
 use super::signatures::get_majority_size;
+use super::stage_capacities::StageCapacities;
 use super::state::AdmissionState;
 use crate::genesis::Contact;
 use crate::identity::{PublicKey, compute_digest};
@@ -25,6 +26,8 @@ pub const MAX_CANDIDATE_COUNT: usize = 4096;
 pub struct Candidate {
     pub contact: Contact,
     pub terms: InvitationTerms,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub claim: MachineClaim,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +46,8 @@ pub(super) struct DrawInputs {
     /// The part of `stage_sizes` that does not meet a stage's need for vetted members.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub open_sizes: Vec<usize>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub capacities: Option<StageCapacities>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -163,21 +168,17 @@ impl AdmissionState {
         member_ids: &BTreeMap<PublicKey, MemberId>,
         is_restricted: bool,
     ) -> Vec<(Candidate, usize)> {
-        let Some(DrawInputs { candidate_count, mut stage_sizes, is_forming, mut open_sizes }) = draw.inputs else {
-            return Vec::new();
-        };
+        let Some(inputs) = draw.inputs else { return Vec::new() };
         let secrets: Vec<_> = draw.contributions.values().map(|contribution| contribution.secret).collect();
         let randomness = compute_digest("shapeshift draw v1", &secrets);
         // One voter's clock cannot lower the upper median below every other voter's.
         let mut unix_times: Vec<u64> = draw.contributions.values().map(|contribution| contribution.unix_time).collect();
         unix_times.sort_unstable();
         let unix_time = unix_times.get(unix_times.len() / 2).copied().unwrap_or(0);
-        stage_sizes.resize(config.model.stage_count, 0);
-        open_sizes.resize(config.model.stage_count, 0);
-        let mut assignments = Vec::new();
+        let mut joiners = Vec::new();
 
-        let candidate_count = candidate_count.min(self.candidates.len());
-        for Candidate { contact, terms } in self.candidates.drain(..candidate_count).collect::<Vec<_>>() {
+        let candidate_count = inputs.candidate_count.min(self.candidates.len());
+        for Candidate { contact, terms, claim } in self.candidates.drain(..candidate_count).collect::<Vec<_>>() {
             if terms.check_expiry(unix_time).is_err() || self.revoked_invitations.contains(&terms.key) {
                 continue;
             }
@@ -191,24 +192,8 @@ impl AdmissionState {
                 }
                 continue;
             }
-            let random_bytes = compute_digest("shapeshift stage v1", &(randomness, contact.public_key));
-            let random_value = u64::from_le_bytes(std::array::from_fn(|index| random_bytes[index]));
-            let placement = &config.placement;
-            let stage_index = if terms.is_vetted {
-                let sizes: Vec<_> =
-                    stage_sizes.iter().zip(&open_sizes).map(|(size, open)| size.saturating_sub(*open)).collect();
-                let eligibility =
-                    if is_restricted && !is_forming { Eligibility::AllStages } else { Eligibility::GuardedStagesFirst };
-                draw_stage(placement, &sizes, is_forming, eligibility, |_| true, random_value)
-            } else {
-                let has_vacancy = |index: usize| open_sizes[index] < placement.max_open_members_per_stage;
-                draw_stage(placement, &stage_sizes, is_forming, Eligibility::UnguardedStages, has_vacancy, random_value)
-            };
-            let Some(stage_index) = stage_index else { continue };
-            stage_sizes[stage_index] += 1;
-            open_sizes[stage_index] += usize::from(is_restricted && !terms.is_vetted);
-            assignments.push((Candidate { contact, terms }, stage_index));
+            joiners.push(Candidate { contact, terms, claim });
         }
-        assignments
+        inputs.assign_stages(config, is_restricted, joiners, randomness)
     }
 }

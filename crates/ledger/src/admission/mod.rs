@@ -2,6 +2,7 @@
 //! certificates, the voter chain and founders' proposals. `docs/security.md` gives the threat model.
 
 mod certificate;
+mod claim;
 mod command;
 mod config;
 mod containment;
@@ -12,6 +13,8 @@ mod invitation;
 mod placement;
 mod proposal;
 mod signatures;
+mod stage_assignment;
+mod stage_capacities;
 mod stage_sizes;
 mod state;
 mod text;
@@ -20,6 +23,7 @@ mod voter_chain;
 pub use self::certificate::{
     Assignment, Attestation, BATCH_DOMAIN, BatchHeader, Certificate, CertificateError, CertificateVerifier,
 };
+pub use self::claim::{MachineClaim, compute_region_id};
 pub use self::command::{AdmissionCommand, AdmissionRefusal, DrawVote};
 pub use self::config::{MINIMUM_VOTER_COUNT, PlacementConfig, PlacementConfigError};
 pub use self::draw::{Candidate, Contribution, Draw, MAX_CANDIDATE_COUNT, compute_commitment};

@@ -43,7 +43,7 @@ pub fn draw_stage(
 }
 
 /// Returns the stages that the draw can produce, with their weights.
-fn compute_weights(
+pub(super) fn compute_weights(
     config: &PlacementConfig,
     sizes: &[usize],
     is_forming: bool,

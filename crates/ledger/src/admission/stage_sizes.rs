@@ -1,7 +1,9 @@
 //! Counts each stage's vetted members, which it needs, and its open members, which are bounded.
 
 use super::draw::DrawInputs;
+use super::stage_capacities::StageCapacities;
 use super::state::AdmissionStatus;
+use crate::feature::Feature;
 use crate::{Ledger, MemberId};
 
 /// The reason why an open identity waits while the stages that it could receive have `open_limit` open members.
@@ -31,10 +33,12 @@ impl Ledger {
 
     /// Counts the waiting and active vetted members. Once the run has formed, unavailable replicas do not count.
     pub(super) fn get_vetted_sizes(&self) -> Vec<usize> {
-        self.count_stage_members(|member_id| {
-            let is_absent = self.saved.is_some() && !self.is_available(member_id) && self.is_replica(member_id);
-            self.is_present(member_id) && !is_absent && self.fills_vetted_slot(member_id)
-        })
+        self.count_stage_members(|member_id| self.is_working_vetted_member(member_id))
+    }
+
+    fn is_working_vetted_member(&self, member_id: MemberId) -> bool {
+        let is_absent = self.saved.is_some() && !self.is_available(member_id) && self.is_replica(member_id);
+        self.is_present(member_id) && !is_absent && self.fills_vetted_slot(member_id)
     }
 
     /// Counts the waiting and active open members.
@@ -103,6 +107,24 @@ impl Ledger {
         let mut stage_sizes = self.get_vetted_draw_sizes();
         stage_sizes.iter_mut().zip(&open_sizes).for_each(|(size, open_size)| *size += open_size);
         let candidate_count = self.admission.candidates.len();
-        DrawInputs { candidate_count, stage_sizes, is_forming: self.saved.is_none(), open_sizes }
+        let capacities = self.is_active(Feature::MachineClaims).then(|| self.get_stage_capacities());
+        DrawInputs { candidate_count, stage_sizes, is_forming: self.saved.is_none(), open_sizes, capacities }
+    }
+
+    /// Open identities cost nothing, so their claims do not count.
+    fn get_stage_capacities(&self) -> StageCapacities {
+        let members = self.members.iter().filter(|(member_id, _)| self.is_working_vetted_member(**member_id));
+        let members: Vec<_> =
+            members.map(|(id, member)| (member.stage_index, self.admission.records[id].claim)).collect();
+        let candidates = self.admission.candidates.iter().filter(|candidate| candidate.terms.is_vetted);
+        let candidates: Vec<_> = candidates.map(|candidate| candidate.claim).collect();
+        StageCapacities::new(self.get_stage_count(), &members, &candidates)
+    }
+
+    /// Whether the run is forming and needs more vetted identities than it has members and candidates.
+    pub fn lacks_formation_candidates(&self) -> bool {
+        let placement = &self.get_config().placement;
+        let slot_count: usize = (0..self.get_stage_count()).map(|index| placement.get_formation_size(index)).sum();
+        self.saved.is_none() && self.members.len() + self.admission.candidates.len() < slot_count
     }
 }

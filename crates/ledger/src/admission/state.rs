@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::certificate::Assignment;
+use super::claim::MachineClaim;
 use super::containment::Containment;
 use super::draw::{Candidate, Draw};
 use super::invitation::{InvitationError, InvitationTerms};
@@ -49,6 +50,8 @@ pub struct MemberRecord {
     #[serde(rename = "standing")]
     pub status: AdmissionStatus,
     pub exposure: Vec<ExposureInterval>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub claim: MachineClaim,
 }
 
 /// One row of the exposure record.
@@ -104,7 +107,12 @@ impl AdmissionState {
     /// The state in which the genesis voters, which take the first member IDs, are active.
     pub fn new(genesis: &Genesis) -> Self {
         let exposure = vec![ExposureInterval { first_epoch: 0, last_epoch: None }];
-        let record = MemberRecord { invitation: None, status: AdmissionStatus::Active, exposure };
+        let record = MemberRecord {
+            invitation: None,
+            status: AdmissionStatus::Active,
+            exposure,
+            claim: MachineClaim::default(),
+        };
         Self {
             records: (0..).map(MemberId).zip(vec![record; genesis.voters.len()]).collect(),
             candidates: Vec::new(),

@@ -13,7 +13,7 @@ use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, StoredContents};
 use crate::ledger::Ledger;
-use crate::ledger::admission::{InvitationError, InvitationToken, Redemption, describe_vacancy_wait};
+use crate::ledger::admission::{InvitationError, InvitationToken, MachineClaim, Redemption, describe_vacancy_wait};
 use crate::message::AdmissionMessage;
 use crate::migration::version1;
 use crate::status::Status;
@@ -54,6 +54,7 @@ enum Progress {
 pub(crate) struct Applicant {
     run_id: [u8; 32],
     pub redemption: Redemption,
+    pub claim: MachineClaim,
     genesis: Option<Arc<Genesis>>,
     /// The first one is being asked.
     contacts: VecDeque<PublicKey>,
@@ -63,6 +64,7 @@ pub(crate) struct Applicant {
     request_deadline: Instant,
     backoff: Backoff,
     is_request_answered: bool,
+    is_join_request_due: bool,
 }
 
 impl Applicant {
@@ -70,6 +72,7 @@ impl Applicant {
         let mut applicant = Self {
             run_id: invitation.run_id,
             redemption,
+            claim: MachineClaim::default(),
             genesis: None,
             contacts: VecDeque::new(),
             ledger_sources: BTreeSet::new(),
@@ -77,6 +80,7 @@ impl Applicant {
             request_deadline: environment.now,
             backoff: Backoff::new(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
             is_request_answered: false,
+            is_join_request_due: false,
         };
         applicant.add_contacts(environment, invitation.contacts.clone());
         applicant.send_request(environment);
@@ -116,7 +120,7 @@ impl Applicant {
             _ if self.genesis.is_none() => AdmissionMessage::IntroductionRequest,
             _ => {
                 let (redemption, addresses) = (Box::new(self.redemption.clone()), environment.addresses.clone());
-                AdmissionMessage::JoinRequest { redemption, addresses }
+                AdmissionMessage::JoinRequest { redemption, addresses, claim: self.claim }
             }
         };
         environment.send_public_message(peer, message);
@@ -130,6 +134,7 @@ impl Applicant {
             Progress::Refused { error, deadline, .. } if environment.now >= deadline => {
                 self.request_exit(environment, ExitReason::Refused(error));
             }
+            _ if std::mem::take(&mut self.is_join_request_due) => self.send_request(environment),
             _ if environment.now < self.request_deadline => {}
             Progress::Fetching { .. } => self.send_request(environment),
             _ => {
@@ -222,10 +227,9 @@ impl Applicant {
         }
         self.is_request_answered = true;
         if self.genesis.is_none() {
-            // The driver checks the machine against the genesis before the invitation is spent.
+            // Before the next tick spends the invitation, the driver checks the machine and sets the claim.
             environment.outbox.report_genesis(genesis.clone());
-            self.genesis = Some(genesis);
-            self.send_request(environment);
+            (self.genesis, self.is_join_request_due) = (Some(genesis), true);
         }
     }
 

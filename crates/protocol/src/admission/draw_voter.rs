@@ -11,6 +11,9 @@ use crate::message::VoterMessage;
 
 /// How long a voter waits for the others before it reports them as absent.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// While a run forms, the first draw waits until no candidate has arrived for this long. It can balance only the stages
+/// that it fills by itself.
+const FORMATION_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct DrawVoter {
@@ -20,6 +23,8 @@ pub(super) struct DrawVoter {
     /// What other voters have sent directly for the current round.
     committed_voters: BTreeSet<PublicKey>,
     secrets: BTreeSet<[u8; 32]>,
+    /// The number of candidates, and when it last changed.
+    last_arrival: Option<(usize, Instant)>,
 }
 
 impl DrawVoter {
@@ -43,6 +48,9 @@ impl DrawVoter {
             *self = Self::default();
             return;
         }
+        if self.phase.is_none() && self.awaits_candidates(context) {
+            return;
+        }
         if self.phase.is_none_or(|(previous, _)| previous != phase) {
             *self = Self { phase: Some((phase, now)), ..Self::default() };
         }
@@ -60,6 +68,16 @@ impl DrawVoter {
         } else {
             self.commit_secret(context, secret, is_overdue);
         }
+    }
+
+    fn awaits_candidates(&mut self, context: &Context) -> bool {
+        let (ledger, candidate_count) = (context.ledger, context.ledger.admission.candidates.len());
+        self.last_arrival.take_if(|(count, _)| *count != candidate_count);
+        let (_, arrival_time) = self.last_arrival.get_or_insert((candidate_count, context.now));
+        ledger.admission.draw.round == 0
+            && ledger.admission.draw.contributions.is_empty()
+            && ledger.lacks_formation_candidates()
+            && context.now - *arrival_time < FORMATION_ARRIVAL_TIMEOUT
     }
 
     fn commit_secret(&mut self, context: &mut Context, secret: [u8; 32], is_overdue: bool) {

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
+use crate::feature::Feature;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
-use crate::ledger::admission::{AdmissionCommand, Candidate, InvitationError, MAX_CANDIDATE_COUNT, Redemption};
+use crate::ledger::admission::{
+    AdmissionCommand, Candidate, InvitationError, MAX_CANDIDATE_COUNT, MachineClaim, Redemption,
+};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::AdmissionMessage;
 
@@ -34,7 +37,13 @@ impl Intake {
         context.environment.send_public_message(peer, message);
     }
 
-    pub fn handle_join_request(&mut self, context: &mut Context, contact: Contact, redemption: &Redemption) {
+    pub fn handle_join_request(
+        &mut self,
+        context: &mut Context,
+        contact: Contact,
+        redemption: &Redemption,
+        claim: MachineClaim,
+    ) {
         let peer = contact.public_key;
         // A returning voter may be needed to elect a coordinator, so any ledger that names it must do.
         let is_member = context.ledger.find_member_id(&peer).is_some_and(|member_id| {
@@ -45,7 +54,7 @@ impl Intake {
         if !is_member && (context.stage_index != 0 || !is_current) {
             return Self::send_introduction(context, peer);
         }
-        let answer = self.admit_applicant(context, contact, redemption).unwrap_or_else(|error| {
+        let answer = self.admit_applicant(context, contact, redemption, claim).unwrap_or_else(|error| {
             context.environment.reject_message(peer, error);
             AdmissionMessage::Refused(error)
         });
@@ -57,6 +66,7 @@ impl Intake {
         context: &Context,
         contact: Contact,
         redemption: &Redemption,
+        claim: MachineClaim,
     ) -> Result<AdmissionMessage, InvitationError> {
         let (ledger, identity, terms) = (context.ledger, contact.public_key, redemption.terms);
         let member_id = ledger.find_member_id(&identity);
@@ -83,7 +93,8 @@ impl Intake {
         }
         let is_proposed = self.proposal_times.contains_key(&identity);
         if !is_proposed && self.candidates.len() < MAX_CANDIDATE_COUNT && contact.has_bounded_addresses() {
-            self.candidates.insert(identity, Candidate { contact, terms });
+            let claim = if ledger.is_active(Feature::MachineClaims) { claim } else { MachineClaim::default() };
+            self.candidates.insert(identity, Candidate { contact, terms, claim });
         }
         Ok(self.queue_applicant(identity, None))
     }

@@ -155,8 +155,8 @@ impl AdmissionRole {
                 return is_removed.then_some(AdmissionOutcome::Removed);
             }
             (AdmissionMessage::IntroductionRequest, _) => Intake::send_introduction(context, peer),
-            (AdmissionMessage::JoinRequest { redemption, addresses }, _) => {
-                self.intake.handle_join_request(context, Contact { public_key: peer, addresses }, &redemption);
+            (AdmissionMessage::JoinRequest { redemption, addresses, claim }, _) => {
+                self.intake.handle_join_request(context, Contact { public_key: peer, addresses }, &redemption, claim);
             }
             (AdmissionMessage::LedgerRequest, Some(sender)) => {
                 self.ledger_requests.record_request(context.now, sender);

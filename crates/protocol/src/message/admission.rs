@@ -8,7 +8,9 @@ use super::{Priority, Snapshot};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
 use crate::ledger::MemberId;
-use crate::ledger::admission::{Assignment, Attestation, Certificate, InvitationError, Proposal, Redemption};
+use crate::ledger::admission::{
+    Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, Redemption,
+};
 use crate::message::Message;
 
 /// A message about joining, certificates or the draw.
@@ -25,6 +27,8 @@ pub enum AdmissionMessage {
     JoinRequest {
         redemption: Box<Redemption>,
         addresses: Vec<String>,
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        claim: MachineClaim,
     },
     /// The applicant waits for the draw. `position` counts from 1; it is `None` until the ledger has the applicant.
     Queued {

@@ -150,7 +150,11 @@ fn one_voter_with_a_false_clock_cannot_admit_an_expired_invitation() {
     let key = PublicKey(driver.run.rng.random());
     let terms = InvitationTerms { key, is_vetted: false, expires_at: 100 };
     driver.draw_candidates(
-        vec![Candidate { contact: Contact { public_key: key, addresses: Vec::new() }, terms }],
+        vec![Candidate {
+            contact: Contact { public_key: key, addresses: Vec::new() },
+            terms,
+            claim: Default::default(),
+        }],
         [0, 101],
     );
     assert_eq!(driver.ledger.find_member_id(&key), None);

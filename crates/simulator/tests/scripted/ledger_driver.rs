@@ -7,7 +7,8 @@ use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::ledger::admission::{
-    AdmissionCommand, AdmissionStatus, Candidate, DrawVote, InvitationTerms, SignatureSet, compute_commitment,
+    AdmissionCommand, AdmissionStatus, Candidate, DrawVote, InvitationTerms, MachineClaim, SignatureSet,
+    compute_commitment,
 };
 use shapeshift_protocol::ledger::{Command, MemberId, Save, StageSave};
 use shapeshift_protocol::version::{Digest, Position};
@@ -22,9 +23,22 @@ pub struct LedgerDriver {
 impl LedgerDriver {
     /// Forms a run and saves its initial weights.
     pub fn form(config: RunConfig, seed: u64) -> Self {
+        Self::form_with_claims(config, seed, usize::MAX, |_| MachineClaim::default())
+    }
+
+    /// Like [`Self::form`], in draws of `draw_size` volunteers. `create_claim` receives each volunteer's index.
+    pub fn form_with_claims(
+        config: RunConfig,
+        seed: u64,
+        draw_size: usize,
+        create_claim: impl FnMut(usize) -> MachineClaim,
+    ) -> Self {
         let run = TestRun::new(config, seed);
         let mut driver = Self { ledger: Ledger::new(run.genesis.clone()), run };
-        driver.admit_identities(&vec![true; driver.run.count_formation_volunteers()]);
+        let claims = (0..driver.run.count_formation_volunteers()).map(create_claim);
+        for volunteers in claims.map(|claim| (true, claim)).collect::<Vec<_>>().chunks(draw_size) {
+            driver.admit_machines(volunteers);
+        }
         driver.update_replicas(&BTreeSet::new());
         driver.commit_rotation();
         driver
@@ -38,8 +52,16 @@ impl LedgerDriver {
 
     /// Enqueues one new identity for each entry of `vetted_flags`, and returns those that receive a stage.
     pub fn admit_identities(&mut self, vetted_flags: &[bool]) -> Vec<MemberId> {
-        let identities: Vec<_> = vetted_flags.iter().map(|_| PublicKey(self.run.rng.random())).collect();
-        let candidates = identities.iter().zip(vetted_flags).map(|(&key, &is_vetted)| Candidate {
+        self.admit_machines(
+            &vetted_flags.iter().map(|is_vetted| (*is_vetted, MachineClaim::default())).collect::<Vec<_>>(),
+        )
+    }
+
+    /// Like [`Self::admit_identities`], with a claim beside each flag.
+    pub fn admit_machines(&mut self, machines: &[(bool, MachineClaim)]) -> Vec<MemberId> {
+        let identities: Vec<_> = machines.iter().map(|_| PublicKey(self.run.rng.random())).collect();
+        let candidates = identities.iter().zip(machines).map(|(&key, &(is_vetted, claim))| Candidate {
+            claim,
             contact: Contact { public_key: key, addresses: Vec::new() },
             terms: InvitationTerms { key, is_vetted, expires_at: DEFAULT_EXPIRY },
         });

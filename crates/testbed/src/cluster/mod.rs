@@ -118,10 +118,15 @@ impl Cluster {
             dataset_directory: (node_index < self.profiles.len()).then(|| self.directory.get_dataset_path()),
             import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),
             device: self.device,
+            region: profile.region.clone(),
+            uplink_bits_per_second: profile.link.as_ref().and_then(|link| link.uplink_bits_per_second),
             limits: Limits { thread_count, ..Limits::default() },
             supervision: Some(Supervision {
                 lock_path: self.directory.get_lock_path(),
                 seed: self.manifest.seed,
+                requested_stage: self
+                    .scenario
+                    .get_pinned_stage(&self.genesis.config, self.manifest.nodes[node_index].profile_index),
                 link: profile.link.clone().or(has_emulated_links(&self.genesis).then(Default::default)),
                 compute_slowdown: profile.compute_slowdown,
                 disk_bytes_per_second: profile.disk_bytes_per_second,

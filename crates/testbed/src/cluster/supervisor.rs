@@ -333,6 +333,7 @@ impl Supervisor {
             max_control_uplink_bytes_per_second: control_bytes as f64 / self.start_time.elapsed().as_secs_f64(),
             departure_count: self.schedule.departure_count,
             faults: self.schedule.list_records(&log.steps),
+            draw: self.nodes.iter().take(self.cluster.profiles.len()).map(|node| node.stage_index).collect(),
         };
         Report {
             rotation_count: status.rotation_count,

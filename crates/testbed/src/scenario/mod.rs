@@ -2,6 +2,7 @@
 
 mod churn;
 mod fault;
+mod pinned_draw;
 mod profile;
 
 use anyhow::{Context, bail, ensure};
@@ -10,6 +11,7 @@ use shapeshift_protocol::config::RunConfig;
 
 pub use self::churn::Churn;
 pub use self::fault::{Action, Candidate, Fault, Role, StageLimit, Target};
+use self::pinned_draw::PinnedDraw;
 use self::profile::{ComputeClass, DiskClass, LinkClass, Regions};
 pub use self::profile::{NodeProfile, UniformLink};
 
@@ -20,6 +22,7 @@ pub struct Scenario {
     /// Seeds the assignment of classes, churn and target selection.
     pub seed: u64,
     replicas: Option<ReplicaCounts>,
+    pinned_draw: PinnedDraw,
     regions: Regions,
     links: Vec<LinkClass>,
     compute: Vec<ComputeClass>,
@@ -92,6 +95,8 @@ mod tests {
             ("[[links]]\nuplink = 'fast'", "fast"),
             ("[[links]]\nloss = 1.5", "1.5"),
             ("[[compute]]\nslowdown = 0.5", "0.5"),
+            ("regions = { names = ['a', 'b'], weights = [1] }", "regions.weights has 1"),
+            ("regions = { names = ['a'], pairs = [{ names = ['a', 'mars'], round_trip = '1s' }] }", "mars"),
             ("[[disks]]\nweight = 0", "weight"),
             ("[[faults]]\naction = 'kill'\ntarget = {}", "`at`"),
             ("[[faults]]\naction = 'kill'\nat = '1s'\ntarget.stages = [4]", "contains 4"),

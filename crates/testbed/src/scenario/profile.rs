@@ -44,15 +44,50 @@ impl UniformLink {
     }
 }
 
-/// Regions of equal size. Without names there is one.
+/// Without names there is one region.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Regions {
     pub names: Vec<String>,
+    /// Each region's share of the nodes. Empty gives equal shares.
+    weights: Vec<NonZeroU32>,
     #[serde(with = "humantime_serde")]
     round_trip_within: Duration,
     #[serde(with = "humantime_serde")]
     round_trip_between: Duration,
+    /// Exceptions to `round_trip_between`.
+    pairs: Vec<RegionPair>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RegionPair {
+    names: [String; 2],
+    #[serde(with = "humantime_serde")]
+    round_trip: Duration,
+}
+
+impl Regions {
+    fn validate(&self) -> anyhow::Result<()> {
+        let (names, region_count, weight_count) = (&self.names, self.names.len(), self.weights.len());
+        ensure!(region_count <= MAX_REGION_COUNT, "regions.names has {region_count} entries, above {MAX_REGION_COUNT}");
+        ensure!(
+            [0, region_count].contains(&weight_count),
+            "regions.weights has {weight_count} entries, but regions.names has {region_count}"
+        );
+        for name in self.pairs.iter().flat_map(|pair| &pair.names) {
+            ensure!(names.contains(name), "regions.pairs names {name:?}, which is not in regions.names {names:?}");
+        }
+        Ok(())
+    }
+
+    fn get_round_trip(&self, first_index: usize, second_index: usize) -> Duration {
+        let [first, second] = [first_index, second_index].map(|index| self.names.get(index));
+        let is_match =
+            |pair: &&RegionPair| [[first, second], [second, first]].contains(&pair.names.each_ref().map(Some));
+        let default = if first_index == second_index { self.round_trip_within } else { self.round_trip_between };
+        self.pairs.iter().find(is_match).map_or(default, |pair| pair.round_trip)
+    }
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -120,8 +155,7 @@ fn assign_classes<T: Clone + Default>(
 
 impl Scenario {
     pub(super) fn validate_classes(&self) -> anyhow::Result<()> {
-        let region_count = self.regions.names.len();
-        ensure!(region_count <= MAX_REGION_COUNT, "regions.names has {region_count} entries, above {MAX_REGION_COUNT}");
+        self.regions.validate()?;
         self.build_link(&LinkClass::default(), 0).validate().context("regions")?;
         for (index, class) in self.links.iter().enumerate() {
             self.build_link(class, 0).validate().with_context(|| format!("links[{index}]"))?;
@@ -146,7 +180,8 @@ impl Scenario {
     pub fn assign_profiles(&self, node_count: usize) -> Vec<NodeProfile> {
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
         let region_indices: Vec<_> = (0..self.regions.names.len()).collect();
-        let regions = assign_classes(&region_indices, |_| None, node_count, rng);
+        let regions =
+            assign_classes(&region_indices, |index| self.regions.weights.get(*index).copied(), node_count, rng);
         let links = assign_classes(&self.links, |class| class.weight, node_count, rng);
         let compute = assign_classes(&self.compute, |class| class.weight, node_count, rng);
         let disks = assign_classes(&self.disks, |class| class.weight, node_count, rng);
@@ -162,10 +197,8 @@ impl Scenario {
     }
 
     fn build_link(&self, class: &LinkClass, region_index: usize) -> LinkConditions {
-        let Regions { names, round_trip_within, round_trip_between } = &self.regions;
-        let indices = 0..names.len().max(1);
-        let get_round_trip = |row, column| if row == column { *round_trip_within } else { *round_trip_between };
-        let build_row = |row| indices.clone().map(|column| get_round_trip(row, column)).collect();
+        let indices = 0..self.regions.names.len().max(1);
+        let build_row = |row| indices.clone().map(|column| self.regions.get_round_trip(row, column)).collect();
         let defaults = LinkConditions::default();
         LinkConditions {
             uplink_bits_per_second: class.uplink.map(|rate| rate.0),

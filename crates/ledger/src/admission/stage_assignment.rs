@@ -1,0 +1,91 @@
+//! Gives the joiners of one completed draw their stages.
+
+use super::draw::{Candidate, DrawInputs};
+use super::placement::{Eligibility, compute_weights, draw_stage};
+use super::stage_capacities::Joiner;
+use crate::RunConfig;
+use crate::identity::compute_digest;
+
+fn read_random_value(digest: [u8; 32]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| digest[index]))
+}
+
+/// The stages that the joiner's invitation permits and that it claims to hold, or only the one that it may request.
+fn list_possible_stages(config: &RunConfig, Candidate { terms, claim, .. }: &Candidate) -> Vec<usize> {
+    let (placement, stage_count) = (&config.placement, config.model.stage_count);
+    let permitted_stages =
+        (0..stage_count).filter(|index| terms.is_vetted || !placement.is_guarded(*index, stage_count));
+    let stages = claim.list_holdable_stages(config, permitted_stages.collect());
+    let request = claim.requested_stage.filter(|index| placement.allow_stage_requests && stages.contains(index));
+    request.map_or(stages, |stage_index| vec![stage_index])
+}
+
+impl DrawInputs {
+    /// Returns the joiners that receive a stage, with its index. `is_restricted` is false while open members count
+    /// toward quorums.
+    pub(super) fn assign_stages(
+        mut self,
+        config: &RunConfig,
+        is_restricted: bool,
+        mut joiners: Vec<Candidate>,
+        randomness: [u8; 32],
+    ) -> Vec<(Candidate, usize)> {
+        self.stage_sizes.resize(config.model.stage_count, 0);
+        self.open_sizes.resize(config.model.stage_count, 0);
+        // Small machines go first, so that the slots of the large stages remain for the machines that can hold them.
+        joiners.sort_by_key(|joiner| joiner.claim.max_parameter_count.unwrap_or(u64::MAX));
+        let mut assignments = Vec::new();
+        for joiner in joiners {
+            let digest = compute_digest("shapeshift stage v1", &(randomness, joiner.contact.public_key));
+            let stages = list_possible_stages(config, &joiner);
+            let Some(stage_index) = self.draw_stage(config, is_restricted, &joiner, &stages, read_random_value(digest))
+            else {
+                continue;
+            };
+            self.stage_sizes[stage_index] += 1;
+            self.open_sizes[stage_index] += usize::from(is_restricted && !joiner.terms.is_vetted);
+            if let Some(capacities) = self.capacities.as_mut().filter(|_| joiner.terms.is_vetted) {
+                capacities.add_machine(stage_index, &joiner.claim);
+            }
+            assignments.push((joiner, stage_index, stages));
+        }
+        if let Some(capacities) = &mut self.capacities {
+            let vetted = assignments.iter_mut().filter(|(joiner, ..)| joiner.terms.is_vetted);
+            let joiners = vetted.map(|(joiner, stage_index, holdable_stages)| Joiner {
+                claim: joiner.claim,
+                holdable_stages,
+                stage_index,
+            });
+            capacities.exchange_stages(joiners.collect(), read_random_value(randomness));
+        }
+        assignments.into_iter().map(|(joiner, stage_index, _)| (joiner, stage_index)).collect()
+    }
+
+    fn draw_stage(
+        &self,
+        config: &RunConfig,
+        is_restricted: bool,
+        joiner: &Candidate,
+        stages: &[usize],
+        random_value: u64,
+    ) -> Option<usize> {
+        let (placement, is_forming) = (&config.placement, self.is_forming);
+        let is_possible = |index: usize| stages.binary_search(&index).is_ok();
+        if !joiner.terms.is_vetted {
+            let has_vacancy =
+                |index| is_possible(index) && self.open_sizes[index] < placement.max_open_members_per_stage;
+            let eligibility = Eligibility::UnguardedStages;
+            return draw_stage(placement, &self.stage_sizes, is_forming, eligibility, has_vacancy, random_value);
+        }
+        let sizes: Vec<_> =
+            self.stage_sizes.iter().zip(&self.open_sizes).map(|(size, open)| size.saturating_sub(*open)).collect();
+        let eligibility =
+            if is_restricted && !is_forming { Eligibility::AllStages } else { Eligibility::GuardedStagesFirst };
+        let Some(capacities) = self.capacities.as_ref().filter(|_| !placement.disable_defenses) else {
+            return draw_stage(placement, &sizes, is_forming, eligibility, is_possible, random_value);
+        };
+        let weights = compute_weights(placement, &sizes, is_forming, eligibility, is_possible);
+        let drawable_stages: Vec<_> = weights.into_iter().map(|(stage_index, _)| stage_index).collect();
+        capacities.choose_stage(placement, &sizes, is_forming, &drawable_stages, &joiner.claim, random_value)
+    }
+}

@@ -1,0 +1,139 @@
+//! Describes this machine for the placement draw: its speed, its region and the stages that it can hold.
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use shapeshift_backend_gpu::{DeviceSelection, list_adapters};
+use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_matrices};
+use shapeshift_model::get_encoded_byte_count;
+use shapeshift_protocol::RunConfig;
+use shapeshift_protocol::ledger::admission::{InvitationToken, MachineClaim, compute_region_id};
+
+use crate::capacity::check_capacity;
+use crate::error::NodeError;
+use crate::settings::NodeSettings;
+
+const DEFAULT_UPLINK_BITS_PER_SECOND: u64 = 100_000_000;
+/// For one token's forward pass, input gradient and weight gradient.
+const OPERATIONS_PER_PARAMETER: f64 = 6.0;
+/// The speed of the passes relative to that of a matrix product.
+const PASS_EFFICIENCY: f64 = 0.6;
+
+/// Fails if the machine cannot hold the smaller half of the stages that its invitation permits.
+pub(crate) fn build_machine_claim(
+    config: &RunConfig,
+    settings: &NodeSettings,
+    directory: &Path,
+) -> Result<MachineClaim, NodeError> {
+    Ok(MachineClaim {
+        max_parameter_count: find_parameter_limit(config, settings, directory)?,
+        tokens_per_second: Some(estimate_tokens_per_second(config, settings) as u32),
+        region_id: settings.region.as_deref().map(compute_region_id),
+        requested_stage: settings.supervision.as_ref().and_then(|supervision| supervision.requested_stage),
+    })
+}
+
+fn list_permitted_stages(config: &RunConfig, invitation: Option<&str>) -> Vec<usize> {
+    let token = invitation.and_then(|text| text.parse::<InvitationToken>().ok());
+    let is_open = token.is_some_and(|token| !token.get_terms().is_vetted);
+    let stage_count = config.model.stage_count;
+    (0..stage_count).filter(|index| !is_open || !config.placement.is_guarded(*index, stage_count)).collect()
+}
+
+/// Returns the highest limit under which every stage that the draw can give fits, or `None` if no limit is needed.
+fn find_parameter_limit(
+    config: &RunConfig,
+    settings: &NodeSettings,
+    directory: &Path,
+) -> Result<Option<u64>, NodeError> {
+    let permitted_stages = list_permitted_stages(config, settings.invitation.as_deref());
+    let (mut claim, mut stages) = (MachineClaim::default(), permitted_stages.clone());
+    while let Err(error) = check_capacity(config, settings, directory, &stages) {
+        let largest_count = stages.iter().map(|index| config.count_stage_parameters(*index)).max();
+        claim.max_parameter_count = largest_count.map(|count| count.saturating_sub(1));
+        let smaller_stages = claim.list_holdable_stages(config, permitted_stages.clone());
+        if smaller_stages == stages {
+            return Err(error);
+        }
+        stages = smaller_stages;
+    }
+    Ok(claim.max_parameter_count)
+}
+
+/// A GPU is assumed to be faster than the uplink, because measuring it would take minutes.
+fn estimate_tokens_per_second(config: &RunConfig, settings: &NodeSettings) -> f64 {
+    let rates = settings.uplink_bits_per_second.into_iter().chain(settings.limits.upload_bits_per_second);
+    let bytes_per_second = rates.min().unwrap_or(DEFAULT_UPLINK_BITS_PER_SECOND) as f64 / 8.0;
+    let token_count = config.model.sequence_length;
+    let count_bytes = |bits| get_encoded_byte_count(token_count, config.model.get_boundary_width(), bits);
+    let sequence_bytes = count_bytes(config.codec.activation_bits) + count_bytes(config.codec.gradient_bits);
+    let uplink_rate = bytes_per_second * token_count as f64 / sequence_bytes as f64;
+
+    let parameter_count = config.count_stage_parameters(config.model.stage_count / 2);
+    if uses_gpu(settings.device, parameter_count) {
+        return uplink_rate;
+    }
+    let thread_count = settings.limits.thread_count.or(std::thread::available_parallelism().ok());
+    let slowdown = settings.supervision.as_ref().map_or(1.0, |supervision| supervision.compute_slowdown.max(1.0));
+    let operations_per_second = measure_core_speed() * thread_count.map_or(1, NonZeroUsize::get) as f64 / slowdown;
+    uplink_rate.min(PASS_EFFICIENCY * operations_per_second / (OPERATIONS_PER_PARAMETER * parameter_count as f64))
+}
+
+fn uses_gpu(device: DeviceSelection, parameter_count: u64) -> bool {
+    /// `--device auto` loads no driver for a small stage.
+    const MIN_GPU_PARAMETER_COUNT: u64 = 1 << 22;
+    let has_gpu = || list_adapters().iter().any(|adapter| adapter.properties.is_auto_candidate());
+    match device {
+        DeviceSelection::Auto => parameter_count >= MIN_GPU_PARAMETER_COUNT && has_gpu(),
+        selection => selection != DeviceSelection::Cpu,
+    }
+}
+
+/// Returns one core's floating-point operations per second, from the fastest of some products that are too small to
+/// be split among threads.
+fn measure_core_speed() -> f64 {
+    const SIZE: usize = 64;
+    const PRODUCT_COUNT: usize = 200;
+    let (input, mut output) = (vec![1f32; SIZE * SIZE], vec![0f32; SIZE * SIZE]);
+    let durations = (0..PRODUCT_COUNT).map(|_| {
+        let (start_time, operand) = (Instant::now(), MatrixView::new(&input, SIZE, SIZE));
+        multiply_matrices(MatrixViewMut::new(std::hint::black_box(&mut output), SIZE, SIZE), operand, operand);
+        start_time.elapsed()
+    });
+    2.0 * SIZE.pow(3) as f64 / durations.min().unwrap_or(Duration::MAX).as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use shapeshift_protocol::{Genesis, GenesisContents};
+
+    use super::*;
+    use crate::settings::{Limits, Supervision};
+
+    #[test]
+    fn open_invitation_permits_only_unguarded_stages() {
+        let (config, founders, voters, dataset_digest, nonce) = Default::default();
+        let genesis = Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce });
+        let open_token = InvitationToken::new_open(&genesis, [1; 32], 0);
+        let vetted_token = InvitationToken::new_vetted(&genesis, open_token.get_terms().key, 0);
+        assert_eq!(list_permitted_stages(&genesis.config, Some(&open_token.to_string())), [1]);
+        assert_eq!(list_permitted_stages(&genesis.config, Some(&vetted_token.to_string())).len(), 32);
+    }
+
+    #[test]
+    fn rate_is_the_lower_of_the_uplink_and_the_processor() {
+        let estimate_rate = |upload_bits_per_second, compute_slowdown| {
+            let settings = NodeSettings {
+                uplink_bits_per_second: Some(1_000_000_000_000),
+                limits: Limits { upload_bits_per_second, thread_count: NonZeroUsize::new(1), ..Limits::default() },
+                supervision: Some(Supervision { compute_slowdown, ..Supervision::default() }),
+                ..NodeSettings::default()
+            };
+            estimate_tokens_per_second(&RunConfig::default(), &settings)
+        };
+        // A token's activation and gradient take 264 bytes.
+        assert!((450.0..490.0).contains(&estimate_rate(Some(1_000_000), 1.0)));
+        assert!(estimate_rate(None, 1000.0) < estimate_rate(None, 1.0) / 100.0);
+    }
+}
