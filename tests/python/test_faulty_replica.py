@@ -1,4 +1,4 @@
-"""Overwrites weights in the memory of the test's own nodes with NaN, as faulty hardware would."""
+"""Overwrites weights in the memory of the test's own nodes, as faulty hardware would."""
 
 import json
 import math
@@ -18,8 +18,8 @@ STEP_COUNT = 2
 PATTERN_VALUE_COUNT = 4
 
 
-def corrupt_weights(node: Any, export_file: Path) -> None:
-    """Replaces every copy of the first values of the node's query matrix."""
+def corrupt_weights(node: Any, export_file: Path, value: float) -> None:
+    """Replaces every copy of the first values of the node's query matrix with `value`."""
     run_command("export-stage", "--data-dir", node["data_dir"], "--output", export_file)
     matrix = next(tensor for name, tensor in load_file(export_file).items() if name.endswith(".query"))
     pattern = matrix.numpy().ravel()[:PATTERN_VALUE_COUNT].astype("<f4").tobytes()
@@ -33,12 +33,17 @@ def corrupt_weights(node: Any, export_file: Path) -> None:
                 # The node has unmapped the range since `mappings` was read.
                 continue
             for match in re.finditer(re.escape(pattern), contents):
-                os.pwrite(memory.fileno(), struct.pack("<f", math.nan) * PATTERN_VALUE_COUNT, start + match.start())
+                os.pwrite(memory.fileno(), struct.pack("<f", value) * PATTERN_VALUE_COUNT, start + match.start())
 
 
 @pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
-def test_requests_avoid_replicas_that_compute_nan(tmp_path: Path) -> None:
-    with run_cluster(tmp_path, STEP_COUNT, rotation_interval="1h") as cluster:
+@pytest.mark.parametrize(
+    ("value", "faulty_count", "serving_config"),
+    [(math.nan, 2, "verify_answers = false\n"), (5.0, 1, "")],
+    ids=["non-finite", "finite"],
+)
+def test_requests_avoid_faulty_replicas(tmp_path: Path, value: float, faulty_count: int, serving_config: str) -> None:
+    with run_cluster(tmp_path, STEP_COUNT, serving_config=serving_config, rotation_interval="1h") as cluster:
         client = openai.OpenAI(base_url=f"{cluster.url}/v1", api_key=cluster.read_api_key(), max_retries=0)
 
         def complete_prompt() -> Any:
@@ -52,12 +57,16 @@ def test_requests_avoid_replicas_that_compute_nan(tmp_path: Path) -> None:
 
         cluster.wait_until("the last step on three replicas of every stage", is_complete)
         expected_choices, expected_probe = complete_prompt().choices, cluster.run_json_command("probe", "--json")
-        nodes = cluster.read_nodes()
-        # Only one replica of each stage stays healthy. The first node of stage 0 is the gateway itself.
+        nodes, faulty_identities = cluster.read_nodes(), set()
+        # The first node of stage 0 is the gateway itself.
         for stage_index in (1, 2, 0):
-            for node in [node for node in nodes if node["stage_index"] == stage_index][:2]:
-                corrupt_weights(node, tmp_path / f"{node['pid']}.safetensors")
+            for node in [node for node in nodes if node["stage_index"] == stage_index][:faulty_count]:
+                corrupt_weights(node, tmp_path / f"{node['pid']}.safetensors", value)
+                faulty_identities.add(node["identity"])
                 assert [complete_prompt().choices for _ in range(6)] == [expected_choices] * 6
         assert cluster.run_json_command("probe", "--json") == expected_probe
         gateway_status = json.loads(run_command("status", "--json", "--data-dir", nodes[0]["data_dir"]).stdout)
         assert gateway_status["serving"]["failover_count"] > 0
+        wrong_replicas = set(gateway_status["serving"]["wrong_replicas"])
+        assert wrong_replicas <= faulty_identities
+        assert (nodes[0]["identity"] in wrong_replicas) == math.isfinite(value)

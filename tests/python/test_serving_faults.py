@@ -344,7 +344,7 @@ def test_usage_equals_client_records_within_quota(history: History) -> None:
 def test_every_stage_is_credited_for_all_tokens(history: History) -> None:
     report = history.usage_reports[-1]
     served_tokens = sum(row["prompt_tokens"] + row["completion_tokens"] for row in report["members"])
-    assert sum(row["served_tokens"] for row in report["volunteers"]) == STAGE_COUNT * served_tokens
+    assert sum(row["served_tokens"] for row in report["volunteers"]) == 2 * STAGE_COUNT * served_tokens
     assert (
         sum(row["training_tokens"] for row in report["volunteers"]) == STAGE_COUNT * max(history.stages_by_step) * 1024
     )

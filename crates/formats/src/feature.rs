@@ -33,6 +33,8 @@ pub enum Feature {
     BlockLayout,
     /// The draw follows what applicants claim about their machines.
     MachineClaims,
+    /// With `serving.verify_answers`, two operators attest each stage of an answer, and both earn credit.
+    VerifiedAnswers,
 }
 
 impl Feature {

@@ -79,7 +79,7 @@ impl SecretKey {
 
     /// Returns the X25519 secret that this key shares with `peer`, or `None` if `peer` is not a valid key.
     pub fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
-        Some(peer.decode_point()?.to_montgomery().mul_clamped(self.0.0.to_scalar_bytes()).to_bytes())
+        self.0.exchange_keys(peer)
     }
 
     /// Opens a box from [`PublicKey::seal_bytes`]. Returns `None` if it is altered or for another key.
@@ -111,6 +111,15 @@ impl Signer {
     /// Returns a secret that depends only on the key, `domain` and `value`, and that does not reveal the key.
     pub fn derive_secret<T: Serialize>(&self, domain: &str, value: &T) -> [u8; 32] {
         compute_digest(domain, &(self.0.to_bytes(), value))
+    }
+
+    /// Returns a key for `domain` and `value` that only this key and `peer` can derive, or `None` if `peer` is invalid.
+    pub fn derive_shared_key<T: Serialize>(&self, peer: &PublicKey, domain: &str, value: &T) -> Option<[u8; 32]> {
+        Some(compute_digest(domain, &(self.exchange_keys(peer)?, value)))
+    }
+
+    fn exchange_keys(&self, peer: &PublicKey) -> Option<[u8; 32]> {
+        Some(peer.decode_point()?.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
     }
 }
 

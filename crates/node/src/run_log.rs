@@ -112,6 +112,7 @@ pub(crate) fn log_event(event: &Event) {
         Event::CaughtUp { version, byte_count } => {
             tracing::info!(step = version.position.step, byte_count, "caught up")
         }
+        Event::WrongResult { member } => tracing::warn!(replica = %member, "replica computed a wrong inference result"),
         Event::BecameCoordinator { term } => tracing::info!(term, "became coordinator"),
         Event::Quarantined { member, cause } => tracing::warn!(replica = %member, ?cause, "replica quarantined"),
         _ => {}

@@ -106,6 +106,10 @@ pub enum Event {
         peer: PublicKey,
         version: Version,
     },
+    /// At this gateway, two other operators have contradicted an inference result of `member`.
+    WrongResult {
+        member: PublicKey,
+    },
     Rejected {
         peer: PublicKey,
         reason: String,

@@ -188,6 +188,9 @@ pub struct ServingStatus {
     pub request_count: usize,
     /// How often this gateway has rebuilt a sequence's caches on a new route.
     pub failover_count: u64,
+    /// The replicas that this gateway avoids because two other operators have contradicted their results.
+    #[serde(default)]
+    pub wrong_replicas: Vec<PublicKey>,
     /// Sequences with a key-value cache on this node.
     pub stream_count: usize,
     /// The memory set aside for those caches.

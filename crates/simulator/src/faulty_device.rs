@@ -1,4 +1,4 @@
-//! A CPU that fails on demand, as a GPU does when it is lost or runs out of memory.
+//! A CPU that fails on demand, as a GPU does when it is lost or runs out of memory, or that computes wrong answers.
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -10,6 +10,7 @@ use shapeshift_model::{Buffer, GradientSum, InferenceRequest, Seed, StageInput, 
 #[derive(Default)]
 pub struct FaultyDevice {
     next_error: Mutex<Option<JobError>>,
+    inference_scale: Mutex<Option<f32>>,
 }
 
 impl FaultyDevice {
@@ -17,12 +18,21 @@ impl FaultyDevice {
     pub fn inject_error(&self, error: JobError) {
         *self.next_error.lock().unwrap() = Some(error);
     }
+
+    /// Multiplies all later inference outputs by `scale`.
+    pub fn set_inference_scale(&self, scale: Option<f32>) {
+        *self.inference_scale.lock().unwrap() = scale;
+    }
+
+    fn take_error(&self) -> Result<(), JobError> {
+        self.next_error.lock().unwrap().take().map_or(Ok(()), Err)
+    }
 }
 
 macro_rules! delegate_fallible_methods {
     ($($method:ident$(<$lifetime:lifetime>)?($($argument:ident: $argument_type:ty),*) -> $output:ty;)*) => {$(
         fn $method$(<$lifetime>)?(&self, $($argument: $argument_type),*) -> Result<$output, JobError> {
-            self.next_error.lock().unwrap().take().map_or(Ok(()), Err)?;
+            self.take_error()?;
             CpuDevice.$method($($argument),*)
         }
     )*};
@@ -52,6 +62,15 @@ impl Device for FaultyDevice {
         CpuDevice.create_cache(state)
     }
 
+    fn run_inference(&self, state: &Self::State, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, JobError> {
+        self.take_error()?;
+        let mut outputs = CpuDevice.run_inference(state, requests)?;
+        if let Some(scale) = *self.inference_scale.lock().unwrap() {
+            outputs.iter_mut().flatten().for_each(|value| *value *= scale);
+        }
+        Ok(outputs)
+    }
+
     delegate_fallible_methods! {
         fold_state(parent: &Self::State, incoming: &Seed, outgoing: Option<&Seed>, is_frozen: bool) -> Self::State;
         start_update(config: StageConfig, parent: &Self::State, learning_rate_scale: f32) -> Self::Update;
@@ -67,6 +86,5 @@ impl Device for FaultyDevice {
         add_microbatch(sum: &mut Self::GradientSum, tape: Self::WeightTape) -> ();
         complete_values<'a>(sum: &'a mut Self::GradientSum, value_indices: Range<usize>) -> &'a GradientSum;
         retain_path(cache: &mut Self::Cache, rows: &[u32]) -> usize;
-        run_inference(state: &Self::State, requests: &mut [InferenceRequest]) -> Vec<Vec<f32>>;
     }
 }

@@ -31,6 +31,7 @@ mod spool;
 mod upgrades;
 mod voter;
 mod world;
+mod wrong_replicas;
 
 use std::ops::Range;
 
@@ -68,6 +69,8 @@ pub struct Statistics {
     pub witnessed_restart_count: u64,
     pub rejected_message_count: u64,
     pub answer_count: u64,
+    /// Wrong replicas that a gateway identified.
+    pub wrong_result_count: u64,
     pub message_count: u64,
     pub invalid_message_count: u64,
     /// Outages of a stage's vetted replicas in which open members were the majority of that stage.
@@ -89,6 +92,7 @@ impl Statistics {
         self.catch_up_count += other.catch_up_count;
         self.witnessed_restart_count += other.witnessed_restart_count;
         self.rejected_message_count += other.rejected_message_count;
+        self.wrong_result_count += other.wrong_result_count;
         self.answer_count += other.answer_count;
         self.message_count += other.message_count;
         self.invalid_message_count += other.invalid_message_count;

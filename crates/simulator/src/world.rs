@@ -319,6 +319,9 @@ impl World {
             let create_error = if self.rng.random() { JobError::DeviceLost } else { JobError::DeviceFailed };
             process.backend.get_device().inject_error(create_error("injected by the simulator".into()));
         }
+        if self.script.is_none() {
+            process.backend.get_device().set_inference_scale(self.get_inference_scale(self.machines[index].public_key));
+        }
         let (lane, mut result) = (job.lane, job.run(&*process.backend));
         result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
         self.schedule_process(index, result.duration, ProcessTimer::JobFinished(lane, result));

@@ -20,6 +20,7 @@ fn keep_every_promise_on_a_thousand_seeds() {
     assert!(counts.iter().all(|count| *count > 1000) && totals.abort_count > 0, "too little happened: {totals:?}");
     assert!(totals.witnessed_restart_count > 30, "too few restarts needed witnesses: {totals:?}");
     assert!((5..100).contains(&totals.unreported_loss_count), "unexpected count of lost entries: {totals:?}");
+    assert!(totals.wrong_result_count > 300, "too few wrong replicas were identified: {totals:?}");
     assert!(totals.activation_count > 50, "too few upgrades finished: {totals:?}");
     assert!(totals.open_majority_count > 20 && totals.recovery_count > 100, "too few lost quorums: {totals:?}");
 }

@@ -17,7 +17,8 @@ fn get_later_settings() -> Value {
             "membership": {},
             // The limit applies only once `Feature::VettedQuorums` is active.
             "placement": { "max_open_members_per_stage": 32 },
-            "serving": {},
+            // Verification starts only once `Feature::VerifiedAnswers` is active.
+            "serving": { "verify_answers": true },
             "containment": {},
         },
     })

@@ -36,6 +36,8 @@ pub struct ServingConfig {
     pub validation_interval: Duration,
     /// The number of tokens in that measurement.
     pub validation_tokens: usize,
+    /// Whether two operators must compute each stage of every answer and score.
+    pub verify_answers: bool,
 }
 
 impl Default for ServingConfig {
@@ -47,6 +49,7 @@ impl Default for ServingConfig {
             progress_timeout: Duration::from_secs(30),
             validation_interval: Duration::from_secs(60),
             validation_tokens: 2048,
+            verify_answers: true,
         }
     }
 }

@@ -83,7 +83,7 @@ pub struct Settlement {
     pub request_id: u64,
     /// `None` releases the reservation free of charge.
     pub completion_tokens: Option<u64>,
-    /// The member of each stage that earns credit for the charged tokens.
+    /// The member of each stage that earns credit for the charged tokens. A verified answer has two such routes.
     pub route: Vec<MemberId>,
 }
 
@@ -200,7 +200,9 @@ impl ServingLedger {
         for Settlement { request_id, completion_tokens, route } in &update.settlements {
             let Some(reservation) = lease.reservations.remove(request_id) else { continue };
             let token_count = metering.settle_reservation(reservation, *completion_tokens);
-            for (stage_index, member_id) in route.iter().enumerate() {
+            let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
+            let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
+            for (stage_index, member_id) in stage_indices.zip(route) {
                 if let Some(member) = run.members.get(member_id).filter(|member| member.stage_index == stage_index) {
                     metering.add_served_tokens(member.public_key, token_count);
                 }

@@ -125,6 +125,8 @@ pub enum ServingError {
     Overloaded { request_count: usize },
     #[error("stage {stage_index} has no available replica")]
     MissingStage { stage_index: usize },
+    #[error("stage {stage_index} has one available operator, but a verified answer needs two")]
+    UnverifiableStage { stage_index: usize },
     #[error("no replica of stage 0 answered the probe within {timeout:?}")]
     ProbeTimeout { timeout: Duration },
     #[error("the ledger pinned no saved version within {timeout:?}")]
@@ -153,4 +155,9 @@ pub enum Failure {
     /// `suspects` are the member that computed the result and the one that sent its input, the likely cause first.
     #[error("a replica of stage {stage_index} computed malformed or non-finite values")]
     InvalidResult { stage_index: usize, suspects: [MemberId; 2] },
+    #[error("replicas of stage {stage_index} computed different values, and no third operator confirmed either")]
+    Disagreement { stage_index: usize, replicas: [MemberId; 2] },
+    /// `replicas`, which may be one member twice, were to compute both lanes and have the same operator.
+    #[error("no second operator of stage {stage_index} verified the result")]
+    SingleOperator { stage_index: usize, replicas: [MemberId; 2] },
 }

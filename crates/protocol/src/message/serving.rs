@@ -57,7 +57,7 @@ pub enum ServingMessage {
         stream_number: u64,
         failure: Failure,
     },
-    /// From a gateway that is a suspect to the replica of stage 0 that computes in its place.
+    /// From a gateway to a replica of stage 0 that computes a lane.
     TokenBatch(Batch),
 }
 
@@ -91,6 +91,15 @@ pub struct Chunk {
     /// In chunk 0, the replicas that the route should avoid, with their penalties.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub suspects: Vec<(MemberId, u32)>,
+    /// The number of parallel routes of a verified stream, and otherwise zero.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub lane_count: u8,
+    /// In chunk 0, two replicas of one stage that have disagreed. The first two lanes take them again.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub disputants: Option<[MemberId; 2]>,
+    /// In a verified stream, the concatenated attestations of the members that have computed this chunk.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub attestations: Bytes,
     /// Little-endian f32 activations; inside a gateway, before stage 0, u32 tokens.
     pub payload: Bytes,
 }
@@ -116,4 +125,6 @@ pub struct ChunkResult {
     pub index: u32,
     pub route: Vec<MemberId>,
     pub tokens: Vec<SampledToken>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub attestations: Bytes,
 }

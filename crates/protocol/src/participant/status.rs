@@ -21,7 +21,7 @@ impl Participant {
             confirmed_step: environment.confirmation.saved_position.map(|position| position.step),
             is_coordinator: self.coordinator.is_some(),
             coordinator: coordinator.map(|member| member.public_key),
-            serving: self.serving.get_status(&ledger.serving),
+            serving: self.serving.get_status(ledger),
             ..Status::from_ledger(ledger)
         };
         if !self.group.has_coordinator_contact(environment.now) {

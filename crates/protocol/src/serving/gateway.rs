@@ -1,20 +1,29 @@
 //! The role of a stage-0 node that accepts requests: admission, scheduling of chunks, failover and responses.
 
-use std::collections::{BTreeMap, VecDeque};
+mod results;
 
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use super::lanes::{
+    LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, list_lane_replicas, split_stream_number,
+    verifies_answers,
+};
 use super::lease::LeaseHolder;
 use super::pacing::Pacing;
 use super::request::{Billing, Phase, Request};
 use super::router::Router;
+use super::stream::Attempt;
 use super::suspects::Suspects;
-use super::task::{InvalidResult, Task};
+use super::task::Task;
+use super::verification::Verifier;
 use super::worker::Worker;
 use super::{send_message, send_response};
 use crate::context::Context;
 use crate::inference::{Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
 use crate::ledger::MemberId;
-use crate::ledger::serving::{Purpose, Validation, get_cache_bytes, get_row_bytes};
-use crate::message::{ChunkResult, ServingMessage, StreamId};
+use crate::ledger::serving::{Purpose, get_cache_bytes, get_row_bytes};
+use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
 use crate::metering::{MeteringError, ReservationRequest, TokenCounts};
 use crate::version::Position;
 
@@ -23,15 +32,11 @@ use crate::version::Position;
 const PROMPT_WINDOW_BYTES: usize = 8 << 20;
 /// A member may hold this multiple of the capacity that remains free: three quarters of the gateway when it is alone.
 const MEMBER_SHARE_FACTOR: usize = 3;
-/// A request that has returned nothing yet takes a new version after this many consecutive failures of a stream.
-const MAX_FAILURES_PER_VERSION: u32 = 3;
-/// A result beyond this limit is dropped, and its stream times out.
-const MAX_DEFERRED_RESULT_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Gateway {
     requests: BTreeMap<u64, Request>,
-    /// The request and the stream index of each open stream, by stream number.
+    /// The request and the stream index of each attempt, by the stream number of its first lane.
     open_streams: BTreeMap<u64, (u64, usize)>,
     /// Streams whose caches are to be freed.
     closed_streams: Vec<StreamId>,
@@ -40,8 +45,12 @@ pub(super) struct Gateway {
     deferred_results: Vec<(MemberId, Position, ChunkResult)>,
     lease: LeaseHolder,
     pacing: Pacing,
-    suspects: Suspects,
-    /// Routes the streams that start while this node is a suspect.
+    pub suspects: Suspects,
+    verifier: Verifier,
+    /// When a further wrong replica was last identified. That is progress for the requests that a disagreement delays,
+    /// so that they outlast a wrong replica in every stage.
+    detection_time: Option<Instant>,
+    /// Routes the lanes that this node does not compute itself.
     pub token_router: Option<Router>,
     pub failover_count: u64,
 }
@@ -134,6 +143,14 @@ impl Gateway {
             if let Some(stage_index) = (0..ledger.get_stage_count()).find(has_no_replica) {
                 return Err(ServingError::MissingStage { stage_index });
             }
+            let lacks_operators = |stage_index: &usize| {
+                let replicas = ledger.get_available_replicas(*stage_index);
+                verifies_answers(ledger)
+                    && divide_replicas(ledger, replicas, REQUIRED_OPERATOR_COUNT, |_| 0).iter().any(Vec::is_empty)
+            };
+            if let Some(stage_index) = (0..ledger.get_stage_count()).find(lacks_operators) {
+                return Err(ServingError::UnverifiableStage { stage_index });
+            }
         }
         let capacity = config.serving.cache_bytes;
         let weight =
@@ -192,122 +209,20 @@ impl Gateway {
         let request = self.requests.get_mut(&request_id);
         if let Some(attempt) = request.and_then(|request| request.task.streams[stream_index].attempt.take()) {
             self.open_streams.remove(&attempt.id.number);
-            self.closed_streams.push(attempt.id);
+            self.closed_streams.extend(attempt.list_lane_streams());
         }
+    }
+
+    /// Returns the request and the stream index of the open attempt that has a lane with `stream_number`.
+    fn find_stream(&self, stream_number: u64) -> Option<(u64, usize)> {
+        self.open_streams.get(&split_stream_number(stream_number).0).copied()
     }
 
     /// Answers a replica of the last stage.
     pub fn send_targets(&self, context: &mut Context, recipient: MemberId, stream_number: u64) {
-        let Some((request_id, stream_index)) = self.open_streams.get(&stream_number) else { return };
-        if let Some(targets) = self.requests[request_id].task.get_targets(*stream_index) {
+        let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };
+        if let Some(targets) = self.requests[&request_id].task.get_targets(stream_index) {
             send_message(context, recipient, ServingMessage::Targets { stream_number, targets: targets.to_vec() });
-        }
-    }
-
-    /// Handles a result from `sender`, a replica of the last stage.
-    pub fn handle_result(&mut self, context: &mut Context, sender: MemberId, position: Position, result: ChunkResult) {
-        let Some(&(request_id, stream_index)) = self.open_streams.get(&result.stream_number) else { return };
-        let Some(request) = self.requests.get_mut(&request_id) else { return };
-        if request.phase != Phase::Running(position) {
-            return context
-                .reject_message(sender, format_args!("a result for {position:?} is not of its request's version"));
-        }
-        if Some(position) > context.environment.confirmation.saved_position {
-            self.deferred_results.retain(|(_, _, result)| self.open_streams.contains_key(&result.stream_number));
-            if self.deferred_results.len() < MAX_DEFERRED_RESULT_COUNT {
-                self.deferred_results.push((sender, position, result));
-            }
-            return;
-        }
-        let stream = &mut request.task.streams[stream_index];
-        let Some(attempt) = &mut stream.attempt else { return };
-        let Some(chunk) = attempt.sent_chunks.pop_front_if(|chunk| chunk.index == result.index) else { return };
-        attempt.activity_time = Some(context.now);
-        if result.index == 0 {
-            request.route =
-                result.route.into_iter().take(context.ledger.get_stage_count() - 1).chain([sender]).collect();
-        }
-        self.pacing.record_traversal(context.now - chunk.send_time, context.now);
-        let response =
-            match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
-            {
-                Ok(response) => response,
-                Err(InvalidResult) => {
-                    let stage_index = context.ledger.get_stage_count() - 1;
-                    let failure = Failure::InvalidResult { stage_index, suspects: [sender; 2] };
-                    return self.handle_failure(context, result.stream_number, failure);
-                }
-            };
-        let stream = &mut request.task.streams[stream_index];
-        let is_stream_complete = stream.is_complete;
-        // Rebuilding a prompt's caches is no progress: it could repeat forever.
-        if is_stream_complete || response.is_some() || stream.failure_count == 0 {
-            (stream.failure_count, request.progress_time) = (0, context.now);
-        }
-        match response {
-            Some(ServingResponse::Scores(scores)) => {
-                if request.task.is_validation() {
-                    let token_count = scores.log_probabilities.len() as u64;
-                    self.lease.validation = Some(Validation { position, loss: scores.compute_loss(), token_count });
-                }
-                self.end_request(context, request_id, ServingResponse::Scores(scores));
-            }
-            Some(response) => {
-                if is_stream_complete {
-                    request.phase = Phase::AwaitingFinish;
-                }
-                send_response(context, request_id, response);
-            }
-            None => {}
-        }
-        if is_stream_complete {
-            self.close_stream(request_id, stream_index);
-        }
-    }
-
-    pub fn handle_deferred_results(&mut self, context: &mut Context) {
-        let confirmed = context.environment.confirmation.saved_position;
-        let results = self.deferred_results.extract_if(.., |(_, position, _)| Some(*position) <= confirmed);
-        for (sender, position, result) in results.collect::<Vec<_>>() {
-            self.handle_result(context, sender, position, result);
-        }
-    }
-
-    /// Restarts the result timeout of a stream that a stage has moved to another replica.
-    pub fn handle_reroute(&mut self, context: &Context, stream_number: u64) {
-        let Some((request_id, stream_index)) = self.open_streams.get(&stream_number) else { return };
-        let request = self.requests.get_mut(request_id);
-        if let Some(attempt) = request.and_then(|request| request.task.streams[*stream_index].attempt.as_mut()) {
-            attempt.activity_time = Some(context.now);
-        }
-    }
-
-    /// Abandons a stream. Its sequence starts again on a new route.
-    pub fn handle_failure(&mut self, context: &mut Context, stream_number: u64, failure: Failure) {
-        let Some(&(request_id, stream_index)) = self.open_streams.get(&stream_number) else { return };
-        self.close_stream(request_id, stream_index);
-        let Some(request) = self.requests.get_mut(&request_id) else { return };
-        request.last_failure = Some(failure);
-        self.failover_count += 1;
-        if let Failure::InvalidResult { suspects, .. } = failure
-            && suspects.iter().all(|suspect| context.ledger.members.contains_key(suspect))
-            && self.suspects.record_failure(suspects, context.now)
-        {
-            // The next route differs, so it needs no backoff.
-            return;
-        }
-        let stream = &mut request.task.streams[stream_index];
-        stream.schedule_retry(context.now);
-        let is_version_stale =
-            request.phase != context.ledger.get_saved_position().map_or(request.phase, Phase::Running);
-        if stream.failure_count >= MAX_FAILURES_PER_VERSION
-            && is_version_stale
-            && request.task.count_generated_tokens() == 0
-        {
-            request.phase = Phase::AwaitingPin;
-            request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
-            request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
-            (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
         }
     }
 
@@ -338,6 +253,11 @@ impl Gateway {
             let error = match (request.phase, request.last_failure) {
                 _ if context.now - request.progress_time <= timeout => return None,
                 (Phase::AwaitingFinish | Phase::Settling(_), _) => return None,
+                (_, Some(Failure::Disagreement { .. } | Failure::SingleOperator { .. }))
+                    if self.detection_time.is_some_and(|time| context.now - time <= timeout) =>
+                {
+                    return None;
+                }
                 (Phase::AwaitingPin, None) => {
                     let billing = request.billing.as_ref();
                     let error = billing.and_then(|billing| context.ledger.find_reservation_error(&billing.request));
@@ -421,20 +341,27 @@ impl Gateway {
             return (0, false);
         };
         // The incarnation is random, so a restarted gateway does not meet its predecessor's caches.
-        let new_id =
-            StreamId { gateway: context.member_id, number: context.incarnation.wrapping_add(self.stream_count) };
-        let mut chunk = task.create_chunk(stream_index, new_id, context, draft_limit);
+        let number = context.incarnation.wrapping_add(self.stream_count).wrapping_mul(LANE_NUMBER_STRIDE);
+        let new_id = StreamId { gateway: context.member_id, number };
+        let mut chunk = task.create_chunk(stream_index, new_id, *position, context, draft_limit);
         if chunk.index == 0 {
             chunk.suspects = self.suspects.list_penalties();
             self.stream_count += 1;
             self.open_streams.insert(new_id.number, location);
         }
         let token_count = chunk.token_count as usize;
-        let is_routed = self.token_router.as_ref().is_some_and(|router| router.has_hop(chunk.stream));
-        if is_routed || chunk.get_penalty(context.member_id) > 0 {
-            self.token_router.get_or_insert_with(Router::for_tokens).send_chunks(context, *position, vec![chunk]);
-        } else {
-            worker.submit_chunk(context, *position, chunk);
+        for stream in task.streams[stream_index].attempt.iter().flat_map(Attempt::list_lane_streams) {
+            let chunk = Chunk { stream, ..chunk.clone() };
+            let is_routed = match (chunk.index, chunk.lane_count) {
+                (0, 0) => chunk.get_penalty(context.member_id) > 0,
+                (0, _) => !list_lane_replicas(context.ledger, 0, &chunk).contains(&context.member_id),
+                _ => self.token_router.as_ref().is_some_and(|router| router.has_hop(stream)),
+            };
+            if is_routed {
+                self.token_router.get_or_insert_with(Router::for_tokens).send_chunks(context, *position, vec![chunk]);
+            } else {
+                worker.submit_chunk(context, *position, chunk);
+            }
         }
         (token_count, task.streams[stream_index].count_unsent_tokens(context.now) > 0)
     }

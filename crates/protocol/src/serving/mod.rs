@@ -2,11 +2,14 @@
 //!
 //! A node of stage 0 is the *gateway* of the requests that it accepts. It has the ledger pin one saved version for
 //! each request, and sends chunks of tokens through one replica of each stage, all of which compute with that version
-//! or refuse. The last stage returns samples or log-probabilities directly to the gateway.
+//! or refuse. The last stage returns samples or log-probabilities directly to the gateway. By default the same chunks
+//! take two routes of different operators, and the gateway accepts only what both attest.
 
+mod attestation;
 mod compute;
 mod drafter;
 mod gateway;
+mod lanes;
 mod lease;
 mod pacing;
 mod probe;
@@ -15,6 +18,7 @@ mod router;
 mod stream;
 mod suspects;
 mod task;
+mod verification;
 mod worker;
 
 use std::time::Duration;
@@ -29,8 +33,7 @@ pub use self::suspects::SUSPICION_DURATION;
 use self::worker::Worker;
 use crate::context::Context;
 use crate::inference::{ServingRequest, ServingResponse};
-use crate::ledger::MemberId;
-use crate::ledger::serving::ServingLedger;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::{Message, ServingMessage, StreamId};
 use crate::status::ServingStatus;
 use crate::version::Version;
@@ -129,13 +132,14 @@ impl Serving {
         self.advance_gateway(context);
     }
 
-    pub fn get_status(&self, ledger: &ServingLedger) -> ServingStatus {
+    pub fn get_status(&self, ledger: &Ledger) -> ServingStatus {
         let (stream_count, cache_bytes) = self.worker.get_cache_usage();
         ServingStatus {
-            pinned_versions: ledger.get_pinned_versions(0).map(|version| version.position).collect(),
-            validation: ledger.validation,
+            pinned_versions: ledger.serving.get_pinned_versions(0).map(|version| version.position).collect(),
+            validation: ledger.serving.validation,
             request_count: self.gateway.get_request_count(),
             failover_count: self.gateway.failover_count,
+            wrong_replicas: self.gateway.suspects.list_wrong_replicas(ledger),
             stream_count,
             cache_bytes,
         }

@@ -22,7 +22,7 @@ pub(super) struct Request {
     /// For a probe of another node, that node and its number for the request.
     pub origin: Option<(MemberId, u64)>,
     pub last_failure: Option<Failure>,
-    /// The route of the most recent result, which earns the credit.
+    /// The routes of the most recent result, which earn the credit.
     pub route: Vec<MemberId>,
 }
 

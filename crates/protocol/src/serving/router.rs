@@ -1,4 +1,4 @@
-//! Sends a node's computed chunks to the next stage, or a suspect gateway's tokens to another replica of stage 0.
+//! Sends a node's computed chunks to the next stage, or a gateway's tokens to another replica of stage 0.
 //!
 //! Each node chooses the next hop of a new stream itself, because only it knows the latency and liveness of its links.
 //! A stream whose first chunk is refused or unanswered moves to another replica; any later break goes to the gateway,
@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::lanes::{REQUIRED_OPERATOR_COUNT, divide_replicas, list_lane_replicas, verifies_answers};
 use super::send_message;
 use crate::context::Context;
 use crate::inference::Failure;
@@ -152,7 +153,8 @@ impl Router {
     ) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         (state.load, state.receipt_time, state.is_silent) = (load, Some(context.now), false);
-        if !refusals.is_empty() {
+        // A replica that computes the other lane of a stream is as good as before for further streams.
+        if refusals.iter().any(|(_, failure)| !matches!(failure, Failure::SingleOperator { .. })) {
             state.refusal_time = Some(context.now);
         }
         // Refusals are sent at once, so they belong to the last batch.
@@ -234,6 +236,7 @@ impl Router {
         let stream = first_chunk.stream;
         let (unknown_state, candidates) =
             (PeerState::default(), list_candidates(context, self.get_target_stage(context)));
+        let lane_replicas = list_lane_replicas(context.ledger, self.get_target_stage(context), first_chunk);
         let get_cost = |peer: &MemberId| {
             let state = self.peers.get(peer).unwrap_or(&unknown_state);
             let has_refused = state.refusal_time.is_some_and(|time| context.now - time < AVOIDANCE_DURATION);
@@ -241,6 +244,7 @@ impl Router {
             let delay = context.get_round_trip_time(*peer) / 2 + state.load;
             (
                 is_unreachable || state.is_silent,
+                first_chunk.lane_count > 0 && (has_refused || !lane_replicas.contains(peer)),
                 first_chunk.get_penalty(*peer),
                 has_refused,
                 !context.ledger.is_available(*peer),
@@ -257,15 +261,20 @@ impl Router {
     }
 }
 
-/// Returns consecutive available replicas of a stage, starting at this node's own relative rank, so that every
-/// one of them is the candidate of equally many nodes.
+/// Returns consecutive available replicas of each lane of a stage, starting at this node's own relative rank, so that
+/// every one of them is the candidate of equally many nodes.
 fn list_candidates(context: &Context, stage_index: usize) -> Vec<MemberId> {
     let own_replicas = &context.ledger.replicas[context.stage_index];
-    let mut candidates: Vec<_> = context.ledger.get_available_replicas(stage_index).collect();
-    let start_index = own_replicas.range(..context.member_id).count() * candidates.len() / own_replicas.len().max(1);
-    candidates.rotate_left(start_index);
-    candidates.truncate(CANDIDATE_COUNT);
-    candidates
+    let own_rank = own_replicas.range(..context.member_id).count();
+    let lane_count = if verifies_answers(context.ledger) { REQUIRED_OPERATOR_COUNT } else { 1 };
+    let mut lanes =
+        divide_replicas(context.ledger, context.ledger.get_available_replicas(stage_index), lane_count, |_| 0);
+    for candidates in &mut lanes {
+        let start_index = own_rank * candidates.len() / own_replicas.len().max(1);
+        candidates.rotate_left(start_index);
+        candidates.truncate(CANDIDATE_COUNT / lane_count);
+    }
+    lanes.concat()
 }
 
 pub(super) fn report_failure(context: &mut Context, stream: StreamId, failure: Failure) {

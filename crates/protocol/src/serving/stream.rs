@@ -4,9 +4,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+
+use super::attestation::Transcript;
 use super::drafter::DraftTree;
+use super::lanes::{REQUIRED_OPERATOR_COUNT, verifies_answers};
 use crate::context::Context;
-use crate::message::{Chunk, OutputKind, StreamId};
+use crate::ledger::MemberId;
+use crate::message::{Chunk, ChunkResult, OutputKind, StreamId};
+use crate::version::Position;
 
 /// The pause before the second retry of a stream. It doubles up to `MAX_BACKOFF_EXPONENT` times.
 const RETRY_BACKOFF: Duration = Duration::from_millis(200);
@@ -21,12 +27,17 @@ pub(super) struct Stream {
     pub failure_count: u32,
     pub attempt: Option<Attempt>,
     pub is_complete: bool,
+    /// Two replicas whose disagreement the next attempt settles with a third lane.
+    pub disputants: Option<[MemberId; 2]>,
     retry_time: Option<Instant>,
 }
 
-/// The state of one route.
+/// The state of one set of parallel routes.
 pub(super) struct Attempt {
+    /// The stream of the first lane.
     pub id: StreamId,
+    lanes: Vec<Lane>,
+    transcript: Transcript,
     pub sent_chunks: VecDeque<SentChunk>,
     /// When the last result or notice of a reroute arrived.
     pub activity_time: Option<Instant>,
@@ -35,17 +46,64 @@ pub(super) struct Attempt {
     accepted_nodes: Vec<u16>,
 }
 
+#[derive(Clone, Default)]
+struct Lane {
+    /// Known from the first result on.
+    route: Vec<MemberId>,
+    /// The results that wait for those of the other lanes.
+    results: VecDeque<ChunkResult>,
+}
+
 /// A chunk that awaits its result.
 pub(super) struct SentChunk {
     pub index: u32,
     pub token_range: Range<usize>,
     pub tree: Option<DraftTree>,
     pub send_time: Instant,
+    /// The attempt's chunks up to this one.
+    pub transcript: Transcript,
+}
+
+impl Attempt {
+    pub fn list_lane_streams(&self) -> impl Iterator<Item = StreamId> + use<> {
+        let id = self.id;
+        (0..self.lanes.len() as u64).map(move |lane_index| StreamId { number: id.number + lane_index, ..id })
+    }
+
+    /// Records the next result of a lane, from `sender` in the last of `stage_count` stages. Once every lane has
+    /// answered the oldest chunk, returns it with those results, each with its whole route.
+    pub fn add_result(
+        &mut self,
+        lane_index: usize,
+        sender: MemberId,
+        stage_count: usize,
+        result: ChunkResult,
+    ) -> Option<(SentChunk, Vec<ChunkResult>)> {
+        let lane = self.lanes.get_mut(lane_index)?;
+        self.sent_chunks.get(lane.results.len()).filter(|chunk| chunk.index == result.index)?;
+        if result.index == 0 {
+            lane.route = result.route.iter().copied().take(stage_count - 1).collect();
+        }
+        lane.results.push_back(ChunkResult { route: [&lane.route[..], &[sender]].concat(), ..result });
+        if self.lanes.iter().any(|lane| lane.results.is_empty()) {
+            return None;
+        }
+        let results = self.lanes.iter_mut().filter_map(|lane| lane.results.pop_front());
+        Some((self.sent_chunks.pop_front()?, results.collect()))
+    }
 }
 
 impl Stream {
     pub fn new(tokens: Vec<u32>, capacity: usize) -> Self {
-        Self { tokens, capacity, failure_count: 0, attempt: None, is_complete: false, retry_time: None }
+        Self {
+            tokens,
+            capacity,
+            failure_count: 0,
+            attempt: None,
+            is_complete: false,
+            disputants: None,
+            retry_time: None,
+        }
     }
 
     /// Returns the number of tokens that can be sent now.
@@ -65,13 +123,17 @@ impl Stream {
     pub fn create_chunk(
         &mut self,
         new_id: StreamId,
+        position: Position,
         token_count: usize,
         tree: Option<DraftTree>,
         output: OutputKind,
         context: &Context,
     ) -> Chunk {
+        let verified_lane_count = REQUIRED_OPERATOR_COUNT + usize::from(self.disputants.is_some());
         let attempt = self.attempt.get_or_insert_with(|| Attempt {
             id: new_id,
+            lanes: vec![Lane::default(); if verifies_answers(context.ledger) { verified_lane_count } else { 1 }],
+            transcript: Transcript::default(),
             sent_chunks: VecDeque::new(),
             activity_time: None,
             sent_token_count: 0,
@@ -91,11 +153,16 @@ impl Stream {
             output,
             route: Vec::new(),
             suspects: Vec::new(),
+            lane_count: if attempt.lanes.len() > 1 { attempt.lanes.len() as u8 } else { 0 },
+            disputants: self.disputants.filter(|_| attempt.next_index == 0),
+            attestations: Bytes::new(),
             payload: tokens.flat_map(|token| token.to_le_bytes()).collect(),
         };
         attempt.sent_token_count = token_range.end;
         attempt.next_index += 1;
-        attempt.sent_chunks.push_back(SentChunk { index: chunk.index, token_range, tree, send_time: context.now });
+        attempt.transcript.append_chunk(position, &chunk);
+        let (send_time, transcript) = (context.now, attempt.transcript);
+        attempt.sent_chunks.push_back(SentChunk { index: chunk.index, token_range, tree, send_time, transcript });
         chunk
     }
 

@@ -109,6 +109,7 @@ impl Task {
         &mut self,
         stream_index: usize,
         new_id: StreamId,
+        position: Position,
         context: &Context,
         draft_limit: usize,
     ) -> Chunk {
@@ -128,7 +129,7 @@ impl Task {
                 (Some(tree), OutputKind::Samples(request.sampling))
             }
         };
-        stream.create_chunk(new_id, token_count, tree, output, context)
+        stream.create_chunk(new_id, position, token_count, tree, output, context)
     }
 
     /// Applies the last stage's `tokens` for `chunk`, and returns what the caller is to be told.

@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use shapeshift_model::compute::{CacheId, InferenceOutput, StateId};
 
+use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
 use super::compute::{BatchItem, BatchOutput, submit_batch};
+use super::lanes::get_excluded_stream;
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
 use super::suspects::MAX_SUSPECT_COUNT;
@@ -43,6 +46,7 @@ pub(super) struct Worker {
     is_computing: bool,
     /// The smoothed time from a chunk's arrival to its departure.
     service_duration: Duration,
+    attestation_keys: AttestationKeys,
 }
 
 struct StreamState {
@@ -61,6 +65,9 @@ struct StreamState {
     chunk_shape: (u32, usize),
     /// At the last stage, the targets of a scored stream.
     targets: Option<Vec<u32>>,
+    /// The chunks that were computed, and their activations.
+    input_transcript: Transcript,
+    output_transcript: Transcript,
     activity_time: Instant,
 }
 
@@ -197,6 +204,7 @@ impl Worker {
             || chunk.draft_parents.iter().enumerate().any(|(index, parent)| usize::from(*parent) > index)
             || chunk.payload.len() != chunk.get_row_count() * row_bytes
             || chunk.route.len() > stage_index
+            || chunk.attestations.len() > stage_index * ATTESTATION_BYTES
             || chunk.suspects.len() > MAX_SUSPECT_COUNT
             || context.ledger.get_member_stage(chunk.stream.gateway) != Some(0)
             || matches!(chunk.output, OutputKind::Samples(sampling) if !sampling.is_valid())
@@ -243,6 +251,9 @@ impl Worker {
     }
 
     fn open_stream(&mut self, context: &mut Context, position: Position, chunk: &Chunk) -> Result<(), Failure> {
+        if get_excluded_stream(chunk).is_some_and(|stream| self.streams.contains_key(&stream)) {
+            return Err(Failure::SingleOperator { stage_index: context.stage_index, replicas: [context.member_id; 2] });
+        }
         let config = context.ledger.get_config();
         let cache_bytes = get_cache_bytes(&config.model, chunk.capacity as usize).max(STREAM_OVERHEAD_BYTES);
         if self.cache_bytes + cache_bytes > config.serving.cache_bytes {
@@ -260,6 +271,8 @@ impl Worker {
             token_count: 0,
             chunk_shape: (0, 0),
             targets: None,
+            input_transcript: Transcript::default(),
+            output_transcript: Transcript::default(),
             activity_time: context.now,
         };
         self.streams.insert(chunk.stream, stream);
@@ -313,15 +326,25 @@ impl Worker {
         let mut results_by_gateway: BTreeMap<MemberId, Vec<ChunkResult>> = BTreeMap::new();
         for (BatchItem { chunk, cache, arrival_time, .. }, item_output) in output.items {
             // A stream that was closed and reopened during the job has another cache.
-            if self.streams.get(&chunk.stream).is_none_or(|stream| stream.cache != cache) {
+            let Some(stream) = self.streams.get_mut(&chunk.stream).filter(|stream| stream.cache == cache) else {
                 continue;
-            }
+            };
             self.service_duration = (self.service_duration * 7 + (context.now - arrival_time)) / 8;
+            stream.input_transcript.append_chunk(position, &chunk);
+            let input = stream.input_transcript;
             match item_output {
-                InferenceOutput::Activations(payload) => chunks.push(Chunk { payload, ..chunk }),
+                InferenceOutput::Activations(payload) => {
+                    let chunk = Chunk { payload, ..chunk };
+                    stream.output_transcript.append_chunk(position, &chunk);
+                    let output = stream.output_transcript;
+                    chunks
+                        .push(Chunk { attestations: self.append_attestation(context, &chunk, input, output), ..chunk });
+                }
                 InferenceOutput::Tokens(tokens) => {
+                    let attestations =
+                        self.append_attestation(context, &chunk, input, Transcript::from_tokens(&tokens));
                     let Chunk { stream, index, route, .. } = chunk;
-                    let result = ChunkResult { stream_number: stream.number, index, route, tokens };
+                    let result = ChunkResult { stream_number: stream.number, index, route, tokens, attestations };
                     results_by_gateway.entry(stream.gateway).or_default().push(result);
                 }
                 InferenceOutput::MissingCache => {
@@ -344,6 +367,15 @@ impl Worker {
             send_message(context, gateway, ServingMessage::Results { position, results });
         }
         self.start_job(context);
+    }
+
+    /// Returns the attestations of `chunk`, followed by this node's if the stream is verified.
+    fn append_attestation(&mut self, context: &Context, chunk: &Chunk, input: Transcript, output: Transcript) -> Bytes {
+        if chunk.lane_count == 0 {
+            return Bytes::new();
+        }
+        let attestation = self.attestation_keys.create_attestation(context, chunk.stream.gateway, input, output);
+        [&chunk.attestations[..], &attestation.unwrap_or_default()].concat().into()
     }
 
     /// Returns the number of open streams and the memory that is set aside for their caches.

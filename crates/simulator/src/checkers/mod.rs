@@ -110,6 +110,7 @@ impl World {
         self.trace(index, format_args!("{event:?}"));
         match event {
             Event::CaughtUp { .. } => self.statistics.catch_up_count += 1,
+            Event::WrongResult { member } => self.check_wrong_result(*member),
             Event::Rejected { .. } => self.statistics.rejected_message_count += 1,
             Event::Saved { position, digest, .. } => self.check_reported_save(index, *position, *digest),
             Event::BecameLead if !self.is_vetted(index) => {

@@ -7,7 +7,7 @@ use super::*;
 #[test]
 fn find_only_healthy_replica_of_every_stage() {
     for healthy_index in 0..REPLICA_COUNT {
-        let mut cluster = Cluster::new(ServingConfig::default());
+        let mut cluster = Cluster::new(create_unverified_config());
         cluster
             .faulty_nodes
             .extend((0..STAGE_COUNT * REPLICA_COUNT).filter(|index| index % REPLICA_COUNT != healthy_index));

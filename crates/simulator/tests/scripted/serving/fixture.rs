@@ -16,7 +16,7 @@ use shapeshift_protocol::ledger::serving::ServingConfig;
 use shapeshift_protocol::message::{Message, ServingMessage};
 use shapeshift_protocol::metering::{AccountUpdate, KeyHash};
 use shapeshift_protocol::version::Position;
-use shapeshift_protocol::{Input, RunConfig, Status};
+use shapeshift_protocol::{Input, PublicKey, RunConfig, Status};
 use shapeshift_simulator::scripted::{TestCluster, TestRun, create_config};
 
 pub const STAGE_COUNT: usize = 4;
@@ -39,6 +39,8 @@ pub struct Cluster {
     pub stopped_nodes: BTreeSet<usize>,
     /// Nodes that send NaN in place of their activations and log-probabilities.
     pub faulty_nodes: BTreeSet<usize>,
+    /// Sees every inference message before its delivery.
+    pub alter_message: Box<dyn FnMut(&mut ServingMessage)>,
     versions: BTreeMap<Position, Vec<Arc<StageState>>>,
     next_request_id: u64,
 }
@@ -106,6 +108,7 @@ impl Cluster {
             delivered_messages,
             stopped_nodes,
             faulty_nodes,
+            alter_message: Box::new(|_| {}),
             versions,
             next_request_id: 0,
         };
@@ -146,6 +149,13 @@ impl Cluster {
         let update =
             AccountUpdate { member: member.into(), new_key, deposit: 1 << 40, token_quota, revoke_keys: false };
         self.forge_ledger(|ledger| ledger.metering.update_account(&update).unwrap());
+    }
+
+    /// Makes a node multiply its inference outputs by `scale`, and returns its identity.
+    pub fn scale_outputs(&self, node_index: usize, scale: f32) -> PublicKey {
+        let node = &self.nodes[self.machine_indices[node_index]];
+        node.backend.as_ref().unwrap().get_device().set_inference_scale(Some(scale));
+        node.identity
     }
 
     pub fn restart_node(&mut self, node_index: usize) {
@@ -235,6 +245,7 @@ impl Cluster {
             if self.faulty_nodes.contains(&sender) {
                 corrupt_values(&mut message);
             }
+            (self.alter_message)(&mut message);
             self.delivered_messages.push((recipient / REPLICA_COUNT, message.clone()));
             let peer = self.nodes[self.machine_indices[sender]].identity;
             let input = Input::Message { peer, message: Message::Serving(message) };

@@ -3,6 +3,7 @@
 mod faulty_replicas;
 mod fixture;
 mod retries;
+mod verification;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,11 @@ use self::fixture::{Cluster, REPLICA_COUNT, STAGE_COUNT, VOCABULARY_SIZE};
 
 const PROMPT: [u32; 4] = [1, 2, 3, 4];
 const SAMPLING: Sampling = Sampling { temperature: 0.7, top_p: 0.9, seed: 5 };
+
+/// A configuration in which one replica of each stage suffices.
+fn create_unverified_config() -> ServingConfig {
+    ServingConfig { verify_answers: false, ..ServingConfig::default() }
+}
 
 fn create_generation(max_token_count: usize) -> GenerationRequest {
     GenerationRequest {
@@ -166,7 +172,7 @@ fn pin_at_most_two_serving_versions_and_probe_newest() {
 
 #[test]
 fn probe_from_any_stage_while_two_gateways_are_silent() {
-    let mut cluster = Cluster::new(ServingConfig::default());
+    let mut cluster = Cluster::new(create_unverified_config());
     cluster.stopped_nodes.extend([1, 2]);
     let request_ids =
         [0, REPLICA_COUNT, REPLICA_COUNT].map(|node_index| cluster.submit_request(node_index, ServingRequest::Probe));
@@ -193,7 +199,7 @@ fn continue_answer_after_pause_or_restart_in_any_stage() {
 
 #[test]
 fn route_around_silent_replicas_in_every_stage() {
-    let mut cluster = Cluster::new(ServingConfig::default());
+    let mut cluster = Cluster::new(create_unverified_config());
     cluster
         .stopped_nodes
         .extend((1..STAGE_COUNT).flat_map(|stage_index| [0, 1].map(|index| stage_index * REPLICA_COUNT + index)));
@@ -241,7 +247,7 @@ fn share_quota_between_gateways_and_credit_route() {
         (usage.request_count, usage.prompt_tokens, usage.completion_tokens, usage.reserved_tokens),
         (2, 8, 13, 0)
     );
-    assert_eq!(report.volunteers.iter().map(|row| row.served_tokens).sum::<u64>(), 21 * STAGE_COUNT as u64);
+    assert_eq!(report.volunteers.iter().map(|row| row.served_tokens).sum::<u64>(), 2 * 21 * STAGE_COUNT as u64);
     cluster.assert_idle();
 }
 

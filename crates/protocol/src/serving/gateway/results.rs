@@ -1,0 +1,163 @@
+//! What a gateway does with the results and the failures of its streams.
+
+use super::Gateway;
+use crate::context::Context;
+use crate::event::Event;
+use crate::inference::{Failure, ServingResponse};
+use crate::ledger::MemberId;
+use crate::ledger::serving::Validation;
+use crate::message::ChunkResult;
+use crate::serving::lanes::split_stream_number;
+use crate::serving::request::Phase;
+use crate::serving::send_response;
+use crate::serving::task::InvalidResult;
+use crate::serving::verification::AcceptedResult;
+use crate::version::Position;
+
+/// A request that has returned nothing yet takes a new version after this many consecutive failures of a stream.
+const MAX_FAILURES_PER_VERSION: u32 = 3;
+/// A result beyond this limit is dropped, and its stream times out.
+const MAX_DEFERRED_RESULT_COUNT: usize = 4096;
+
+impl Gateway {
+    /// Handles a result from `sender`, a replica of the last stage.
+    pub fn handle_result(&mut self, context: &mut Context, sender: MemberId, position: Position, result: ChunkResult) {
+        let stream_number = result.stream_number;
+        let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        if request.phase != Phase::Running(position) {
+            return context
+                .reject_message(sender, format_args!("a result for {position:?} is not of its request's version"));
+        }
+        if Some(position) > context.environment.confirmation.saved_position {
+            self.deferred_results
+                .retain(|(_, _, result)| self.open_streams.contains_key(&split_stream_number(result.stream_number).0));
+            if self.deferred_results.len() < MAX_DEFERRED_RESULT_COUNT {
+                self.deferred_results.push((sender, position, result));
+            }
+            return;
+        }
+        let stream = &mut request.task.streams[stream_index];
+        let Some(attempt) = &mut stream.attempt else { return };
+        let (lane_index, stage_count) = (split_stream_number(stream_number).1, context.ledger.get_stage_count());
+        let Some((chunk, mut results)) = attempt.add_result(lane_index, sender, stage_count, result) else { return };
+        attempt.activity_time = Some(context.now);
+        self.pacing.record_traversal(context.now - chunk.send_time, context.now);
+        let mut wrong_replicas = Vec::new();
+        let verdict = if results.len() > 1 {
+            self.verifier.verify_results(context, chunk.transcript, results, &mut wrong_replicas)
+        } else {
+            let ChunkResult { tokens, route, .. } = results.swap_remove(0);
+            Ok(AcceptedResult { tokens, routes: route })
+        };
+        if verdict.is_ok() || !wrong_replicas.is_empty() {
+            stream.disputants = None;
+        }
+        for member_id in wrong_replicas {
+            if self.suspects.record_wrong_result(member_id, context.now) {
+                (stream.failure_count, self.detection_time) = (0, Some(context.now));
+                context.emit_event(Event::WrongResult { member: context.ledger.members[&member_id].public_key });
+            }
+        }
+        let result = match verdict {
+            Ok(result) => result,
+            Err(failure) => return self.handle_failure(context, stream_number, failure),
+        };
+        request.route = result.routes;
+        let response =
+            match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
+            {
+                Ok(response) => response,
+                Err(InvalidResult) => {
+                    let failure = Failure::InvalidResult { stage_index: stage_count - 1, suspects: [sender; 2] };
+                    return self.handle_failure(context, stream_number, failure);
+                }
+            };
+        let stream = &mut request.task.streams[stream_index];
+        let is_stream_complete = stream.is_complete;
+        // Rebuilding a prompt's caches is no progress: it could repeat forever.
+        if is_stream_complete || response.is_some() || stream.failure_count == 0 {
+            (stream.failure_count, request.progress_time) = (0, context.now);
+        }
+        match response {
+            Some(ServingResponse::Scores(scores)) => {
+                if request.task.is_validation() {
+                    let token_count = scores.log_probabilities.len() as u64;
+                    self.lease.validation = Some(Validation { position, loss: scores.compute_loss(), token_count });
+                }
+                self.end_request(context, request_id, ServingResponse::Scores(scores));
+            }
+            Some(response) => {
+                if is_stream_complete {
+                    request.phase = Phase::AwaitingFinish;
+                }
+                send_response(context, request_id, response);
+            }
+            None => {}
+        }
+        if is_stream_complete {
+            self.close_stream(request_id, stream_index);
+        }
+    }
+
+    pub fn handle_deferred_results(&mut self, context: &mut Context) {
+        let confirmed = context.environment.confirmation.saved_position;
+        let results = self.deferred_results.extract_if(.., |(_, position, _)| Some(*position) <= confirmed);
+        for (sender, position, result) in results.collect::<Vec<_>>() {
+            self.handle_result(context, sender, position, result);
+        }
+    }
+
+    /// Restarts the result timeout of a stream that a stage has moved to another replica.
+    pub fn handle_reroute(&mut self, context: &Context, stream_number: u64) {
+        let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };
+        let request = self.requests.get_mut(&request_id);
+        if let Some(attempt) = request.and_then(|request| request.task.streams[stream_index].attempt.as_mut()) {
+            attempt.activity_time = Some(context.now);
+        }
+    }
+
+    /// Abandons a stream. Its sequence starts again on a new route.
+    pub fn handle_failure(&mut self, context: &mut Context, stream_number: u64, failure: Failure) {
+        let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };
+        self.close_stream(request_id, stream_index);
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        request.last_failure = Some(failure);
+        self.failover_count += 1;
+        if let Failure::InvalidResult { suspects, .. } = failure
+            && suspects.iter().all(|suspect| context.ledger.members.contains_key(suspect))
+            && self.suspects.record_failure(suspects, context.now)
+        {
+            // The next route differs, so it needs no backoff.
+            return;
+        }
+        let stream = &mut request.task.streams[stream_index];
+        match failure {
+            Failure::Disagreement { stage_index, replicas } => {
+                let previous_stage = stream.disputants.and_then(|ids| context.ledger.get_member_stage(ids[0]));
+                stream.disputants = Some(replicas);
+                if previous_stage == Some(stage_index) {
+                    // The third lane has confirmed neither replica, so the next attempt prefers others.
+                    stream.disputants = None;
+                    self.suspects.record_unverified_result(replicas, context.now);
+                }
+            }
+            Failure::SingleOperator { replicas, .. } if replicas.iter().all(|id| context.ledger.is_replica(*id)) => {
+                self.suspects.record_unverified_result(replicas, context.now);
+            }
+            _ => {}
+        }
+        stream.schedule_retry(context.now);
+        let is_version_stale =
+            request.phase != context.ledger.get_saved_position().map_or(request.phase, Phase::Running);
+        if stream.failure_count >= MAX_FAILURES_PER_VERSION
+            && is_version_stale
+            && request.task.count_generated_tokens() == 0
+        {
+            request.phase = Phase::AwaitingPin;
+            request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
+            request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
+            (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Divides a stage's replicas among the *lanes* of a verified stream: parallel routes that compute the same chunks.
+//!
+//! Every node derives the division from its ledger and the stream's first chunk, so lanes take different operators
+//! without coordination. It is only a preference: the gateway checks who has actually computed each stage.
+
+use std::collections::BTreeMap;
+
+use crate::feature::Feature;
+use crate::identity::PublicKey;
+use crate::ledger::{Ledger, MemberId};
+use crate::message::{Chunk, StreamId};
+
+/// The operators that must agree on each stage's output.
+pub(super) const REQUIRED_OPERATOR_COUNT: usize = 2;
+/// The lanes of one attempt have consecutive stream numbers that start at a multiple of this.
+pub(super) const LANE_NUMBER_STRIDE: u64 = 4;
+
+pub(super) fn verifies_answers(ledger: &Ledger) -> bool {
+    ledger.get_config().serving.verify_answers && ledger.is_active(Feature::VerifiedAnswers)
+}
+
+/// Returns the operator that vouches for `member_id`. All open members share `None`, since one person may run them.
+pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Option<PublicKey> {
+    ledger.members.get(&member_id).filter(|_| ledger.is_quorum_member(member_id)).map(|member| member.public_key)
+}
+
+/// Returns the number of an attempt's first lane, and the index of the lane with `stream_number`.
+pub(super) fn split_stream_number(stream_number: u64) -> (u64, usize) {
+    let lane_index = stream_number % LANE_NUMBER_STRIDE;
+    (stream_number - lane_index, lane_index as usize)
+}
+
+/// Returns the stream that a replica may not compute together with that of `chunk`. The third lane excludes none,
+/// because a stage may have only two operators.
+pub(super) fn get_excluded_stream(chunk: &Chunk) -> Option<StreamId> {
+    let is_exclusive = chunk.lane_count > 0 && split_stream_number(chunk.stream.number).1 < REQUIRED_OPERATOR_COUNT;
+    is_exclusive.then_some(StreamId { number: chunk.stream.number ^ 1, ..chunk.stream })
+}
+
+/// Returns the replicas of `stage_index` that the lane of `first_chunk` prefers.
+pub(super) fn list_lane_replicas(ledger: &Ledger, stage_index: usize, first_chunk: &Chunk) -> Vec<MemberId> {
+    let (lane_index, replicas) =
+        (split_stream_number(first_chunk.stream.number).1, ledger.get_available_replicas(stage_index));
+    let get_penalty = |member_id| first_chunk.get_penalty(member_id);
+    let Some(disputants) = first_chunk.disputants.filter(|ids| ledger.get_member_stage(ids[0]) == Some(stage_index))
+    else {
+        let mut lanes = divide_replicas(ledger, replicas, usize::from(first_chunk.lane_count).max(1), get_penalty);
+        return lanes.swap_remove(lane_index % lanes.len());
+    };
+    if let Some(disputant) = disputants.get(lane_index) {
+        return vec![*disputant];
+    }
+    let operators = disputants.map(|member_id| get_vouching_operator(ledger, member_id));
+    replicas.filter(|member_id| !operators.contains(&get_vouching_operator(ledger, *member_id))).collect()
+}
+
+/// Assigns the operators of `replicas` to `lane_count` lanes in turn. A replica with a penalty gets a lane only if
+/// fewer than two operators have a lower one.
+pub(super) fn divide_replicas(
+    ledger: &Ledger,
+    replicas: impl Iterator<Item = MemberId>,
+    lane_count: usize,
+    get_penalty: impl Fn(MemberId) -> u32,
+) -> Vec<Vec<MemberId>> {
+    let mut replicas: Vec<_> = replicas.map(|member_id| (get_penalty(member_id), member_id)).collect();
+    replicas.sort_unstable();
+    let (mut lanes, mut operators) = (vec![Vec::new(); lane_count], BTreeMap::new());
+    for (penalty, member_id) in replicas {
+        let operator_count = operators.len();
+        if penalty > 0 && operator_count >= REQUIRED_OPERATOR_COUNT {
+            break;
+        }
+        let entry = operators.entry(get_vouching_operator(ledger, member_id));
+        let (lane_index, lowest_penalty) = *entry.or_insert((operator_count % lane_count, penalty));
+        if penalty == lowest_penalty {
+            lanes[lane_index].push(member_id);
+        }
+    }
+    lanes
+}

@@ -1,0 +1,100 @@
+//! A gateway's comparison of the results that the lanes of a stream return for one chunk.
+//!
+//! Starting from the tokens that the gateway sent, a stage's output is *verified* once two operators attest that they
+//! computed it from the verified output of the previous stage. Equal final tokens would not suffice: faulty replicas of
+//! different stages, one in each lane, can produce those.
+
+use std::collections::BTreeMap;
+
+use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
+use super::lanes::{REQUIRED_OPERATOR_COUNT, get_vouching_operator};
+use crate::context::Context;
+use crate::inference::{Failure, SampledToken};
+use crate::ledger::MemberId;
+use crate::message::ChunkResult;
+
+/// A result that may reach the client.
+pub(super) struct AcceptedResult {
+    pub tokens: Vec<SampledToken>,
+    /// The members that earn credit: one or two routes, concatenated.
+    pub routes: Vec<MemberId>,
+}
+
+/// One replica's part in a lane.
+#[derive(Clone, Copy)]
+struct AttestedHop {
+    member_id: MemberId,
+    output: Transcript,
+}
+
+#[derive(Default)]
+pub(super) struct Verifier {
+    keys: AttestationKeys,
+}
+
+impl Verifier {
+    /// Compares the `results` of all lanes for the chunk that ends the transcript `input`. Each has its whole route.
+    /// A replica that contradicts two operators is added to `wrong_replicas`, even if a later stage stays unverified.
+    pub fn verify_results(
+        &mut self,
+        context: &Context,
+        input: Transcript,
+        results: Vec<ChunkResult>,
+        wrong_replicas: &mut Vec<MemberId>,
+    ) -> Result<AcceptedResult, Failure> {
+        let authenticate = |result: ChunkResult| Ok((self.authenticate_lane(context, input, &result)?, result.tokens));
+        let mut lanes = results.into_iter().map(authenticate).collect::<Result<Vec<_>, Failure>>()?;
+        let mut routes = vec![Vec::new(); REQUIRED_OPERATOR_COUNT];
+        for stage_index in 0..context.ledger.get_stage_count() {
+            let hops: Vec<AttestedHop> = lanes.iter().map(|(hops, _)| hops[stage_index]).collect();
+            let mut votes: BTreeMap<Transcript, BTreeMap<_, MemberId>> = BTreeMap::new();
+            for hop in &hops {
+                let operator = get_vouching_operator(context.ledger, hop.member_id);
+                votes.entry(hop.output).or_default().insert(operator, hop.member_id);
+            }
+            let Some((output, voters)) = votes.into_iter().find(|(_, voters)| voters.len() >= REQUIRED_OPERATOR_COUNT)
+            else {
+                let dissenter = hops.iter().find(|hop| hop.output != hops[0].output);
+                let replicas = [hops[0].member_id, dissenter.unwrap_or(&hops[1]).member_id];
+                return Err(match dissenter {
+                    Some(_) => Failure::Disagreement { stage_index, replicas },
+                    None => Failure::SingleOperator { stage_index, replicas },
+                });
+            };
+            routes.iter_mut().zip(voters.into_values()).for_each(|(route, member_id)| route.push(member_id));
+            wrong_replicas.extend(hops.iter().filter(|hop| hop.output != output).map(|hop| hop.member_id));
+            lanes.retain(|(hops, _)| hops[stage_index].output == output);
+        }
+        Ok(AcceptedResult { tokens: lanes.swap_remove(0).1, routes: routes.concat() })
+    }
+
+    /// Checks that the attestations of `result` lead from `input` to its tokens, through one replica of each stage.
+    fn authenticate_lane(
+        &mut self,
+        context: &Context,
+        mut input: Transcript,
+        result: &ChunkResult,
+    ) -> Result<Vec<AttestedHop>, Failure> {
+        let (ledger, route) = (context.ledger, &result.route);
+        let (stage_count, sender) = (ledger.get_stage_count(), route[route.len() - 1]);
+        let sender_failure = Failure::InvalidResult { stage_index: stage_count - 1, suspects: [sender; 2] };
+        if route.len() != stage_count || result.attestations.len() != stage_count * ATTESTATION_BYTES {
+            return Err(sender_failure);
+        }
+        let mut hops = Vec::with_capacity(stage_count);
+        for (stage_index, (&member_id, attestation)) in route.iter().zip(result.attestations.as_chunks().0).enumerate()
+        {
+            let output = Transcript::from_attestation(attestation);
+            if !ledger.replicas[stage_index].contains(&member_id)
+                || self.keys.create_attestation(context, member_id, input, output) != Some(*attestation)
+            {
+                // The likely cause is a predecessor that has sent other activations than it has attested.
+                let suspects = [route[stage_index.saturating_sub(1)], member_id];
+                return Err(Failure::InvalidResult { stage_index, suspects });
+            }
+            hops.push(AttestedHop { member_id, output });
+            input = output;
+        }
+        if input == Transcript::from_tokens(&result.tokens) { Ok(hops) } else { Err(sender_failure) }
+    }
+}

@@ -1,0 +1,102 @@
+//! Replicas whose results are finite but wrong, and stages without two operators.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+impl Cluster {
+    fn assert_refusal(&mut self, expected_text: &str) {
+        let request_id = self.start_answer(0);
+        let responses = &self.responses[&request_id];
+        assert!(
+            matches!(&responses[..], [ServingResponse::Failed(error)] if error.to_string().contains(expected_text)),
+            "{responses:?}"
+        );
+    }
+}
+
+#[test]
+fn answer_correctly_and_name_wrong_replica_of_every_stage() {
+    for (first_index, output_scale) in [0.0, -1.0, 1.0 + f32::EPSILON].into_iter().enumerate() {
+        for index_step in 0..REPLICA_COUNT {
+            let mut cluster = Cluster::new(ServingConfig::default());
+            let wrong_replicas = BTreeSet::from_iter((0..STAGE_COUNT).map(|stage_index| {
+                let replica_index = (first_index + stage_index * index_step) % REPLICA_COUNT;
+                cluster.scale_outputs(stage_index * REPLICA_COUNT + replica_index, output_scale)
+            }));
+            for _ in 0..6 {
+                let request_id = cluster.start_answer(0);
+                cluster.verify_answer(request_id);
+                cluster.finish_request(0, request_id, 60);
+            }
+            let status = cluster.get_status(0).serving;
+            assert!(!status.wrong_replicas.is_empty());
+            assert!(status.wrong_replicas.iter().all(|identity| wrong_replicas.contains(identity)), "{status:?}");
+            assert!(status.failover_count <= 2 * STAGE_COUNT as u64, "{status:?}");
+        }
+    }
+}
+
+#[test]
+fn settle_disagreement_in_mid_answer_and_credit_only_correct_replicas() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
+    cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+    let wrong_replica = cluster.scale_outputs(cluster.find_busy_nodes(2)[0], 0.5);
+    cluster.verify_answer(request_id);
+    assert_eq!(cluster.finish_request(0, request_id, 60), ServingResponse::Settled);
+    assert_eq!(cluster.get_status(0).serving.wrong_replicas, [wrong_replica]);
+    let volunteers = cluster.ledger.metering.create_report().volunteers;
+    assert_eq!(volunteers.len(), 2 * STAGE_COUNT);
+    assert!(
+        volunteers.iter().all(|row| row.served_tokens == 64 && row.identity != wrong_replica.to_string()),
+        "{volunteers:?}"
+    );
+}
+
+#[test]
+fn refuse_answer_if_no_two_operators_agree() {
+    for stage_index in 0..STAGE_COUNT {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        let [_, second, third] = std::array::from_fn(|index| stage_index * REPLICA_COUNT + index);
+        cluster.scale_outputs(second, 0.5);
+        cluster.scale_outputs(third, 2.0);
+        cluster.assert_refusal(&format!("replicas of stage {stage_index} computed different values"));
+        cluster.stopped_nodes.extend([second, third]);
+        cluster.assert_refusal("no progress");
+        assert_eq!(cluster.get_status(0).serving.wrong_replicas, []);
+    }
+}
+
+/// A replica of the last stage could hide a wrong predecessor by reporting the digests of the other lane.
+#[test]
+fn reject_attestations_copied_from_other_lane() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let mut first_results = std::collections::BTreeMap::new();
+    cluster.alter_message = Box::new(move |message| {
+        let ServingMessage::Results { results, .. } = message else { return };
+        for result in results {
+            let first = first_results.entry((result.stream_number / 4, result.index)).or_insert_with(|| result.clone());
+            (result.attestations, result.tokens) = (first.attestations.clone(), first.tokens.clone());
+        }
+    });
+    cluster.assert_refusal("malformed");
+}
+
+#[test]
+fn route_around_silent_or_non_finite_replica_in_every_stage() {
+    for replica_index in 0..REPLICA_COUNT {
+        let node_indices = (0..STAGE_COUNT).map(|stage_index| stage_index * REPLICA_COUNT + replica_index);
+        for is_silent in [true, false] {
+            let mut cluster = Cluster::new(ServingConfig::default());
+            if is_silent {
+                cluster.stopped_nodes.extend(node_indices.clone().filter(|index| *index > 0));
+            } else {
+                cluster.faulty_nodes.extend(node_indices.clone());
+            }
+            let request_id = cluster.start_answer(0);
+            cluster.verify_answer(request_id);
+        }
+    }
+}

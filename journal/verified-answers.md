@@ -1,0 +1,35 @@
+# Verified answers
+
+One replica with finite but wrong arithmetic changed every answer on its route, with status 200, and earned credit.
+Overwriting four weights of a running node with 5.0 shows it (`tests/python/test_faulty_replica.py`). Inference is
+[bit-identical](inference-bit-identity.md) on all devices, so two replicas can be compared by digest, without a tolerance.
+
+## Where results are compared
+
+These options were weighed on paper; only the last was built.
+
+| Option | Problem |
+| --- | --- |
+| Two routes, and the gateway compares their tokens | Replicas of two different stages that output zeros, one in each route, give equal tokens. |
+| Each stage compares its two predecessors | Every hop waits for the slower of four links, and needs to know the other route's next hop. |
+| Each replica sends its digest to the gateway | Every gateway needs a connection to every replica. |
+| Signed digests travel with the chunk | 64 Ed25519 verifications, about 3 ms, a traversal of 32 stages: 3 s of the event loop for 1,000 clients. |
+| Digests with a MAC travel with the chunk | 32 bytes a hop. The key is the X25519 secret of replica and gateway, so a verdict convinces no third party. |
+
+A digest covers the stream's earlier chunks too. Otherwise a predecessor could close a stream, rebuild a correct
+replica's key-value cache from other inputs, and obtain its attestation of a wrong output.
+
+## Keeping the lanes apart
+
+Each node chooses its next hop, so the lanes cannot agree on who takes whom. A stage's operators are divided between the
+lanes by rank. A division drawn for each stream would often leave a node's four open connections in the wrong lane. A lane
+whose own replicas fail falls back to the others, and a replica refuses the second of two sibling streams.
+
+## Settling a disagreement
+
+Penalizing both replicas and retrying converges too, but never says who was wrong. A third lane does. It repeats the whole
+sequence, since the third replica has no cache. The lanes diverge at the first wrong replica, so each costs up to two
+traversals, once an hour and gateway. Identifying one extends the progress timeout.
+
+My first division gave the third lane to the remaining operator of every stage, even one already known to be wrong. That
+lane then diverged before it reached the disputed stage.
