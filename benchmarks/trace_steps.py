@@ -1,7 +1,7 @@
 """Shows where the critical path of a step spends its time, from the nodes' event histories.
 
 The path follows the last microbatch from the start of a step at stage 0, through every stage and back, to the start of
-the step that waited for it, which with overlapped steps is the second next. Its parts add up to the step's latency,
+the first step that begins after its reduction. Its parts add up to the step's latency,
 also when the machines' clocks differ.
 """
 
@@ -10,7 +10,7 @@ import json
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -87,9 +87,8 @@ def main() -> None:
     steps = []
     for step in sorted(times):
         try:
-            next_start = times.get(step + 1, {})[0, "step_started"]
-            if next_start < times[step][0, "last_backward_done"]:
-                next_start = times.get(step + 2, {})[0, "step_started"]
+            later_starts = (times.get(later, {})[0, "step_started"] for later in count(step + 1))
+            next_start = next(time for time in later_starts if time >= times[step][0, "gathered"])
             steps.append(split_step(times[step], next_start, hop_floor))
         except (KeyError, ValueError):
             continue  # The last step, or one whose events were lost with a node.

@@ -35,6 +35,10 @@ pub enum Feature {
     MachineClaims,
     /// With `serving.verify_answers`, two operators attest each stage of an answer, and both earn credit.
     VerifiedAnswers,
+    /// The ledger names the number of steps in flight, and stale weights may be extrapolated.
+    PipelineDepth,
+    /// The ledger records when the saved epoch began.
+    EpochStart,
 }
 
 impl Feature {

@@ -35,7 +35,8 @@ impl Ledger {
             Feature::MachineClaims => {}
             Feature::VerifiedAnswers => {}
             Feature::VettedQuorums => self.record_provisional_members(),
-            Feature::PlannedOverlap if self.overlaps_steps() => self.abort_attempt(),
+            Feature::PlannedOverlap | Feature::PipelineDepth if self.overlaps_steps() => self.abort_attempt(),
+            Feature::PipelineDepth | Feature::EpochStart => {}
             Feature::StepBoundReceipts | Feature::WhitenedReduction | Feature::PlannedOverlap => {}
             Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings | Feature::BlockLayout => {}
         }

@@ -52,6 +52,11 @@ impl Ledger {
             }
             Command::ActivateProtocolVersion(version) => self.activate_protocol_version(*version),
             Command::SetPlan(plan) => self.set_plan(plan),
+            Command::SetDepth(depth) => self.set_depth(*depth),
+            Command::SetEpochStart { unix_seconds } => {
+                self.epoch_start = self.get_saved_position().map(|saved| (saved.epoch, *unix_seconds));
+                Ok(())
+            }
             Command::BeginRotation { epoch, after_step } => self.begin_rotation(*epoch, *after_step),
             Command::CommitSeed { epoch, boundary_index, commitment } => {
                 let rotation = self.rotation.as_mut().filter(|rotation| rotation.epoch == *epoch);

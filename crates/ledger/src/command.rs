@@ -58,6 +58,12 @@ pub enum Command {
     Admission(AdmissionCommand),
     /// Activates every feature up to this protocol version. A node that lacks the version exits.
     ActivateProtocolVersion(u32),
+    /// Sets the number of steps in flight, from the first step that no replica can have started.
+    SetDepth(u64),
+    /// Records when the saved epoch began, so that a restart does not prolong it.
+    SetEpochStart {
+        unix_seconds: u64,
+    },
 }
 
 impl Command {
@@ -155,6 +161,8 @@ pub struct StageSave {
 /// Why the ledger left its state unchanged.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
+    #[error("the number of steps in flight cannot change from {target_depth} to {depth} now")]
+    InvalidDepth { depth: u64, target_depth: u64 },
     #[error(transparent)]
     Admission(#[from] AdmissionRefusal),
     #[error("{0:?} is not a member, or not in the required stage or incarnation")]

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::StageConfig;
-use shapeshift_model::{CodecConfig, ModelConfig, ModelError, OptimizerConfig, get_encoded_byte_count};
+use shapeshift_model::{
+    CodecConfig, ModelConfig, ModelError, OptimizerConfig, compute_stage_lag, get_encoded_byte_count,
+};
 
 use crate::admission::{ContainmentConfig, PlacementConfig, PlacementConfigError};
 use crate::serving::ServingConfig;
@@ -13,6 +15,8 @@ use crate::version::Digest;
 
 /// Bounds the routing tables and the per-step bookkeeping of a node.
 const MAX_MICROBATCH_COUNT: usize = 1 << 16;
+/// Bounds the versions and tapes that a node holds at once.
+pub const MAX_STEPS_IN_FLIGHT: u64 = 16;
 /// Keeps the sizes that derive from a microbatch far from overflow. In f32 this many values take 16 GiB.
 pub(crate) const MAX_MICROBATCH_VALUE_COUNT: usize = 1 << 32;
 
@@ -45,10 +49,14 @@ pub struct TrainingConfig {
     pub microbatch_sequences: usize,
     /// How many steps may run ahead of the saved step.
     pub max_unsaved_steps: u64,
-    /// Keeps two steps in flight, which doubles the steps a second of a latency-bound run. It raises the loss of a short
-    /// run, so a new run has it only if it is long and has many stages (`journal/staleness.md`).
+    /// Keeps several steps in flight, which multiplies the steps a second of a latency-bound run. It raises the loss of a
+    /// short run, so a new run has it only if it is long and has many stages (`journal/staleness.md`).
     pub overlap_steps: bool,
-    /// With `overlap_steps`, the leading fraction of the stages that do not wait for the previous step's update.
+    /// With `overlap_steps`, the coordinator keeps at least this many steps in flight.
+    pub min_steps_in_flight: u64,
+    /// With `overlap_steps`, the most steps in flight. A longer run affords more (`journal/pipeline-depth.md`).
+    pub max_steps_in_flight: u64,
+    /// The leading fraction of the stages that do not wait for the previous step's update with two steps in flight.
     pub stale_stage_fraction: f32,
     pub routing: Routing,
     /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
@@ -76,6 +84,8 @@ impl Default for TrainingConfig {
             microbatch_sequences: 1,
             max_unsaved_steps: 2,
             overlap_steps: false,
+            min_steps_in_flight: 2,
+            max_steps_in_flight: 2,
             stale_stage_fraction: 0.53,
             routing: Routing::default(),
             reduction_stripe_bytes: 2 << 20,
@@ -169,18 +179,15 @@ impl RunConfig {
             batch_tokens,
             &format!("at most {MAX_MICROBATCH_COUNT} microbatches; raise training.microbatch_sequences"),
         )?;
-        require(
-            (1..=8).contains(&max_unsaved_steps),
-            "training.max_unsaved_steps",
-            max_unsaved_steps,
-            "between 1 and 8",
-        )?;
-        require(
-            !self.training.overlap_steps || max_unsaved_steps >= 3,
-            "training.max_unsaved_steps",
-            max_unsaved_steps,
-            "at least 3 with training.overlap_steps",
-        )?;
+        let TrainingConfig { min_steps_in_flight, max_steps_in_flight, overlap_steps, .. } = self.training;
+        let min_unsaved_steps = self.get_max_depth().saturating_add(overlap_steps.into());
+        for (name, value, range) in [
+            ("training.max_steps_in_flight", max_steps_in_flight, 2..=MAX_STEPS_IN_FLIGHT),
+            ("training.min_steps_in_flight", min_steps_in_flight, 1..=max_steps_in_flight),
+            ("training.max_unsaved_steps", max_unsaved_steps, min_unsaved_steps..=2 * MAX_STEPS_IN_FLIGHT),
+        ] {
+            require(range.contains(&value), name, value, &format!("between {} and {}", range.start(), range.end()))?;
+        }
         let fraction = self.training.stale_stage_fraction;
         require(fraction > 0.0 && fraction <= 1.0, "training.stale_stage_fraction", fraction, "above 0 and at most 1")?;
         let stripe_bytes = self.training.reduction_stripe_bytes;
@@ -218,7 +225,23 @@ impl RunConfig {
         )
     }
 
-    /// The number of stale stages in an overlapped step, or 0 without `overlap_steps`.
+    /// The largest number of steps in flight.
+    pub fn get_max_depth(&self) -> u64 {
+        if self.training.overlap_steps { self.training.max_steps_in_flight } else { 1 }
+    }
+
+    /// The most versions by which the passes of `stage_index` lag. The stage has tapes of one more step than this.
+    pub fn get_max_lag(&self, stage_index: usize) -> u64 {
+        compute_stage_lag(self.get_max_depth(), self.get_stale_stage_count(), stage_index)
+    }
+
+    /// How many versions before the saved one `stage_index` keeps for its stale weights.
+    pub fn get_ancestor_count(&self, stage_index: usize) -> u64 {
+        let lag = self.get_max_lag(stage_index);
+        lag + u64::from(lag > 0 && self.optimizer.extrapolation_gain > 0.0)
+    }
+
+    /// The number of stale stages with two steps in flight, or 0 without `overlap_steps`.
     pub fn get_stale_stage_count(&self) -> usize {
         let count = (self.training.stale_stage_fraction * self.model.stage_count as f32).ceil() as usize;
         if self.training.overlap_steps { count } else { 0 }

@@ -36,6 +36,7 @@ pub use self::config::RunConfig;
 pub use self::entry::{Entry, extend_history};
 pub use self::genesis::{Genesis, GenesisContents};
 pub use self::lineage::DeliveredHistory;
+pub use self::overlap::StaleSource;
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 pub use self::quorum::get_quorum_size;
 use crate::admission::AdmissionState;
@@ -140,11 +141,16 @@ pub struct Ledger {
     /// With overlapped steps, the saved step when the pipeline was last emptied. The step after it is synchronous.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     restart_step: u64,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    depth_change: Option<overlap::DepthChange>,
     /// The epoch that the next rotation takes. An aborted number is never reused.
     pub next_epoch: u64,
     pub rotation: Option<Rotation>,
     /// Committed rotations, not counting the initial weights.
     pub rotation_count: u64,
+    /// An epoch, and the coordinator's Unix time in seconds when it began. Only the rotation timer reads it.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    epoch_start: Option<(u64, u64)>,
     /// The plans for unsaved steps, ordered by `first_step`.
     pub plans: Vec<Plan>,
     pub total_steps: u64,
@@ -175,9 +181,11 @@ impl Ledger {
             saved: None,
             attempt: 0,
             restart_step: 0,
+            depth_change: None,
             next_epoch: 0,
             rotation: None,
             rotation_count: 0,
+            epoch_start: None,
             plans: Vec::new(),
             total_steps: config.training.steps,
             is_paused: false,
@@ -264,6 +272,12 @@ impl Ledger {
 
     pub fn get_saved_step(&self) -> u64 {
         self.get_saved_position().map_or(0, |position| position.step)
+    }
+
+    /// The Unix time at which the saved epoch began, once the coordinator has recorded it.
+    pub fn get_epoch_start(&self) -> Option<Duration> {
+        let (epoch, unix_seconds) = self.epoch_start?;
+        (epoch == self.get_saved_position()?.epoch).then(|| Duration::from_secs(unix_seconds))
     }
 
     pub fn get_saved_version(&self, stage_index: usize) -> Option<Version> {

@@ -52,10 +52,14 @@ fn save_next_position(ledger: &mut Ledger) -> Result<(), Refusal> {
 
 /// Two stages with saved initial weights: members 0 to 2, and members 3 to 7.
 fn create_ledger() -> Ledger {
+    create_ledger_with(RunConfig::default())
+}
+
+fn create_ledger_with(config: RunConfig) -> Ledger {
     let model = ModelConfig { stage_count: 2, ..ModelConfig::default() };
     let voters =
         (0..3).map(|id| Contact { public_key: create_key(MemberId(id)).get_public_key(), addresses: Vec::new() });
-    let config = RunConfig { model, ..RunConfig::default() };
+    let config = RunConfig { model, ..config };
     let genesis = Genesis::new(crate::GenesisContents {
         config,
         founders: Vec::new(),
@@ -71,6 +75,33 @@ fn create_ledger() -> Ledger {
     begin_rotation(&mut ledger, 0, 2);
     save_next_position(&mut ledger).unwrap();
     ledger
+}
+
+#[test]
+fn keep_the_sources_of_open_steps_when_the_depth_changes() {
+    let mut config = RunConfig::default();
+    let training = &mut config.training;
+    (training.overlap_steps, training.min_steps_in_flight, training.max_steps_in_flight) = (true, 1, 6);
+    training.max_unsaved_steps = 8;
+    let mut ledger = create_ledger_with(config);
+    let list_sources = |ledger: &Ledger| {
+        let get_source = |step| ledger.get_stale_source(0, step).map_or(step - 1, |source| source.step);
+        Vec::from_iter(ledger.get_open_steps().map(get_source))
+    };
+    assert!(apply_command(&mut ledger, Command::SetDepth(7)).is_err());
+    for depth in [1, 6, 3] {
+        let sources = list_sources(&ledger);
+        apply_command(&mut ledger, Command::SetDepth(depth)).unwrap();
+        assert_eq!(list_sources(&ledger), sources);
+        assert!(apply_command(&mut ledger, Command::SetDepth(2)).is_err(), "a change is pending");
+        for _ in 0..16 {
+            save_next_position(&mut ledger).unwrap();
+            assert!(list_sources(&ledger).is_sorted());
+        }
+        assert_eq!(list_sources(&ledger)[0], ledger.get_saved_step() + 1 - depth);
+    }
+    ledger.abort_attempt();
+    assert_eq!(list_sources(&ledger)[..4], [48, 48, 48, 49]);
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod reference_reduction;
 pub mod sampler;
 mod seed;
 mod snapshot;
+mod staleness;
 mod state;
 mod transform;
 mod update;
@@ -41,6 +42,7 @@ pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_st
 pub use reference_device::ReferenceDevice;
 pub use seed::Seed;
 pub use shapeshift_kernels::Buffer;
+pub use staleness::compute_stage_lag;
 pub use state::StageState;
 pub use transform::create_boundary_transform;
 pub use update::PartialUpdate;

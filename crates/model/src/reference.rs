@@ -1,5 +1,6 @@
 //! Training of a whole model in one process: the reference against which a cluster's loss is judged.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -10,7 +11,7 @@ use crate::reference_reduction::reduce_sums;
 use crate::state::StageTransforms;
 use crate::{
     Buffer, CodecConfig, GradientSum, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, ReferenceDevice,
-    Residual, RowCodec, Seed, StageInput, StageState,
+    Residual, RowCodec, Seed, StageInput, StageState, compute_stage_lag,
 };
 
 /// The approximate number of tokens in a microbatch.
@@ -31,13 +32,21 @@ pub struct ClusterEmulation {
     pub replica_count: usize,
     /// The number of steps between rotations; 0 disables them.
     pub rotation_step_count: u64,
-    /// The number of leading stages that run their passes on the parent of the previous step.
+    /// The number of leading stages that lag with two steps in flight; 0 makes all steps synchronous.
     pub stale_stage_count: usize,
+    /// See [`compute_stage_lag`].
+    pub steps_in_flight: u64,
 }
 
 impl Default for ClusterEmulation {
     fn default() -> Self {
-        Self { codec: CodecConfig::UNCOMPRESSED, replica_count: 1, rotation_step_count: 0, stale_stage_count: 0 }
+        Self {
+            codec: CodecConfig::UNCOMPRESSED,
+            replica_count: 1,
+            rotation_step_count: 0,
+            stale_stage_count: 0,
+            steps_in_flight: 2,
+        }
     }
 }
 
@@ -46,6 +55,8 @@ pub struct ReferenceTrainer {
     stages: Vec<Arc<StageState>>,
     /// What the stale stages use instead of `stages` in the next step's passes.
     stale_stages: Vec<Arc<StageState>>,
+    /// By stage, the earlier versions that stale weights need, newest first.
+    ancestors: Vec<VecDeque<Arc<StageState>>>,
     optimizer: OptimizerConfig,
     emulation: ClusterEmulation,
     /// By stage, then by emulated replica.
@@ -82,6 +93,7 @@ impl ReferenceTrainer {
         Ok(Self {
             stages,
             stale_stages: Vec::new(),
+            ancestors: vec![VecDeque::new(); stage_count],
             optimizer: optimizer.clone(),
             emulation: ClusterEmulation::default(),
             residuals: vec![Vec::new(); stage_count],
@@ -139,16 +151,38 @@ impl ReferenceTrainer {
         });
         let (stages, residuals) = stages.collect::<Result<_, D::Error>>()?;
         self.residuals = residuals;
-        self.stale_stages = std::mem::replace(&mut self.stages, stages);
-        self.stale_stages.truncate(self.emulation.stale_stage_count);
+        let parents = std::mem::replace(&mut self.stages, stages);
+        for (stage_index, parent) in parents.into_iter().enumerate() {
+            let lag = self.get_stage_lag(stage_index);
+            self.ancestors[stage_index].push_front(parent);
+            self.ancestors[stage_index].truncate(lag + usize::from(lag > 0 && self.optimizer.extrapolation_gain > 0.0));
+        }
         self.step += 1;
         if self.step.is_multiple_of(self.emulation.rotation_step_count) {
-            let seed = Seed::derive_stage_seed(self.step, usize::MAX);
-            self.fold_residuals(&seed);
-            [self.stages, self.stale_stages] =
-                [&self.stages, &self.stale_stages].map(|stages| rotate_stages(stages, &seed, false));
+            let seed = [Seed::derive_stage_seed(self.step, usize::MAX)];
+            self.fold_residuals(&seed[0]);
+            let states = self.stages.par_iter_mut().chain(self.ancestors.par_iter_mut().flatten());
+            states.for_each(|state| *state = rotate_stage(state, &seed, false));
         }
+        self.stale_stages = (0..self.stages.len()).into_par_iter().map(|index| self.create_pass_state(index)).collect();
         Ok(loss / inputs.len() as f64)
+    }
+
+    fn get_stage_lag(&self, stage_index: usize) -> usize {
+        compute_stage_lag(self.emulation.steps_in_flight, self.emulation.stale_stage_count, stage_index) as usize
+    }
+
+    /// Returns the weights of the next step's passes in stage `stage_index`.
+    fn create_pass_state(&self, stage_index: usize) -> Arc<StageState> {
+        let ancestors = &self.ancestors[stage_index];
+        let lag = self.get_stage_lag(stage_index).min(ancestors.len());
+        let Some(source) = lag.checked_sub(1).map(|index| &ancestors[index]) else {
+            return self.stages[stage_index].clone();
+        };
+        let factor = self.optimizer.extrapolation_gain * lag as f32;
+        ancestors
+            .get(lag)
+            .map_or_else(|| source.clone(), |previous| Arc::new(source.extrapolate_weights(previous, factor)))
     }
 
     /// Follows [`rotate_stages`] with the same `seed`.
@@ -259,10 +293,12 @@ pub fn rotate_stages_repeatedly(
     epoch_seeds: &[Seed],
     keep_master_copy: bool,
 ) -> Vec<Arc<StageState>> {
+    stages.par_iter().map(|stage| rotate_stage(stage, epoch_seeds, keep_master_copy)).collect()
+}
+
+fn rotate_stage(stage: &StageState, epoch_seeds: &[Seed], keep_master_copy: bool) -> Arc<StageState> {
+    let index = stage.get_weights().get_stage_index();
     let derive_seeds = |index: usize| Vec::from_iter(epoch_seeds.iter().map(|seed| derive_boundary_seed(seed, index)));
-    let rotate_stage = |(index, stage): (usize, &Arc<StageState>)| {
-        let outgoing = if stage.get_weights().is_last_stage() { Vec::new() } else { derive_seeds(index + 1) };
-        Arc::new(stage.fold_sequence(&derive_seeds(index), &outgoing, keep_master_copy))
-    };
-    stages.par_iter().enumerate().map(rotate_stage).collect()
+    let outgoing = if stage.get_weights().is_last_stage() { Vec::new() } else { derive_seeds(index + 1) };
+    Arc::new(stage.fold_sequence(&derive_seeds(index), &outgoing, keep_master_copy))
 }

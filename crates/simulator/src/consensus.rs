@@ -39,7 +39,7 @@ pub(crate) struct Consensus {
     term: u64,
     election_time: Option<Duration>,
     /// Entries with their earliest commit time.
-    proposals: VecDeque<(Duration, Bytes)>,
+    pub proposals: VecDeque<(Duration, Bytes)>,
     /// The processes of stage 0.
     pub members: BTreeMap<MachineIndex, Voter>,
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::{Event, Input};
 use shapeshift_storage::MemoryFileSystem;
@@ -96,9 +97,20 @@ impl World {
             let index = self.rng.random_range(0..self.machines.len());
             if !self.faults.next_fault_time.is_zero() {
                 self.inject_fault(index);
+                self.propose_random_depth();
             }
             self.faults.next_fault_time =
                 self.now + draw_milliseconds(&mut self.rng, 1..2 * self.scenario.mean_fault_gap_ms);
+        }
+    }
+
+    /// Changes the number of steps in flight at times and by amounts that the planner would rarely choose.
+    fn propose_random_depth(&mut self) {
+        let ledger = &self.consensus.ledger;
+        let depth = ledger.get_depth_range().filter(|depth| ledger.accepts_depth(*depth)).choose(&mut self.rng);
+        if let Some(depth) = depth.filter(|_| self.consensus.leader.is_some()) {
+            let entry = ledger.encode_entry(&[Command::SetDepth(depth)]);
+            self.consensus.proposals.push_back((self.now, entry.into()));
         }
     }
 

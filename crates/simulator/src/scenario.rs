@@ -82,7 +82,10 @@ impl Scenario {
         config.training.steps = if rng.random_bool(0.15) { rng.random_range(1..20) } else { 400 };
         if overlaps_steps {
             config.training.overlap_steps = true;
-            config.training.max_unsaved_steps += 2;
+            config.training.max_steps_in_flight = *[2, 2, 3, 5, 8].choose(rng).expect("not empty");
+            config.training.min_steps_in_flight = rng.random_range(1..=config.training.max_steps_in_flight);
+            config.training.max_unsaved_steps += config.training.max_steps_in_flight;
+            config.optimizer.extrapolation_gain = if rng.random() { 0.6 } else { 0.0 };
             config.training.stale_stage_fraction = rng.random_range(0.2..=1.0);
         }
         // Half of the scenarios reduce their gradients of seven to nine blocks in stripes.

@@ -1,6 +1,6 @@
 //! Every default of a new run that depends on another setting. Constant defaults are in `RunConfig::default`.
 
-use shapeshift_model::{CodecConfig, OptimizerConfig};
+use shapeshift_model::{CodecConfig, Layout, OptimizerConfig};
 use shapeshift_protocol::config::{RunConfig, TrainingConfig};
 
 use super::settings::ExplicitSettings;
@@ -9,8 +9,13 @@ use super::settings::ExplicitSettings;
 const MIN_OVERLAP_STEP_COUNT: u64 = 1000;
 /// With fewer stages, propagation and filling the pipeline are a small part of a step.
 const MIN_OVERLAP_STAGE_COUNT: usize = 8;
-/// Two steps in flight, and two whose saves are being committed.
-const OVERLAP_UNSAVED_STEP_COUNT: u64 = 4;
+/// A run affords `sqrt(steps / this)` steps in flight within the same bound (`journal/pipeline-depth.md`).
+const STEPS_PER_SQUARED_DEPTH: u64 = 125;
+/// The loss of deeper pipelines is unmeasured.
+const MAX_DEFAULT_DEPTH: u64 = 8;
+/// Each step in flight takes about 20 bytes a weight, so this bounds the versions of a stage to 2 GB.
+const MAX_VALUES_IN_FLIGHT: usize = 100_000_000;
+const EXTRAPOLATION_GAIN: f32 = 0.7;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum InitialWeights {
@@ -47,17 +52,37 @@ pub fn derive_defaults(
             && model.stage_count >= MIN_OVERLAP_STAGE_COUNT
             && (training.max_unsaved_steps > 2 || !settings.has_setting("training", "max_unsaved_steps"));
     })?;
-    settings.apply_defaults(config, |RunConfig { codec, training, .. }| {
-        training.max_unsaved_steps = TrainingConfig::default().max_unsaved_steps;
-        if training.overlap_steps {
-            training.max_unsaved_steps = OVERLAP_UNSAVED_STEP_COUNT;
-            *codec = codec.fit_to_overlap();
+    // The rules below compute stage sizes, which only a valid model has.
+    config.model.validate()?;
+    settings
+        .apply_defaults(config, |config| config.training.max_steps_in_flight = choose_max_depth(config, settings))?;
+    settings.apply_defaults(config, |config| {
+        let max_depth = config.get_max_depth();
+        // As many steps as are in flight may wait for their saves, which hides a change of the coordinator.
+        config.training.max_unsaved_steps = max_depth.saturating_mul(2);
+        config.optimizer.extrapolation_gain = if max_depth > 2 { EXTRAPOLATION_GAIN } else { 0.0 };
+        // The usual fraction would round up to the last of two stages, which gains nothing from staleness.
+        config.training.stale_stage_fraction =
+            if config.model.stage_count == 2 { 0.5 } else { TrainingConfig::default().stale_stage_fraction };
+        if config.training.overlap_steps {
+            config.codec = config.codec.fit_to_overlap();
         }
     })?;
-    // The rules below compute stage sizes, which only a valid model has.
     config.validate()?;
     settings.apply_defaults(config, |config| config.rotation.interval = config.compute_default_rotation_interval())?;
     Ok(config.validate()?)
+}
+
+/// Returns the most steps in flight that the run's length, its largest stage and its explicit settings allow.
+fn choose_max_depth(RunConfig { model, training, .. }: &RunConfig, settings: &ExplicitSettings) -> u64 {
+    let value_counts = (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index).get_value_count());
+    let memory_limit = (MAX_VALUES_IN_FLIGHT / value_counts.fold(1, usize::max)) as u64;
+    let length_limit = (training.steps / STEPS_PER_SQUARED_DEPTH).isqrt();
+    let mut depth = length_limit.min(memory_limit).min(model.stage_count as u64).min(MAX_DEFAULT_DEPTH);
+    if settings.has_setting("training", "max_unsaved_steps") {
+        depth = depth.min(training.max_unsaved_steps / 2);
+    }
+    depth.max(training.min_steps_in_flight).max(2)
 }
 
 /// Returns the default optimizer of an imported model. The rates for random initial weights would erase what it has

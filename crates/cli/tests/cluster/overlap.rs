@@ -10,7 +10,7 @@ const SEED: u64 = 7;
 /// Training amplifies rounding to about 1%, so the passes and codecs use f32, and the bf16 momentum has no effect.
 const CONFIG: &str = r#"
 model = { stage_count = 3, width = 16, ffn_width = 32, head_count = 2, sequence_length = 16, training_precision = "f32" }
-training = { batch_tokens = 256, microbatch_sequences = 2, overlap_steps = true }
+training = { batch_tokens = 256, microbatch_sequences = 2, overlap_steps = true, DEPTH_SETTINGS }
 codec = { activation_bits = 32, gradient_bits = 32, reduction_bits = 32 }
 
 [optimizer]
@@ -21,12 +21,14 @@ head_learning_rate = 1.0
 "#;
 
 /// Returns the largest relative difference between the cluster's losses and those of one process.
-fn compare_with_emulation(workspace: &Workspace, stale_stage_count: usize) -> f64 {
+fn compare_with_emulation(workspace: &Workspace, steps_in_flight: u64) -> f64 {
     let config: RunConfig =
         serde_json::from_value(workspace.read_json("cluster/genesis.json")["config"].take()).unwrap();
     let dataset = Dataset::open(&workspace.get_path("cluster/dataset")).unwrap();
     let trainer = ReferenceTrainer::new(&config.model, &config.optimizer, SEED, config.training.steps).unwrap();
-    let mut trainer = trainer.with_emulation(ClusterEmulation { stale_stage_count, ..Default::default() }).unwrap();
+    let mut trainer = trainer
+        .with_emulation(ClusterEmulation { stale_stage_count: 2, steps_in_flight, ..Default::default() })
+        .unwrap();
     let losses: Vec<f64> = serde_json::from_value(workspace.read_json("report.json")["loss_curve"].take()).unwrap();
     assert_eq!(losses.len() as u64, config.training.steps);
     let (sequence_count, length) = (config.get_sequences_per_step() as u64, config.model.sequence_length);
@@ -40,8 +42,18 @@ fn compare_with_emulation(workspace: &Workspace, stale_stage_count: usize) -> f6
 
 #[test]
 fn overlapped_steps_match_one_process_across_rotations_and_a_crash() {
+    check_losses_at_depth(2);
+}
+
+#[test]
+fn six_extrapolated_steps_in_flight_match_one_process_across_rotations_and_a_crash() {
+    check_losses_at_depth(6);
+}
+
+fn check_losses_at_depth(depth: u64) {
     let workspace = Workspace::new();
-    workspace.write_file("config.toml", CONFIG);
+    let depth_settings = format!("min_steps_in_flight = {depth}, max_steps_in_flight = {depth}");
+    workspace.write_file("config.toml", &CONFIG.replace("DEPTH_SETTINGS", &depth_settings));
     let options = format!("--seed {SEED} --steps 60 --rotation-interval 500ms --link 100mbit,40ms");
     let mut local = workspace.spawn_local(&options);
     local.wait_for_step(10);
@@ -50,6 +62,6 @@ fn overlapped_steps_match_one_process_across_rotations_and_a_crash() {
     workspace.check_history();
     let rotation_count = workspace.read_json("report.json")["rotation_count"].as_u64().unwrap();
     assert!(rotation_count >= 2, "only {rotation_count} rotations");
-    let [stale, synchronous] = [2, 0].map(|stale_stage_count| compare_with_emulation(&workspace, stale_stage_count));
-    assert!(stale < 0.001 && synchronous > 0.02, "differences: {stale} with stale stages, {synchronous} without");
+    let [same, shallower] = [depth, depth - 1].map(|depth| compare_with_emulation(&workspace, depth));
+    assert!(same < 0.001 && shallower > 0.02, "differences: {same} at depth {depth}, {shallower} at one less");
 }

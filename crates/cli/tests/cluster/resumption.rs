@@ -12,6 +12,18 @@ fn stop_cluster(mut process: Process) {
 }
 
 #[test]
+fn restart_does_not_prolong_the_epoch() {
+    let workspace = Workspace::new();
+    let train_until = |steps: u64| {
+        workspace.spawn_local(&format!("--stages 2 --steps {steps} --rotation-interval 15s")).wait_for_success();
+        workspace.query_json("status", "cluster").unwrap()["epoch"].as_u64().unwrap()
+    };
+    let first_epoch = train_until(5);
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    assert!(train_until(15) > first_epoch);
+}
+
+#[test]
 fn repeated_command_keeps_the_end_of_training_and_the_rotation_interval() {
     let workspace = Workspace::new();
     let options = "--stages 2 --steps 100000 --rotation-interval 1h --keep-running";

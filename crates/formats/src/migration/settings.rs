@@ -8,11 +8,11 @@ fn get_later_settings() -> Value {
     json!({
         "config": {
             "model": { "boundary_kind": "trained", "block_layout": "even" },
-            "optimizer": { "stale_gradient_weight": 1.0 },
+            "optimizer": { "stale_gradient_weight": 1.0, "extrapolation_gain": 0.0 },
             "codec": {
                 "row_coding": "fixed", "whitening_threshold": null, "whitening_step": 1.0, "whitening_feedback": 0.0,
             },
-            "training": { "stale_stage_fraction": 0.5 },
+            "training": { "stale_stage_fraction": 0.5, "min_steps_in_flight": 2, "max_steps_in_flight": 2 },
             "rotation": {},
             "membership": {},
             // The limit applies only once `Feature::VettedQuorums` is active.

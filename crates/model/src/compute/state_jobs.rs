@@ -26,6 +26,18 @@ pub enum DeriveJob {
         outgoing: Option<Seed>,
         keep_master_copy: bool,
     },
+    /// Derives weights for passes. `extrapolation` has the arguments of [`StageState::extrapolate_weights`].
+    StaleWeights {
+        source: StaleVersion,
+        extrapolation: Option<(StaleVersion, f32)>,
+    },
+}
+
+/// A state, and the folds that take it to a later epoch.
+pub struct StaleVersion {
+    pub state: StateId,
+    /// Each fold's incoming seed, then its outgoing one.
+    pub folds: Vec<Vec<Seed>>,
 }
 
 /// The output of a [`DeriveJob`].

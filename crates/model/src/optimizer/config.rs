@@ -46,6 +46,9 @@ pub struct OptimizerConfig {
     /// In a stale stage, the weight of the newest gradient beside Muon's momentum; Nesterov's is 1. A higher weight
     /// compensates for part of the delay (`journal/staleness.md`).
     pub stale_gradient_weight: f32,
+    /// A stage that lags by `k` versions runs its passes on its weights plus `k` times this times their last update
+    /// (`journal/pipeline-depth.md`).
+    pub extrapolation_gain: f32,
     /// Not a setting: see [`Self::with_staleness`].
     #[serde(skip)]
     pub is_stale: bool,
@@ -68,6 +71,7 @@ impl Default for OptimizerConfig {
             warmup_fraction: 0.02,
             decay_fraction: 0.2,
             stale_gradient_weight: 4.0,
+            extrapolation_gain: 0.0,
             is_stale: false,
         }
     }
@@ -117,6 +121,7 @@ impl OptimizerConfig {
             ("optimizer.warmup_fraction", self.warmup_fraction, 0.0..=1.0),
             ("optimizer.decay_fraction", self.decay_fraction, 0.0..=1.0),
             ("optimizer.stale_gradient_weight", self.stale_gradient_weight, 0.0..=100.0),
+            ("optimizer.extrapolation_gain", self.extrapolation_gain, 0.0..=1.0),
         ] {
             let requirement = format!("must be between {} and {}", range.start(), range.end());
             ModelError::check_config(range.contains(&value), parameter, value, requirement)?;

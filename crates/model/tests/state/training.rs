@@ -78,7 +78,7 @@ fn stay_within_two_percent_with_default_codecs() {
         codec: CodecConfig::default(),
         replica_count: 3,
         rotation_step_count: 7,
-        stale_stage_count: 0,
+        ..Default::default()
     };
     let [actual, expected] =
         [emulation, ClusterEmulation::default()].map(|emulation| train_model(&create_config(), emulation, 40).1[39]);

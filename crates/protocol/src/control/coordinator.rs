@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::certificates::CertificatePool;
 use super::membership::{Membership, ReceivedReport};
-use super::schedule::Schedule;
+use super::schedule::{Schedule, find_running_step};
 use super::succession::Succession;
 use super::upgrade::Upgrade;
 use crate::context::Context;
@@ -127,10 +127,7 @@ impl Coordinator {
         } else if self.is_attempt_stalled(ledger, now) {
             commands.push(Command::Abort { attempt: ledger.attempt });
         }
-        let saved_step = ledger.get_saved_step();
-        let max_running_step = saved_step + ledger.get_config().training.max_unsaved_steps;
-        let overlap = u64::from(ledger.overlaps_steps());
-        let running_step = (held_step.max(saved_step) + 1 + overlap).min(max_running_step);
+        let running_step = find_running_step(ledger, held_step);
         if commands.is_empty() {
             commands.extend(self.schedule.decide_rotation(ledger, now, running_step, is_rotation_requested));
         }
@@ -139,7 +136,7 @@ impl Coordinator {
         self.membership.decide_changes(context, self.schedule.get_step_duration(), &mut entry);
         self.decide_seeds(ledger, now, &mut entry);
         if entry.is_empty() && ledger.is_training() {
-            let next_step = self.schedule.is_early_in_step(now).then_some(running_step + 1);
+            let next_step = self.schedule.find_plannable_step(ledger, now, running_step);
             let plan = self.planner.decide_plan(
                 ledger,
                 now,
@@ -149,6 +146,7 @@ impl Coordinator {
             );
             entry.extend(plan.map(Command::SetPlan));
         }
+        entry.extend(self.schedule.decide_epoch_start(context));
         entry.append(&mut commands);
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));

@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use super::work_limits::WorkLimits;
+use crate::context::Context;
+use crate::feature::Feature;
 use crate::ledger::{Command, Ledger};
 use crate::message::MemberSummary;
 use crate::version::Position;
@@ -15,6 +17,17 @@ const MAX_STEP_MARGIN: Duration = Duration::from_secs(300);
 const LONG_JOB_DURATION: Duration = Duration::from_secs(2);
 /// Keeps the next rotation's time representable for any interval.
 const MAX_CARRIED_ERROR: Duration = Duration::from_secs(3600);
+/// The time from a proposal until every node has applied it.
+const COMMAND_DELAY: Duration = Duration::from_millis(400);
+/// The time from the proposal of a rotation until every node knows the agreed seeds.
+const SEED_AGREEMENT_DELAY: Duration = Duration::from_millis(1500);
+
+/// Returns the newest step that stage 0 can have started once it holds the version of `held_step`.
+pub(super) fn find_running_step(ledger: &Ledger, held_step: u64) -> u64 {
+    let held_step = held_step.max(ledger.get_saved_step());
+    let has_weights = |step: &u64| ledger.get_stale_source(0, *step).map_or(step - 1, |it| it.step) <= held_step;
+    ledger.get_open_steps().rfind(has_weights).expect("the step after the saved one has its weights")
+}
 
 pub(super) struct Schedule {
     saved_position: Option<Position>,
@@ -33,6 +46,8 @@ pub(super) struct Schedule {
     is_recovering: bool,
     /// The next rotation is due one interval after this.
     rotation_origin: Instant,
+    /// Whether `rotation_origin` accounts for the start of the epoch in the ledger.
+    has_epoch_start: bool,
     rotation_interval: Duration,
 }
 
@@ -49,6 +64,7 @@ impl Schedule {
             abort_count: 0,
             is_recovering: false,
             rotation_origin: last_rotation_time,
+            has_epoch_start: false,
             rotation_interval: ledger.rotation_interval,
         }
     }
@@ -70,7 +86,9 @@ impl Schedule {
             return;
         };
         if saved.step > previous.step {
-            if let Some(duration) = self.step_save_time.map(|time| now - time) {
+            if let Some(duration) =
+                self.step_save_time.map(|time| (now - time).div_f64((saved.step - previous.step) as f64))
+            {
                 // One stall must not make the estimate useless.
                 self.step_duration = Some(self.step_duration.map_or(duration, |old| (old + duration.min(3 * old)) / 2));
             }
@@ -85,18 +103,46 @@ impl Schedule {
         }
     }
 
+    /// Records the start of a new epoch. A start that an earlier coordinator recorded replaces this process's first
+    /// sight of the epoch, which may follow a restart.
+    pub fn decide_epoch_start(&mut self, context: &Context) -> Option<Command> {
+        let (Context { ledger, now, .. }, unix_time) = (context, context.environment.get_unix_time());
+        let Some(start_time) = ledger.get_epoch_start() else {
+            let is_recordable = ledger.saved.is_some() && ledger.is_active(Feature::EpochStart);
+            self.has_epoch_start = true;
+            return is_recordable.then_some(Command::SetEpochStart { unix_seconds: unix_time.as_secs() });
+        };
+        if !std::mem::replace(&mut self.has_epoch_start, true) {
+            let origin = now.checked_sub(unix_time.saturating_sub(start_time));
+            self.rotation_origin = self.rotation_origin.min(origin.unwrap_or(*now));
+        }
+        None
+    }
+
     /// The recent time between two saved steps.
     pub fn get_step_duration(&self) -> Option<Duration> {
         self.step_duration
     }
 
     /// Whether a command about the step after the running one will reach every node before that step starts.
-    pub fn is_early_in_step(&self, now: Instant) -> bool {
+    fn is_early_in_step(&self, now: Instant) -> bool {
         let Some((save_time, duration)) = self.step_save_time.zip(self.step_duration) else { return true };
         !(duration / 2..2 * duration).contains(&(now - save_time))
     }
 
-    /// `running_step` is the step in progress at stage 0. `is_requested` overrides the interval.
+    /// How many overlapped steps stage 0 may start within `delay`, beyond the one that is due next.
+    fn count_steps_within(&self, ledger: &Ledger, delay: Duration) -> u32 {
+        let step_count = self.step_duration.map_or(0, |duration| delay.div_duration_f32(duration) as u32);
+        step_count.min(ledger.get_target_depth() as u32 - 1)
+    }
+
+    /// The first step that a plan proposed now will precede, or `None` if the plan should wait for the next step.
+    pub fn find_plannable_step(&self, ledger: &Ledger, now: Instant, running_step: u64) -> Option<u64> {
+        let step = running_step + 1 + u64::from(self.count_steps_within(ledger, 2 * COMMAND_DELAY));
+        self.is_early_in_step(now).then_some(step)
+    }
+
+    /// `running_step` is the newest step in progress at stage 0. `is_requested` overrides the interval.
     pub fn decide_rotation(
         &self,
         ledger: &Ledger,
@@ -114,13 +160,14 @@ impl Schedule {
         }
         let waits_for_step = ledger.is_training() && !self.is_recovering;
         let step_duration = self.step_duration.filter(|_| waits_for_step).unwrap_or_default();
-        let overlap_count = u32::from(ledger.overlaps_steps());
+        let overlap_count = ledger.get_depth(running_step) as u32 - 1;
         let is_due = |later_step_count: &u32| {
             let fold_time = now + step_duration * (overlap_count + later_step_count) + step_duration * 3 / 2;
             is_requested || fold_time.saturating_duration_since(self.rotation_origin) >= ledger.rotation_interval
         };
-        // An overlapped step needs the seeds when it starts, so their agreement may begin one step earlier.
-        let later_step_count = (0..=overlap_count).find(is_due)?;
+        // An overlapped step needs the seeds when it starts, so their agreement begins earlier.
+        let agreement_step_count = self.count_steps_within(ledger, SEED_AGREEMENT_DELAY);
+        let later_step_count = (agreement_step_count..=agreement_step_count + overlap_count.min(1)).find(is_due)?;
         if !waits_for_step {
             return Some(begin(ledger.get_saved_step()));
         }

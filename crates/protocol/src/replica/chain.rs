@@ -1,11 +1,12 @@
 //! The versions that a replica holds in memory, and the operations that lead from one to the next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use shapeshift_model::Seed;
 use shapeshift_model::compute::{DeriveJob, DerivedState, SnapshotJob, StateId, StoredState};
 
 use super::ReplicaJobResult;
+use super::ancestors::Ancestors;
 use crate::blob::Blob;
 use crate::context::Context;
 use crate::event::Event;
@@ -77,10 +78,7 @@ pub(crate) struct Derived {
 #[derive(Default)]
 pub(super) struct Chain {
     versions: VecDeque<HeldVersion>,
-    /// The parent of the update of the base's step. Its state is kept until an overlapped step could take it.
-    retired_parent: Option<(Version, Option<StateId>)>,
-    /// The seeds of folds by the position that they produce, until an overlapped step could take them.
-    fold_seeds: BTreeMap<Position, Vec<Seed>>,
+    pub ancestors: Ancestors,
     is_deriving: bool,
 }
 
@@ -97,36 +95,28 @@ impl Chain {
         self.versions.iter_mut().find(|held| held.version == version)
     }
 
-    /// Whether `version` is held, or is the parent of the update that led to the base.
+    /// Whether `version` is held, or is a retained ancestor of the base.
     pub fn descends_from(&self, version: Version) -> bool {
-        self.find(version).is_some() || self.retired_parent.as_ref().is_some_and(|(parent, _)| *parent == version)
+        let ancestor = self.ancestors.find_version(version.position.step);
+        self.find(version).is_some() || ancestor.is_some_and(|(ancestor, _)| *ancestor == version)
     }
 
-    /// In an anchored chain, the version that `step` updates. `step` is the saved step or a later one.
+    /// In an anchored chain, the version that `step` updates.
     pub fn find_update_parent(&self, context: &Context, step: u64) -> Option<(Version, StateId)> {
         let Some(epoch) = context.ledger.get_step_epoch(step) else {
-            return self.retired_parent.clone().and_then(|(version, state)| Some((version, state?)));
+            return self.ancestors.find_version(step - 1).cloned();
         };
         let held = self.iter().find(|held| held.version.position == Position { step: step - 1, epoch })?;
         Some((held.version, held.state.clone()))
     }
 
-    pub fn find_fold_seeds(&self, position: Position) -> Option<&[Seed]> {
-        self.fold_seeds.get(&position).map(Vec::as_slice)
-    }
-
-    /// Supplies the agreed seeds of a fold that this chain may not have reached.
-    pub fn record_fold_seeds(&mut self, position: Position, seeds: Vec<Seed>) {
-        self.fold_seeds.insert(position, seeds);
-    }
-
-    /// Called after the open steps have taken the inputs of their stale weights, which they do from an anchored chain.
+    /// Called after the open steps have taken the inputs of their stale weights.
     pub fn release_stale_inputs(&mut self, context: &Context) {
-        if context.ledger.overlaps_steps() && !self.is_anchored(context) {
-            return;
-        }
-        self.retired_parent.iter_mut().for_each(|(_, state)| *state = None);
-        self.fold_seeds.clear();
+        let Context { ledger, stage_index, .. } = *context;
+        let ancestor_count = if ledger.is_training() { ledger.get_config().get_ancestor_count(stage_index) } else { 0 };
+        let base_step = self.get_base_version().map_or(u64::MAX, |base| base.position.step);
+        self.ancestors.release_before(base_step.saturating_sub(ancestor_count));
+        self.ancestors.pending_fold = None;
     }
 
     pub fn get_base_version(&self) -> Option<Version> {
@@ -155,7 +145,7 @@ impl Chain {
     fn truncate_versions(&mut self, context: &mut Context, length: usize) {
         context.free_buffers(self.versions.split_off(length));
         if length == 0 {
-            (self.retired_parent, self.fold_seeds) = Default::default();
+            self.ancestors = Ancestors::default();
         }
     }
 
@@ -174,10 +164,9 @@ impl Chain {
                 let parent = self.versions.pop_front();
                 let base = &mut self.versions[0];
                 if let Some(Operation::Fold { seeds, .. }) = &base.operation {
-                    self.fold_seeds.insert(base.version.position, seeds.clone());
-                } else {
-                    self.fold_seeds.clear();
-                    self.retired_parent = parent.map(|held| (held.version, Some(held.state)));
+                    self.ancestors.record_fold(base.version.position, seeds.clone());
+                } else if let Some(parent) = parent {
+                    self.ancestors.record_update(parent.version, parent.state);
                 }
                 confirmed.extend(base.record.clone().zip(base.operation.take()));
             }

@@ -4,6 +4,7 @@
 //! what the ledger schedules and starts whatever is missing, so that recovery has no code path of its own.
 
 mod accumulation;
+mod ancestors;
 mod backlog;
 mod catch_up;
 mod chain;

@@ -178,7 +178,7 @@ impl SeedExchange {
         let seeds = boundaries.map(|(boundary_index, agreed)| self.find_seed(position.epoch, boundary_index, *agreed));
         let Some(mut seeds) = seeds.collect::<Option<Vec<_>>>() else { return };
         if chain.is_anchored(context) {
-            chain.record_fold_seeds(position, seeds.clone());
+            chain.ancestors.pending_fold = Some((position, seeds.clone()));
         }
         let has_parent = tip.map_or(is_initial, |tip| tip.step == position.step && tip.epoch < position.epoch);
         if !has_parent || chain.is_deriving() {

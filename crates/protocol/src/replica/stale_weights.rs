@@ -1,51 +1,64 @@
 //! The weights on which a stale stage runs a step's passes before the step's parent exists.
 //!
-//! Their *source* is the parent of the previous step. If a fold precedes the step, the source is folded with the same
-//! seeds, so the passes use only weights of the step's epoch (P2), with the same bits on every replica.
+//! The ledger names their source. Every fold between it and the step is applied to it with the same seeds, so the
+//! passes use only weights of the step's epoch (P2), with the same bits on every replica.
 
-use shapeshift_model::compute::{DeriveJob, StateId};
+use shapeshift_model::compute::{DeriveJob, StaleVersion, StateId};
 
 use super::chain::Chain;
-use super::step::{StepJobOutput, StepScope, get_parent_position};
+use super::step::{StepJobOutput, StepScope};
 use crate::context::Context;
 use crate::io::{JobLane, JobPriority};
-use crate::ledger::Transition;
+use crate::ledger::StaleSource;
 use crate::version::Version;
 
-#[derive(Default)]
 pub(super) struct StaleWeights {
-    source: Option<Version>,
-    /// Present while the source waits for the seeds of its fold.
-    source_state: Option<StateId>,
+    source: StaleSource,
+    /// The version of `source`, once the weights or the job that computes them have been taken from it.
+    pub acquired_version: Option<Version>,
 }
 
 impl StaleWeights {
+    pub fn new(source: StaleSource) -> Self {
+        Self { source, acquired_version: None }
+    }
+
     /// Whether the chain has dropped the source because the ledger contradicts it.
     pub fn is_contradicted(&self, chain: &Chain) -> bool {
-        self.source.is_some_and(|source| !chain.descends_from(source))
+        self.acquired_version.is_some_and(|version| !chain.descends_from(version))
     }
 
-    /// For the step after the saved one: whether the source or the seeds of a saved fold are permanently missing.
-    pub fn lacks_saved_inputs(&self, context: &Context) -> bool {
-        let ledger = context.ledger;
-        let is_fold_next = matches!(ledger.get_transition(ledger.get_saved_position()), Some(Transition::Fold(_)));
-        self.source.is_none() || (self.source_state.is_some() && !is_fold_next)
+    /// Whether the weights need a version that precedes everything in the anchored `chain`, and so will never arrive.
+    pub fn lacks_saved_inputs(&self, context: &Context, chain: &Chain) -> bool {
+        let oldest_step = self.source.get_oldest_step();
+        self.acquired_version.is_none()
+            && oldest_step < context.ledger.get_saved_step()
+            && chain.ancestors.find_version(oldest_step).is_none()
     }
 
-    /// Takes the source from the anchored `chain`. One call returns its state, or else submits the job that folds it.
+    /// Takes the source from the anchored `chain`. One call returns its state, or else submits the job that derives the
+    /// weights from it.
     pub fn acquire_state(&mut self, context: &mut Context, scope: &StepScope, chain: &Chain) -> Option<StateId> {
-        let parent = get_parent_position(scope.tag.position);
-        if self.source.is_none() {
-            (self.source, self.source_state) = chain.find_update_parent(context, parent.step).unzip();
+        if self.acquired_version.is_some() {
+            return None;
         }
-        if self.source?.position.epoch == parent.epoch {
-            return self.source_state.take();
+        let find_input = |step: u64| {
+            let (version, state) = chain.find_update_parent(context, step + 1)?;
+            let folds = chain.ancestors.list_folds(version.position, scope.tag.position.epoch)?;
+            Some((version, StaleVersion { state, folds }))
+        };
+        let (version, source) = find_input(self.source.step)?;
+        let extrapolation = match self.source.extrapolation_factor {
+            Some(factor) => Some((find_input(self.source.step - 1)?.1, factor)),
+            None => None,
+        };
+        self.acquired_version = Some(version);
+        if source.folds.is_empty() && extrapolation.is_none() {
+            return Some(source.state);
         }
-        let seeds = chain.find_fold_seeds(parent)?;
-        let (incoming, outgoing) = (seeds.first()?.clone(), seeds.get(1).cloned());
-        let job = DeriveJob::Fold { parent: self.source_state.take()?, incoming, outgoing, keep_master_copy: false };
+        let job = DeriveJob::StaleWeights { source, extrapolation };
         scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, job, |result| {
-            StepJobOutput::StaleWeightsFolded(result.map(|derived| derived.state))
+            StepJobOutput::StaleWeightsDerived(result.map(|derived| derived.state))
         });
         None
     }

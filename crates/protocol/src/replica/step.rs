@@ -1,6 +1,6 @@
 //! One replica's work on one step: its microbatches, then its part of the reduction, then the update.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,7 +32,7 @@ pub(crate) enum StepJobOutput {
     /// With the plan revision.
     Reduction(u64, ReductionJobOutput),
     Verified(VerifiedShard),
-    StaleWeightsFolded(Result<StateId, JobError>),
+    StaleWeightsDerived(Result<StateId, JobError>),
     /// The job has done work in advance. If it has failed, a later job repeats the work or reports the error.
     Prepared,
 }
@@ -107,8 +107,8 @@ pub(super) struct StepWork {
     reduction: Option<Reduction>,
     /// The update is being applied, or the chain has the step's version.
     is_update_known: bool,
-    /// Members to which the update is offered once the chain has it.
-    pub successor_waiters: BTreeSet<MemberId>,
+    /// Members to which the update is offered once the chain has it, each with the revision that it follows.
+    pub successor_waiters: BTreeMap<MemberId, u64>,
     progress_time: Instant,
     pub progress: StepProgress,
     pub last_shard_time: Option<Instant>,
@@ -118,17 +118,16 @@ pub(super) struct StepWork {
 
 impl StepWork {
     pub fn new(work_id: u64, tag: StepTag, context: &Context) -> Self {
-        let is_stale = context.stage_index < context.ledger.get_stale_stage_count(tag.position.step);
         Self {
             scope: StepScope { work_id, tag, parent: None, pass_state: None, dataset: None, routes: Routes::default() },
             pipeline: Pipeline::new(context),
             reduction: None,
             is_update_known: false,
-            successor_waiters: BTreeSet::new(),
+            successor_waiters: BTreeMap::new(),
             progress_time: context.now,
             progress: StepProgress::new(context.now),
             last_shard_time: None,
-            stale_weights: is_stale.then(StaleWeights::default),
+            stale_weights: None,
         }
     }
 
@@ -139,7 +138,15 @@ impl StepWork {
         parent: Option<(Version, StateId)>,
         dataset: Option<&Arc<Dataset>>,
     ) {
-        let Some(plan) = context.ledger.get_plan(self.scope.tag.position.step) else { return };
+        let step = self.scope.tag.position.step;
+        // A peer's message can open a later step, whose depth this node's ledger does not fix yet.
+        if !context.ledger.get_open_steps().contains(&step) {
+            return;
+        }
+        if self.stale_weights.is_none() {
+            self.stale_weights = context.ledger.get_stale_source(context.stage_index, step).map(StaleWeights::new);
+        }
+        let Some(plan) = context.ledger.get_plan(step) else { return };
         let has_new_parent = self.scope.parent.is_none() && parent.is_some();
         let has_new_dataset = self.scope.dataset.is_none() && dataset.is_some();
         (self.scope.parent, self.scope.dataset) = (parent, dataset.cloned());
@@ -159,8 +166,9 @@ impl StepWork {
             let reduction = Reduction::new(context, &self.scope, stage_plan);
             // A participant that finished the previous revision will not join this one, so its update is adopted.
             if self.reduction.is_some() {
-                let revision = reduction.revision;
-                for peer in reduction.get_participants() {
+                let (revision, participants) = (reduction.revision, reduction.get_participants());
+                self.successor_waiters.retain(|peer, awaited| *awaited != revision || !participants.contains(peer));
+                for peer in participants {
                     let (contribution_indices, shard_indices) = Default::default();
                     self.scope.send(
                         context,
@@ -222,8 +230,14 @@ impl StepWork {
                 }
             }
             (StepBody::ReductionRequest { revision, contribution_indices, shard_indices }, reduction) => {
-                self.successor_waiters.insert(sender);
-                if let Some(reduction) = reduction.as_ref().filter(|reduction| reduction.revision == revision) {
+                let reduction = reduction.as_ref().filter(|reduction| reduction.revision == revision);
+                // A participant of the running reduction gets its broadcast. Offers to all of them would be quadratic.
+                if self.is_update_known
+                    || reduction.is_none_or(|reduction| !reduction.get_participants().contains(&sender))
+                {
+                    self.successor_waiters.insert(sender, revision);
+                }
+                if let Some(reduction) = reduction {
                     reduction.resend_parts(context, scope, sender, &contribution_indices, &shard_indices);
                 }
             }
@@ -250,10 +264,10 @@ impl StepWork {
                 self.pipeline.handle_job_output(context, &self.scope, output);
                 self.contribute_finished_sum(context);
             }
-            StepJobOutput::StaleWeightsFolded(Ok(state)) => self.start_stale_passes(context, state),
-            StepJobOutput::StaleWeightsFolded(Err(error)) => {
+            StepJobOutput::StaleWeightsDerived(Ok(state)) => self.start_stale_passes(context, state),
+            StepJobOutput::StaleWeightsDerived(Err(error)) => {
                 context.reject_message(context.member_id, error);
-                self.stale_weights = Some(StaleWeights::default());
+                self.stale_weights.iter_mut().for_each(|weights| weights.acquired_version = None);
             }
             StepJobOutput::Prepared => {}
             StepJobOutput::Verified(shard) => self.accept_shard(context, shard),

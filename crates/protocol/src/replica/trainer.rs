@@ -52,7 +52,6 @@ impl Trainer {
     pub fn update_open_steps(&mut self, context: &mut Context, chain: &mut Chain) {
         let ledger = context.ledger;
         let saved_step = ledger.get_saved_step();
-        let max_step = saved_step + ledger.get_config().training.max_unsaved_steps;
         let is_open = |step: &u64, work: &StepWork| {
             let StepTag { position, attempt } = work.scope.tag;
             if *step <= saved_step {
@@ -68,10 +67,10 @@ impl Trainer {
         };
         self.steps.extract_if(.., |step, work| !is_open(step, work)).for_each(|closed| context.free_buffers(closed));
         if let Some(tip) = chain.get_tip_version().filter(|_| chain.is_anchored(context)) {
-            for step in saved_step + 1..=max_step {
-                let staleness = u64::from(context.stage_index < ledger.get_stale_stage_count(step));
+            for step in ledger.get_open_steps() {
+                let source_step = ledger.get_stale_source(context.stage_index, step).map_or(step - 1, |it| it.step);
                 let get_position = |step| ledger.get_step_epoch(step).map(|epoch| Position { step, epoch });
-                let has_weights = get_position(step - staleness).map(get_parent_position) <= Some(tip.position);
+                let has_weights = get_position(source_step + 1).map(get_parent_position) <= Some(tip.position);
                 if let Some(position) = get_position(step).filter(|_| has_weights) {
                     self.open_step(StepTag { position, attempt: ledger.attempt }, context);
                 }
@@ -89,12 +88,12 @@ impl Trainer {
         })
     }
 
-    /// Whether this replica can do its part of the next step. One that has restored or downloaded the saved version
-    /// lacks the source of that step's stale weights, and reports that, so that the other replicas get its microbatches.
+    /// Whether this replica can do its part of the open steps. One that has restored or downloaded the saved version
+    /// lacks the sources of their stale weights, and reports that, so that the other replicas get its microbatches.
     pub fn has_step_inputs(&self, context: &Context, chain: &Chain) -> bool {
-        let next_work = self.steps.get(&(context.ledger.get_saved_step() + 1)).filter(|_| chain.is_anchored(context));
-        let lacks_stale_weights = next_work.is_some_and(|work| {
-            let is_impossible = |weights: &StaleWeights| weights.lacks_saved_inputs(context);
+        let mut open_steps = self.steps.range(context.ledger.get_open_steps()).filter(|_| chain.is_anchored(context));
+        let lacks_stale_weights = open_steps.any(|(_, work)| {
+            let is_impossible = |weights: &StaleWeights| weights.lacks_saved_inputs(context, chain);
             !work.scope.routes.owned_indices.is_empty() && work.stale_weights.as_ref().is_some_and(is_impossible)
         });
         !lacks_stale_weights && (context.stage_index > 0 || self.dataset.is_some() || !context.ledger.is_training())
@@ -108,7 +107,7 @@ impl Trainer {
         let parent = parent.map(|held| (held.version, held.state.clone()));
         if let Some((version, _)) = parent.as_ref().filter(|_| find_held(position).is_some()) {
             work.release_reduction(context);
-            let waiters = std::mem::take(&mut work.successor_waiters).into_iter();
+            let waiters = std::mem::take(&mut work.successor_waiters).into_keys();
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
         if step > context.ledger.get_saved_step() {

@@ -3,11 +3,11 @@
 //! A tensor from another epoch, a lost or repeated microbatch, or a boundary that only one side folded changes the
 //! result by far more than rounding does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use shapeshift_model::{ClusterEmulation, CodecConfig, ReferenceTrainer, Seed, StageState, compute_log_probabilities};
-use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::ledger::{Ledger, StaleSource};
 use shapeshift_protocol::version::Position;
 
 use super::Promise;
@@ -25,17 +25,20 @@ const GRADIENT_TOLERANCE: f64 = 0.05;
 pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 
 /// What a ledger prescribes for the step after its saved one.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct StepSchedule {
     total_steps: u64,
-    stale_stage_count: usize,
+    /// By stage.
+    stale_sources: Vec<Option<StaleSource>>,
 }
 
 impl StepSchedule {
     pub fn new(ledger: &Ledger) -> Self {
         Self {
             total_steps: ledger.total_steps,
-            stale_stage_count: ledger.get_stale_stage_count(ledger.get_saved_step() + 1),
+            stale_sources: (0..ledger.get_stage_count())
+                .map(|index| ledger.get_stale_source(index, ledger.get_saved_step() + 1))
+                .collect(),
         }
     }
 }
@@ -70,7 +73,7 @@ impl World {
             self.statistics.saved_step_count += 1;
             let follows_fold =
                 self.checkers.saved_models.keys().nth_back(1).is_some_and(|old| old.epoch < position.epoch);
-            self.statistics.overlapped_rotation_count += u64::from(follows_fold && schedule.stale_stage_count > 0);
+            self.statistics.overlapped_rotation_count += u64::from(follows_fold && schedule.stale_sources[0].is_some());
             self.check_update(position, schedule, parents, stages)
         } else if position.step == parent_position.step && position.epoch > parent_position.epoch {
             self.statistics.rotation_count += 1;
@@ -83,23 +86,34 @@ impl World {
         }
     }
 
-    /// Returns the weights on which the stale stage `stage_index` must have run the step that produces `position`.
-    fn get_stale_state(&self, position: Position, stage_index: usize) -> Result<Arc<StageState>, String> {
-        let mut earlier_models = self.checkers.saved_models.range(..Position { step: position.step - 1, epoch: 0 });
-        let (source_position, sources) = earlier_models.next_back().ok_or("the first step has a stale stage")?;
-        let state = sources[stage_index].clone();
-        if source_position.epoch == position.epoch {
-            return Ok(state);
-        }
-        let [incoming, outgoing] =
-            [stage_index, stage_index + 1].map(|index| self.checkers.fold_seeds.find_seed(position.epoch, index));
-        Ok(Arc::new(state.fold(incoming.ok_or("an agreed seed was never sent")?, outgoing, false)))
+    /// Returns the weights on which the stale stage `stage_index` must have run a step of `epoch`.
+    fn get_stale_state(&self, source: StaleSource, epoch: u64, stage_index: usize) -> Result<Arc<StageState>, String> {
+        let state = self.fold_saved_state(source.step, epoch, stage_index)?;
+        let Some(factor) = source.extrapolation_factor else { return Ok(state) };
+        let previous = self.fold_saved_state(source.step - 1, epoch, stage_index)?;
+        Ok(Arc::new(state.extrapolate_weights(&previous, factor)))
+    }
+
+    /// Returns the last saved version of `step`, after all later folds up to `epoch`.
+    fn fold_saved_state(&self, step: u64, epoch: u64, stage_index: usize) -> Result<Arc<StageState>, String> {
+        let models = &self.checkers.saved_models;
+        let (source, stages) = models
+            .range(..Position { step: step + 1, epoch: 0 })
+            .next_back()
+            .ok_or("a stale source was never saved")?;
+        let mut epochs = BTreeSet::from_iter(models.range(source..).map(|(position, _)| position.epoch));
+        epochs.retain(|later_epoch| (source.epoch + 1..=epoch).contains(later_epoch));
+        epochs.into_iter().try_fold(stages[stage_index].clone(), |state, epoch| {
+            let [incoming, outgoing] =
+                [stage_index, stage_index + 1].map(|index| self.checkers.fold_seeds.find_seed(epoch, index));
+            Ok(Arc::new(state.fold(incoming.ok_or("an agreed seed was never sent")?, outgoing, false)))
+        })
     }
 
     fn check_update(
         &self,
         position @ Position { step, .. }: Position,
-        StepSchedule { total_steps, stale_stage_count }: StepSchedule,
+        StepSchedule { total_steps, stale_sources }: StepSchedule,
         parents: &[Arc<StageState>],
         stages: &[Arc<StageState>],
     ) -> Result<(), String> {
@@ -108,7 +122,12 @@ impl World {
         let (data_seed, sequences) = (parents[0].get_data_seed(), (step - 1) * step_size..step * step_size);
         let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
         let batch = batch.map_err(|error| error.to_string())?;
-        let stale_stages = (0..stale_stage_count).map(|index| self.get_stale_state(position, index));
+        let stale_stages = stale_sources.iter().enumerate().map(|(index, source)| {
+            source.map_or_else(
+                || Ok(parents[index].clone()),
+                |source| self.get_stale_state(source, position.epoch, index),
+            )
+        });
         // Rows are rounded alike on every route, so the reference does the same. Reductions depend on the plan.
         let CodecConfig { activation_bits, gradient_bits, .. } = config.codec;
         let codec = CodecConfig { activation_bits, gradient_bits, ..CodecConfig::UNCOMPRESSED };

@@ -97,7 +97,7 @@ impl World {
                 Command::ActivateProtocolVersion(_) if result.is_ok() => self.statistics.activation_count += 1,
                 Command::Save(save) if result.is_ok() => {
                     if let Some(stages) = self.check_durability(save) {
-                        self.check_consistency(save.position, schedule, &stages);
+                        self.check_consistency(save.position, schedule.clone(), &stages);
                         self.checkers.saved_models.insert(save.position, stages);
                     }
                 }

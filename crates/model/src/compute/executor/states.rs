@@ -3,8 +3,10 @@
 use bytes::Bytes;
 
 use super::Executor;
-use crate::compute::{DeriveJob, DerivedState, Device, JobError, PartialUpdateJob, StageConfig, UpdateInputs};
-use crate::{ModelError, StageState};
+use crate::compute::{
+    DeriveJob, DerivedState, Device, JobError, PartialUpdateJob, StageConfig, StaleVersion, UpdateInputs,
+};
+use crate::{ModelError, Seed, StageState};
 
 struct UpdateProgress<Update> {
     update: Option<Update>,
@@ -47,13 +49,33 @@ impl<D: Device> Executor<D> {
                 state
             }
             DeriveJob::Fold { parent, incoming, outgoing, keep_master_copy } => {
-                let (parent, outgoing) = (self.get_state(&parent)?, outgoing.as_ref());
-                let result = device.fold_state(&parent, &incoming, outgoing, keep_master_copy);
-                self.retry_on_host(result, &parent, |parent| Ok(parent.fold(&incoming, outgoing, keep_master_copy)))?
+                self.fold_state(&self.get_state(&parent)?, &incoming, outgoing.as_ref(), keep_master_copy)?
+            }
+            DeriveJob::StaleWeights { source, extrapolation: None } => self.fold_stale_version(&source)?,
+            DeriveJob::StaleWeights { source, extrapolation: Some((previous, factor)) } => {
+                let (source, previous) = (self.fold_stale_version(&source)?, self.fold_stale_version(&previous)?);
+                device
+                    .create_state(D::get_host_state(&source).extrapolate_weights(D::get_host_state(&previous), factor))
             }
         };
         let digest = D::get_host_state(&state).get_digest();
         Ok(DerivedState { state: self.resources.insert_state(state), digest, gradient })
+    }
+
+    fn fold_state(
+        &self,
+        parent: &D::State,
+        incoming: &Seed,
+        outgoing: Option<&Seed>,
+        keep_master_copy: bool,
+    ) -> Result<D::State, JobError> {
+        let result = self.device.fold_state(parent, incoming, outgoing, keep_master_copy);
+        self.retry_on_host(result, parent, |parent| Ok(parent.fold(incoming, outgoing, keep_master_copy)))
+    }
+
+    fn fold_stale_version(&self, version: &StaleVersion) -> Result<D::State, JobError> {
+        let apply_fold = |state, seeds: &Vec<Seed>| self.fold_state(&state, &seeds[0], seeds.get(1), false);
+        version.folds.iter().try_fold(self.get_state(&version.state)?, apply_fold)
     }
 
     /// Returns `result`, or the same state from `derive_on_host` if the device has failed.
