@@ -56,7 +56,18 @@ pub struct LinkOptions {
 }
 
 impl LinkOptions {
-    fn build_conditions(&self, node_index: usize) -> LinkConditions {
+    pub fn build_config(&self, node_index: u8) -> NetworkConfig {
+        let mut config = NetworkConfig::new([node_index; 32], [0; 32], 1);
+        config.emulated_link = (!self.plain).then(|| self.build_conditions(node_index.into()));
+        config.congestion_control = match self.controller {
+            Controller::SharedUplink => CongestionControl::SharedUplink,
+            Controller::Bbr => CongestionControl::Bbr,
+            Controller::Cubic => CongestionControl::Cubic,
+        };
+        config
+    }
+
+    pub fn build_conditions(&self, node_index: usize) -> LinkConditions {
         let get_rtt = |is_local: bool| Duration::from_millis(self.region_rtt.filter(|_| is_local).unwrap_or(self.rtt));
         LinkConditions {
             uplink_bits_per_second: Some(self.uplink * 1_000_000),
@@ -143,15 +154,8 @@ impl Cluster {
     }
 
     pub async fn add_node(&mut self, links: &LinkOptions, listen: Option<SocketAddr>) -> anyhow::Result<()> {
-        let index = self.nodes.len();
-        let mut config = NetworkConfig::new([u8::try_from(index)?; 32], [0; 32], 1);
+        let mut config = links.build_config(self.nodes.len().try_into()?);
         config.listen = listen.unwrap_or(config.listen);
-        config.emulated_link = (!links.plain).then(|| links.build_conditions(index));
-        config.congestion_control = match links.controller {
-            Controller::SharedUplink => CongestionControl::SharedUplink,
-            Controller::Bbr => CongestionControl::Bbr,
-            Controller::Cubic => CongestionControl::Cubic,
-        };
         self.nodes.push(Node::start(config, self.delivery_sender.clone()).await?);
         Ok(())
     }
@@ -201,12 +205,10 @@ pub fn get_time() -> f64 {
 
 /// Returns the CPU time of all threads of this process, on Linux.
 pub fn read_cpu_seconds() -> anyhow::Result<f64> {
-    let mut nanoseconds = 0;
-    for task in std::fs::read_dir("/proc/self/task")? {
-        let text = std::fs::read_to_string(task?.path().join("schedstat"))?;
-        nanoseconds += text.split(' ').next().context("schedstat is empty")?.parse::<u64>()?;
-    }
-    Ok(nanoseconds as f64 / 1e9)
+    let text = std::fs::read_to_string("/proc/self/stat")?;
+    // The user and the system time, in ticks of 10 ms.
+    let fields = text.rsplit_once(')').context("/proc/self/stat has no command name")?.1.split_whitespace();
+    Ok(fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()? / 100.0)
 }
 
 pub fn summarize_values(mut values: Vec<f64>) -> String {

@@ -1,6 +1,7 @@
 //! Benchmarks of the transport on emulated links. `docs/network.md` lists the commands and their results.
 
 mod cluster;
+mod mesh;
 mod scenarios;
 
 use clap::{Parser, Subcommand};
@@ -20,6 +21,8 @@ enum Scenario {
     Chain(scenarios::ChainOptions),
     /// Continuous tensors from each sender to each receiver, with heartbeats on the same connections.
     Saturate(scenarios::SaturateOptions),
+    /// Tensors of 16 to 300 KB and heartbeats between all nodes, on uneven links in four regions.
+    Mesh(mesh::MeshOptions),
     /// The one-way delay of single small messages, which shows the emulator's timing error.
     Latency,
     /// The time from a peer's restart until it receives a message.
@@ -34,6 +37,7 @@ async fn main() -> anyhow::Result<()> {
     match scenario {
         Scenario::Chain(options) => scenarios::run_chain(&links, &options).await,
         Scenario::Saturate(options) => scenarios::run_saturate(&links, &options).await,
+        Scenario::Mesh(options) => mesh::run_mesh(&links, &options),
         Scenario::Latency => scenarios::run_latency(&links).await,
         Scenario::Restart => scenarios::run_restart(&links).await,
         Scenario::Idle => scenarios::run_idle(&links).await,

@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, LinkOptions, get_time, read_cpu_seconds, summarize
 const MESSAGE_BYTES: usize = 17_000;
 const STAGE_MESSAGE_BYTES: usize = 30_000;
 /// A full emulated packet takes 1,480 bytes on the link and carries about 1,415 bytes of a stream.
-const WIRE_BYTES_PER_PAYLOAD_BYTE: f64 = 1480.0 / 1415.0;
+pub const WIRE_BYTES_PER_PAYLOAD_BYTE: f64 = 1480.0 / 1415.0;
 
 #[derive(clap::Args)]
 pub struct ChainOptions {
