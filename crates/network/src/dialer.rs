@@ -72,7 +72,7 @@ pub(crate) async fn dial_peer(shared: Arc<Shared>, id: PeerId, has_connected: bo
         };
         tokio::select! {
             biased;
-            () = attempt_connection(&shared, id, &addresses, timeout + shared.timers.get_timeout_margin()) => {}
+            () = attempt_connection(&shared, id, &addresses, timeout + shared.get_timeout_margin()) => {}
             () = wait_for_address_change => {}
         }
     }

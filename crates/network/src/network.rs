@@ -64,6 +64,10 @@ impl Shared {
         if priority == Priority::Tensor { self.max_tensor_bytes.load(Ordering::Relaxed) } else { MAX_MESSAGE_BYTES }
     }
 
+    pub fn get_timeout_margin(&self) -> Duration {
+        self.timers.get_timeout_margin().max(self.scheduler.get_timeout_margin())
+    }
+
     /// Runs `task` until it finishes or the network stops.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(self.cancellation.clone().run_until_cancelled_owned(task));
@@ -221,9 +225,10 @@ impl Network {
         self.shared.timers.create_timer(earliest, latest)
     }
 
-    /// Returns the time to add to failure timeouts. It is zero unless the network's thread keeps waiting for a core.
+    /// Returns the time to add to failure timeouts. It is zero unless the network's thread keeps waiting for a core, or
+    /// packets to all peers keep waiting in a queue.
     pub fn get_timeout_margin(&self) -> Duration {
-        self.shared.timers.get_timeout_margin()
+        self.shared.get_timeout_margin()
     }
 
     /// Changes the emulated link, including its partition. Fails if the network was bound without `emulated_link`.

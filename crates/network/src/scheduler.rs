@@ -92,6 +92,13 @@ impl Scheduler {
         Duration::try_from_secs_f64(byte_count as f64 / rate).ok()
     }
 
+    /// Returns the time to add to timeouts while the uplink has a long queue.
+    pub fn get_timeout_margin(&self) -> Duration {
+        let get_margin =
+            |estimator: &Arc<Mutex<UplinkEstimator>>| estimator.lock().get_timeout_margin(Instant::now().into_std());
+        self.estimator.as_ref().map_or(Duration::ZERO, get_margin)
+    }
+
     /// Waits for the caller's turn and returns how many of `byte_count` bytes it may write.
     pub async fn acquire_bytes(&self, priority: Priority, enqueue_time: Instant, byte_count: usize) -> usize {
         let notify = Arc::new(Notify::new());
@@ -126,17 +133,24 @@ impl Scheduler {
         let retransmission_delay = Duration::from_secs_f64(lost_bytes as f64 / rate).min(MAX_RETRANSMISSION_DELAY);
         state.link_idle_time = state.link_idle_time.max(now) + retransmission_delay;
 
-        let burst_duration = if key.0 <= Priority::Serving { URGENT_BURST_DURATION } else { BURST_DURATION };
+        // On a slow link, one write of a lower priority alone exceeds `URGENT_BURST_DURATION`.
+        let urgent_duration = URGENT_BURST_DURATION + Duration::from_secs_f64(2.0 * MIN_SLICE_BYTES as f64 / rate);
+        let burst_duration = if key.0 <= Priority::Serving { urgent_duration } else { BURST_DURATION };
         let backlog = state.link_idle_time - now;
         if backlog > burst_duration {
             return Err(Some(now + (backlog - burst_duration) + SLICE_DURATION));
         }
         let slice_bytes = ((rate * SLICE_DURATION.as_secs_f64()) as usize).clamp(MIN_SLICE_BYTES, MAX_SLICE_BYTES);
-        let granted_bytes = byte_count.min(slice_bytes);
-        state.link_idle_time += Duration::from_secs_f64(granted_bytes as f64 * WIRE_OVERHEAD_FACTOR / rate);
-        if let Some(estimator) = &self.estimator {
-            estimator.lock().record_grant(now.into_std(), granted_bytes);
+        let mut granted_bytes = byte_count.min(slice_bytes);
+        if let Some(estimator) = self.estimator.as_ref().filter(|_| key.0 != Priority::Control) {
+            let mut estimator = estimator.lock();
+            match estimator.get_window_allowance(now.into_std()) as usize {
+                0 => return Err(Some(now + SLICE_DURATION)),
+                allowance => granted_bytes = granted_bytes.min(allowance.max(MIN_SLICE_BYTES)),
+            }
+            estimator.record_grant(now.into_std(), granted_bytes);
         }
+        state.link_idle_time += Duration::from_secs_f64(granted_bytes as f64 * WIRE_OVERHEAD_FACTOR / rate);
         if key.0 == Priority::Bulk {
             state.bulk_credit = (state.bulk_credit - granted_bytes as i64).max(-(slice_bytes as i64));
         } else if state.find_bulk_waiter().is_some() {

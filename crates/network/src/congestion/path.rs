@@ -1,10 +1,11 @@
 //! The congestion window of one QUIC path.
 //!
-//! The window starts above the uplink's bandwidth-delay product and shrinks only on heavy loss or a standing queue,
-//! which indicate a slow downlink, a relay or competing traffic.
+//! The window starts above the uplink's bandwidth-delay product. It follows the path's own capacity once a slow downlink
+//! or a relay has limited it, and shrinks further on heavy loss or a standing queue, which indicate competing senders.
 
 use std::{
     any::Any,
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -12,7 +13,11 @@ use std::{
 use iroh::endpoint::{Controller, ControllerFactory, RttEstimator};
 use parking_lot::Mutex;
 
-use super::UplinkEstimator;
+use super::{
+    Acknowledgement, SentPacket, UplinkEstimator,
+    base_rtt::BaseRtt,
+    capacity::{CapacityFilter, TrainPosition},
+};
 use crate::statistics::DATAGRAM_OVERHEAD_BYTES;
 
 const MIN_WINDOW_BYTES: f64 = 6000.0;
@@ -20,19 +25,22 @@ const MIN_WINDOW_BYTES: f64 = 6000.0;
 const MIN_WINDOW_PACKET_COUNT: u64 = 3;
 /// The window covers the base round-trip time plus this margin for queueing and scheduling delays.
 const WINDOW_MARGIN: Duration = Duration::from_millis(80);
-const WINDOW_GAIN: f64 = 1.5;
+/// Applies to the uplink's capacity, so that pacing and not the window limits a path without its own bottleneck.
+const UPLINK_GAIN: f64 = 1.5;
 /// A round is congested if even its fastest packet was queued for this long.
 const CONGESTED_DELAY: Duration = Duration::from_millis(70);
 const CONGESTED_LOSS_FRACTION: f64 = 0.05;
 /// Rounds with fewer bytes carry only control traffic and are not evaluated.
 const MIN_ROUND_BYTES: u64 = 8000;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(20);
-const DECREASE_FACTOR: f64 = 0.75;
+const DECREASE_FACTOR: f64 = 0.8;
 /// The logarithm of a reduced window grows by `RECOVERY_RATE` times the squared seconds since its reduction.
 const RECOVERY_RATE: f64 = 1.0;
-/// The base round-trip time is the minimum over one or two windows of this length, so it follows route changes.
-const BASE_RTT_WINDOW: Duration = Duration::from_secs(30);
-const INITIAL_RTT: Duration = Duration::from_millis(100);
+/// Above this fraction of both the capacity and the window, the path itself may hold a queue at a constant length.
+const SATURATED_FRACTION: f64 = 0.85;
+/// Beyond this many unacknowledged packets, the oldest yield no measurement.
+const MAX_TRACKED_PACKET_COUNT: usize = 1 << 15;
+const IDLE_TRACKED_PACKET_CAPACITY: usize = 64;
 
 pub(super) struct PathControllerFactory {
     pub estimator: Arc<Mutex<UplinkEstimator>>,
@@ -40,19 +48,7 @@ pub(super) struct PathControllerFactory {
 
 impl ControllerFactory for PathControllerFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let mut controller = PathController {
-            path_id: rand::random(),
-            estimator: self.estimator.clone(),
-            window: 0,
-            mtu,
-            reduction: None,
-            min_rtts: [None; 2],
-            rtt_window_start_time: now,
-            round: Round::new(now),
-            was_previous_round_delayed: false,
-        };
-        controller.update_window(now);
-        Box::new(controller)
+        Box::new(PathController::new(self.estimator.clone(), now, mtu))
     }
 }
 
@@ -71,88 +67,189 @@ impl Round {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+struct TrackedPacket {
+    packet_number: u64,
+    uplink: SentPacket,
+    path_position: TrainPosition,
+}
+
+/// The packets that one ACK frame acknowledges.
+#[derive(Clone, Debug, Default)]
+struct AckBatch {
+    newest_packet: Option<TrackedPacket>,
+    packet_count: u32,
+    byte_count: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct PathController {
     path_id: u64,
     estimator: Arc<Mutex<UplinkEstimator>>,
+    /// As of the last packet event.
+    uplink_capacity: f64,
+    filter: CapacityFilter,
+    base_rtt: BaseRtt,
+    packets: VecDeque<TrackedPacket>,
+    batch: AckBatch,
     window: u64,
     mtu: u16,
     /// The time and the resulting window of the last reduction.
     reduction: Option<(Instant, f64)>,
-    min_rtts: [Option<Duration>; 2],
-    rtt_window_start_time: Instant,
     round: Round,
     was_previous_round_delayed: bool,
+    was_previous_round_saturated: bool,
 }
 
 impl PathController {
-    fn get_base_rtt(&self) -> Duration {
-        self.min_rtts.into_iter().flatten().min().unwrap_or(INITIAL_RTT)
+    pub fn new(estimator: Arc<Mutex<UplinkEstimator>>, now: Instant, mtu: u16) -> Self {
+        let uplink_capacity = estimator.lock().get_capacity();
+        let mut controller = Self {
+            path_id: rand::random(),
+            estimator,
+            uplink_capacity,
+            filter: CapacityFilter::new(now),
+            base_rtt: BaseRtt::new(now),
+            packets: VecDeque::new(),
+            batch: AckBatch::default(),
+            window: 0,
+            mtu,
+            reduction: None,
+            round: Round::new(now),
+            was_previous_round_delayed: false,
+            was_previous_round_saturated: false,
+        };
+        controller.update_window(now);
+        controller
     }
 
-    fn record_rtt(&mut self, now: Instant, rtt: Duration) {
-        if now - self.rtt_window_start_time > BASE_RTT_WINDOW {
-            self.min_rtts = [self.min_rtts[1], None];
-            self.rtt_window_start_time = now;
+    pub fn record_acked_packet(&mut self, send_time: Instant, byte_count: u64, packet_number: u64) {
+        self.batch.packet_count += 1;
+        self.batch.byte_count += byte_count + DATAGRAM_OVERHEAD_BYTES;
+        // The handshake's packet number spaces overlap, so the send time is compared first.
+        let get_key = |packet: &TrackedPacket| (packet.uplink.send_time, packet.packet_number);
+        while let Some(packet) = self.packets.pop_front_if(|packet| get_key(packet) <= (send_time, packet_number)) {
+            if get_key(&packet) == (send_time, packet_number) {
+                self.batch.newest_packet = Some(packet);
+            }
         }
-        self.min_rtts[1] = Some(self.min_rtts[1].map_or(rtt, |minimum| minimum.min(rtt)));
+    }
+
+    fn get_path_capacity(&self) -> f64 {
+        self.filter.get_capacity().unwrap_or(f64::INFINITY)
     }
 
     fn finish_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let round_bytes = round.acked_bytes + round.lost_bytes;
-        let is_delayed = round_bytes >= MIN_ROUND_BYTES && round.min_delay > CONGESTED_DELAY;
+        let capacity_bytes =
+            self.get_path_capacity().min(self.uplink_capacity) * (now - round.start_time).as_secs_f64();
+        self.was_previous_round_saturated =
+            round.acked_bytes as f64 > SATURATED_FRACTION * capacity_bytes.max(self.window as f64);
+        let is_delayed = round.acked_bytes >= MIN_ROUND_BYTES && round.min_delay > CONGESTED_DELAY;
         // One delayed round may be a descheduled process, so a standing queue takes two.
         let has_standing_queue = std::mem::replace(&mut self.was_previous_round_delayed, is_delayed) && is_delayed;
         let has_heavy_loss =
             round.lost_bytes as f64 > MIN_WINDOW_BYTES / 2.0 + CONGESTED_LOSS_FRACTION * round_bytes as f64;
-        if has_standing_queue || has_heavy_loss {
-            let window = DECREASE_FACTOR * round_bytes.min(self.window) as f64;
-            self.reduction = Some((now, window.max(MIN_WINDOW_BYTES)));
-            self.was_previous_round_delayed = false;
+        let window = if has_heavy_loss {
+            DECREASE_FACTOR * round_bytes.clamp(self.window / 2, self.window) as f64
+        } else if has_standing_queue {
+            let base_rtt = self.base_rtt.get_duration();
+            let factor = (base_rtt + CONGESTED_DELAY).div_duration_f64(base_rtt + round.min_delay);
+            factor.min(DECREASE_FACTOR) * self.window as f64
+        } else {
+            return;
+        };
+        self.reduction = Some((now, window.max(MIN_WINDOW_BYTES)));
+        // The window must not recover before the reduction has had its effect on the queue.
+        if has_standing_queue {
+            self.reduction.iter_mut().for_each(|(time, _)| *time += 2 * round.min_delay);
         }
+        self.was_previous_round_delayed = false;
     }
 
     fn update_window(&mut self, now: Instant) {
-        let capacity = self.estimator.lock().get_capacity();
-        let mut window = WINDOW_GAIN * capacity * (self.get_base_rtt() + WINDOW_MARGIN).as_secs_f64();
+        let rate = (UPLINK_GAIN * self.uplink_capacity).min(self.get_path_capacity());
+        let mut window = rate * (self.base_rtt.get_duration() + WINDOW_MARGIN).as_secs_f64();
         if let Some((time, reduced_window)) = self.reduction {
-            window = window.min(reduced_window * (RECOVERY_RATE * (now - time).as_secs_f64().powi(2)).exp());
+            let limit = reduced_window * (RECOVERY_RATE * (now - time).as_secs_f64().powi(2)).exp();
+            self.reduction.take_if(|_| limit > window);
+            window = window.min(limit);
         }
         self.window = window.max(MIN_WINDOW_BYTES) as u64;
     }
 }
 
 impl Controller for PathController {
-    fn on_packet_sent(&mut self, now: Instant, byte_count: u16, _packet_number: u64) {
-        self.estimator.lock().record_sent(now, self.path_id, u64::from(byte_count) + DATAGRAM_OVERHEAD_BYTES);
+    fn on_packet_sent(&mut self, now: Instant, byte_count: u16, packet_number: u64) {
+        let byte_count = u64::from(byte_count) + DATAGRAM_OVERHEAD_BYTES;
+        let mut estimator = self.estimator.lock();
+        self.uplink_capacity = estimator.get_capacity();
+        if self.packets.len() == MAX_TRACKED_PACKET_COUNT {
+            self.packets.pop_front();
+        }
+        self.packets.push_back(TrackedPacket {
+            packet_number,
+            uplink: estimator.record_sent(now, byte_count),
+            path_position: self.filter.record_sent(now, byte_count),
+        });
     }
 
     fn on_sent(&mut self, now: Instant, _byte_count: u64, _largest_packet_number: u64) {
+        self.filter.apply_pending_bound(now);
         self.update_window(now);
     }
 
-    fn on_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, _: u64, _: bool, _: &RttEstimator) {
-        let rtt = now - send_time;
-        self.record_rtt(now, rtt);
-        let delay = rtt - self.get_base_rtt();
-        if send_time > self.round.start_time && now - self.round.start_time > MIN_ROUND_DURATION {
+    fn on_ack(
+        &mut self,
+        _: Instant,
+        send_time: Instant,
+        byte_count: u64,
+        packet_number: u64,
+        _: bool,
+        _: &RttEstimator,
+    ) {
+        self.record_acked_packet(send_time, byte_count, packet_number);
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight_bytes: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
+        let AckBatch { newest_packet, packet_count, byte_count } = std::mem::take(&mut self.batch);
+        let Some(TrackedPacket { uplink: packet, path_position, .. }) = newest_packet else { return };
+        if self.packets.is_empty() {
+            self.packets.shrink_to(IDLE_TRACKED_PACKET_CAPACITY);
+        }
+        let rtt = now - packet.send_time;
+        let (delay, has_route_changed) =
+            self.base_rtt.record_sample(now, rtt, packet_count == 1, self.was_previous_round_saturated);
+        if has_route_changed {
+            (self.reduction, self.was_previous_round_delayed) = (None, false);
+            self.estimator.lock().record_route_change(now);
+        }
+        if packet.send_time > self.round.start_time && now - self.round.start_time > MIN_ROUND_DURATION {
             self.finish_round(now);
         }
         self.round.acked_bytes += byte_count;
         self.round.min_delay = self.round.min_delay.min(delay);
-        self.estimator.lock().record_ack(now, self.path_id, send_time, byte_count + DATAGRAM_OVERHEAD_BYTES, delay);
-    }
-
-    fn on_end_acks(&mut self, now: Instant, _in_flight: u64, _is_app_limited: bool, _largest_acked: Option<u64>) {
-        self.estimator.lock().update_capacity(now);
+        let max_delay = rtt.saturating_sub(self.base_rtt.get_duration());
+        let ack = Acknowledgement {
+            path_id: self.path_id,
+            packet,
+            delay,
+            max_delay,
+            byte_count,
+            path_capacity: self.get_path_capacity(),
+            path_in_flight_bytes: in_flight_bytes + byte_count,
+        };
+        self.filter.record_ack(now, path_position, &ack);
+        self.estimator.lock().record_ack(now, ack);
         self.update_window(now);
     }
 
     fn on_packet_lost(&mut self, byte_count: u16, packet_number: u64, now: Instant) {
         self.round.lost_bytes += u64::from(byte_count);
+        self.filter.record_loss(byte_count.into());
         let mut estimator = self.estimator.lock();
-        estimator.record_loss(now, self.path_id, byte_count.into());
+        estimator.record_loss(now, byte_count.into());
         estimator.random_loss.record_loss(self.path_id, packet_number, byte_count);
     }
 

@@ -1,146 +1,264 @@
-//! The uplink estimator against a simulated link, in virtual time.
+//! The uplink estimator and the path controllers against simulated links, in virtual time.
 
 use std::{
     collections::BTreeMap,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use super::UplinkEstimator;
+use iroh::endpoint::Controller;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::{UplinkEstimator, path::PathController};
 
 const PACKET_BYTES: u64 = 1500;
-const ROUND_TRIP_TIME: Duration = Duration::from_millis(80);
-const TICK: Duration = Duration::from_micros(100);
+const DATAGRAM_BYTES: u16 = 1472;
+/// The packets that the scheduler releases at once, and that one frame acknowledges.
+const SLICE_PACKET_COUNT: u64 = 2;
+const SLICE_BYTES: u64 = SLICE_PACKET_COUNT * PACKET_BYTES;
+const MESSAGE_SLICE_COUNT: u64 = 6;
+const BURST_DURATION: Duration = Duration::from_millis(15);
+const TICK: Duration = Duration::from_micros(200);
 const MEGABIT: f64 = 125e3;
 
+struct Path {
+    controller: PathController,
+    round_trip_time: Duration,
+    downlink_rate: f64,
+    /// When the downlink has delivered the last packet, and when its acknowledgement arrives.
+    idle_times: [Instant; 2],
+    in_flight_bytes: u64,
+}
+
 struct Simulation {
-    estimator: UplinkEstimator,
+    estimator: Arc<Mutex<UplinkEstimator>>,
+    paths: Vec<Path>,
     now: Instant,
+    random: StdRng,
+    next_packet_number: u64,
+    link_rate: f64,
+    buffer_duration: Duration,
+    jitter: Duration,
     /// The rate at which the application produces bytes during a burst.
     application_rate: f64,
-    /// The receiver acknowledges nothing for this long, starting 10 ms after the first packet of a burst arrives.
-    receiver_pause: Duration,
-    /// The packets that the scheduler releases at once.
-    slice_packet_count: u64,
+    /// The receivers acknowledge nothing in these ranges of milliseconds after the start of a burst.
+    receiver_pauses: Vec<[u64; 2]>,
+}
+
+#[derive(Debug)]
+struct BurstReport {
+    /// The throughput as a fraction of `link_rate`.
+    utilization: f64,
+    max_uplink_delay: Duration,
+    loss_fraction: f64,
 }
 
 impl Simulation {
-    fn new() -> Self {
+    fn new(link_megabits: f64, round_trip_milliseconds: &[u64]) -> Self {
         let now = Instant::now();
-        Self {
-            estimator: UplinkEstimator::new(now),
+        let estimator = Arc::new(Mutex::new(UplinkEstimator::new(now)));
+        let build_path = |milliseconds: &u64| Path {
+            controller: PathController::new(estimator.clone(), now, DATAGRAM_BYTES),
+            round_trip_time: Duration::from_millis(*milliseconds),
+            downlink_rate: f64::INFINITY,
+            idle_times: [now; 2],
+            in_flight_bytes: 0,
+        };
+        let mut simulation = Self {
+            paths: round_trip_milliseconds.iter().map(build_path).collect(),
+            estimator,
             now,
+            random: StdRng::seed_from_u64(0),
+            next_packet_number: 0,
+            link_rate: link_megabits * MEGABIT,
+            buffer_duration: Duration::from_secs(4),
+            jitter: Duration::ZERO,
             application_rate: f64::INFINITY,
-            receiver_pause: Duration::ZERO,
-            slice_packet_count: 1,
+            receiver_pauses: Vec::new(),
+        };
+        // The handshakes.
+        for path_index in 0..round_trip_milliseconds.len() {
+            simulation.send_burst(&[path_index], SLICE_BYTES);
         }
+        simulation
     }
 
-    /// Idles, then sends a burst through a bottleneck of `link_rate`. Returns the throughput and the maximum delay.
-    fn send_burst(&mut self, path_id: u64, link_rate: f64, byte_count: u64) -> (f64, Duration) {
+    /// Returns the estimate as a fraction of `link_rate`.
+    fn get_relative_estimate(&self) -> f64 {
+        self.estimator.lock().get_measured_rate().unwrap() / self.link_rate
+    }
+
+    /// Idles, then delivers `byte_count` bytes in messages that take turns among `path_indices`.
+    fn send_burst(&mut self, path_indices: &[usize], byte_count: u64) -> BurstReport {
         self.now += Duration::from_secs(2);
         let start_time = self.now;
-        let pause_time = start_time + ROUND_TRIP_TIME + Duration::from_millis(10);
-        let (mut link_idle_time, mut next_send_time, mut max_delay) = (start_time, start_time, Duration::ZERO);
-        let mut acknowledgements = BTreeMap::new();
-        let mut packet_count = byte_count / PACKET_BYTES;
-        while packet_count > 0 || !acknowledgements.is_empty() {
-            while packet_count > 0 && next_send_time <= self.now {
-                packet_count -= 1;
-                let rate = self.estimator.get_pacing_rate(self.now).min(self.application_rate);
-                if packet_count.is_multiple_of(self.slice_packet_count) {
-                    next_send_time += Duration::from_secs_f64((self.slice_packet_count * PACKET_BYTES) as f64 / rate);
+        let (mut link_idle_time, mut next_send_time, mut max_uplink_delay) = (start_time, start_time, Duration::ZERO);
+        let mut feedback = BTreeMap::new();
+        let (slice_count, mut sent_count, mut lost_count) = (byte_count / SLICE_BYTES, 0, 0);
+        let get_duration = |rate: f64| Duration::from_secs_f64(SLICE_BYTES as f64 / rate);
+        while sent_count < slice_count + lost_count || !feedback.is_empty() {
+            let now = self.now;
+            while sent_count < slice_count + lost_count && next_send_time <= now + BURST_DURATION {
+                let path_index = path_indices[(sent_count / MESSAGE_SLICE_COUNT) as usize % path_indices.len()];
+                let path = &mut self.paths[path_index];
+                let is_blocked = path.in_flight_bytes + SLICE_BYTES > path.controller.window()
+                    || start_time + get_duration(self.application_rate) * sent_count as u32 > now
+                    || self.estimator.lock().get_window_allowance(now) == 0;
+                if is_blocked {
+                    break;
                 }
-                self.estimator.record_grant(self.now, PACKET_BYTES as usize);
-                self.estimator.record_sent(self.now, path_id, PACKET_BYTES);
-                link_idle_time =
-                    link_idle_time.max(self.now) + Duration::from_secs_f64(PACKET_BYTES as f64 / link_rate);
-                max_delay = max_delay.max(link_idle_time - self.now);
-                let mut ack_time = link_idle_time + ROUND_TRIP_TIME;
-                if ack_time > pause_time {
-                    ack_time = ack_time.max(pause_time + self.receiver_pause);
+                next_send_time = next_send_time.max(now) + get_duration(self.estimator.lock().get_pacing_rate(now));
+                self.estimator.lock().record_grant(now, SLICE_BYTES as usize);
+                let packet_number = self.next_packet_number;
+                self.next_packet_number += SLICE_PACKET_COUNT;
+                for number in packet_number..self.next_packet_number {
+                    path.controller.on_packet_sent(now, DATAGRAM_BYTES, number);
                 }
-                acknowledgements.insert((ack_time, packet_count), self.now);
+                path.controller.on_sent(now, SLICE_BYTES, packet_number);
+                (path.in_flight_bytes, sent_count) = (path.in_flight_bytes + SLICE_BYTES, sent_count + 1);
+
+                let is_lost = link_idle_time - now > self.buffer_duration;
+                if !is_lost {
+                    link_idle_time = link_idle_time.max(now) + get_duration(self.link_rate);
+                    path.idle_times[0] = path.idle_times[0].max(link_idle_time) + get_duration(path.downlink_rate);
+                }
+                max_uplink_delay = max_uplink_delay.max(link_idle_time - now);
+                let delay = path.round_trip_time + self.jitter.mul_f64(self.random.random());
+                let mut ack_time = path.idle_times[1].max(path.idle_times[0].max(link_idle_time) + delay);
+                for pause in &self.receiver_pauses {
+                    let [start, end] = pause.map(|milliseconds| start_time + Duration::from_millis(milliseconds));
+                    ack_time = if ack_time > start { ack_time.max(end) } else { ack_time };
+                }
+                path.idle_times[1] = ack_time;
+                feedback.insert((ack_time, packet_number), (path_index, now, is_lost));
             }
-            while let Some(entry) = acknowledgements.first_entry().filter(|entry| entry.key().0 <= self.now) {
-                let send_time = entry.remove();
-                let delay = self.now - send_time - ROUND_TRIP_TIME;
-                self.estimator.record_ack(self.now, path_id, send_time, PACKET_BYTES, delay);
+            while let Some(entry) = feedback.first_entry().filter(|entry| entry.key().0 <= now) {
+                let ((_, packet_number), (path_index, send_time, is_lost)) = entry.remove_entry();
+                let path = &mut self.paths[path_index];
+                for number in packet_number..packet_number + SLICE_PACKET_COUNT {
+                    match is_lost {
+                        true => path.controller.on_packet_lost(DATAGRAM_BYTES, number, now),
+                        false => path.controller.record_acked_packet(send_time, DATAGRAM_BYTES.into(), number),
+                    }
+                }
+                path.in_flight_bytes -= SLICE_BYTES;
+                path.controller.on_end_acks(now, path.in_flight_bytes, false, None);
+                lost_count += u64::from(is_lost);
             }
-            self.estimator.update_capacity(self.now);
             self.now += TICK;
         }
-        (byte_count as f64 / (link_idle_time - start_time).as_secs_f64(), max_delay)
+        let utilization = byte_count as f64 / (link_idle_time - start_time).as_secs_f64() / self.link_rate;
+        BurstReport { utilization, max_uplink_delay, loss_fraction: lost_count as f64 / sent_count as f64 }
+    }
+
+    fn send_for_seconds(&mut self, path_indices: &[usize], seconds: f64) -> BurstReport {
+        self.send_burst(path_indices, (seconds * self.link_rate.min(self.application_rate)) as u64)
     }
 }
 
 #[test]
 fn measures_the_link_and_fills_it_after_idling() {
-    for link_rate in [2.0, 10.0, 30.0, 100.0, 200.0, 500.0].map(|rate| rate * MEGABIT) {
-        let mut simulation = Simulation::new();
-        let burst_bytes = (link_rate * 0.07).max(200e3) as u64;
-        let throughputs = [(); 8].map(|()| simulation.send_burst(0, link_rate, burst_bytes).0);
-        assert!(throughputs[7] > 0.97 * link_rate, "{throughputs:?} at {link_rate}");
-        let estimate = simulation.estimator.get_measured_rate().unwrap();
-        assert!((0.9..1.1).contains(&(estimate / link_rate)), "{estimate} at {link_rate}");
+    for megabits in [2.0, 10.0, 30.0, 100.0, 200.0, 500.0] {
+        let mut simulation = Simulation::new(megabits, &[80]);
+        let burst_bytes = (simulation.link_rate * 0.07).max(200e3) as u64;
+        let reports = [(); 8].map(|()| simulation.send_burst(&[0], burst_bytes));
+        assert!(reports[7].utilization > 0.97, "{reports:?} at {megabits}");
+        let estimate = simulation.get_relative_estimate();
+        assert!((0.9..1.1).contains(&estimate), "{estimate} at {megabits}");
     }
 }
 
 #[test]
 fn keeps_the_queue_short_on_a_saturated_link() {
-    let mut simulation = Simulation::new();
-    let (_, first_delay) = simulation.send_burst(0, 10.0 * MEGABIT, 5_000_000);
-    assert!(first_delay < Duration::from_millis(400), "{first_delay:?}");
-    let (throughput, delay) = simulation.send_burst(0, 10.0 * MEGABIT, 5_000_000);
-    assert!(throughput > 9.9 * MEGABIT && delay < Duration::from_millis(60), "{throughput}, {delay:?}");
+    let mut simulation = Simulation::new(10.0, &[80]);
+    let [first, second] = [(); 2].map(|()| simulation.send_burst(&[0], 5_000_000));
+    assert!(first.max_uplink_delay < Duration::from_millis(400), "{first:?}");
+    assert!(second.utilization > 0.99 && second.max_uplink_delay < Duration::from_millis(60), "{second:?}");
 }
 
 #[test]
-fn follows_a_drop_in_capacity() {
-    let mut simulation = Simulation::new();
-    simulation.send_burst(0, 100.0 * MEGABIT, 5_000_000);
-    simulation.send_burst(0, 20.0 * MEGABIT, 5_000_000);
-    let (throughput, delay) = simulation.send_burst(0, 20.0 * MEGABIT, 5_000_000);
-    assert!(throughput > 19.5 * MEGABIT && delay < Duration::from_millis(60), "{throughput}, {delay:?}");
+fn never_fills_the_deep_buffer_of_a_slow_link() {
+    let mut simulation = Simulation::new(1.0, &[20, 80, 120, 180]);
+    let report = simulation.send_for_seconds(&[0, 1, 2, 3], 200.0);
+    assert!(report.utilization > 0.95 && report.max_uplink_delay < Duration::from_millis(500), "{report:?}");
+    assert_eq!(simulation.estimator.lock().get_timeout_margin(simulation.now), Duration::ZERO);
+}
+
+#[test]
+fn fills_a_link_with_jitter_and_uneven_paths() {
+    for megabits in [20.0, 200.0] {
+        let mut simulation = Simulation::new(megabits, &[20, 80, 120, 180]);
+        simulation.jitter = Duration::from_millis(10);
+        simulation.send_for_seconds(&[0, 1, 2, 3], 3.0);
+        let report = simulation.send_for_seconds(&[0, 1, 2, 3], 100.0);
+        assert!(report.utilization > 0.95 && report.max_uplink_delay < Duration::from_millis(100), "{report:?}");
+    }
+}
+
+#[test]
+fn loses_little_on_a_short_buffer() {
+    let mut simulation = Simulation { buffer_duration: Duration::from_millis(20), ..Simulation::new(30.0, &[80]) };
+    simulation.send_for_seconds(&[0], 3.0);
+    let report = simulation.send_for_seconds(&[0], 20.0);
+    assert!(report.utilization > 0.9 && report.loss_fraction < 0.05, "{report:?}");
+}
+
+#[test]
+fn follows_a_drop_in_capacity_and_lengthens_timeouts_meanwhile() {
+    let mut simulation = Simulation::new(100.0, &[80]);
+    simulation.send_burst(&[0], 10_000_000);
+    simulation.link_rate = 20.0 * MEGABIT;
+    simulation.send_burst(&[0], 3_000_000);
+    assert!(simulation.estimator.lock().get_timeout_margin(simulation.now) > Duration::ZERO);
+    let report = simulation.send_burst(&[0], 5_000_000);
+    assert!(report.utilization > 0.975 && report.max_uplink_delay < Duration::from_millis(60), "{report:?}");
+}
+
+#[test]
+fn longer_route_is_not_taken_for_congestion() {
+    for (load, milliseconds) in [(0.5, 170), (1.0, 110), (1.0, 170), (1.0, 300)] {
+        let mut simulation = Simulation { jitter: Duration::from_millis(5), ..Simulation::new(100.0, &[80]) };
+        simulation.application_rate = load * simulation.link_rate;
+        simulation.send_for_seconds(&[0], 5.0);
+        simulation.paths[0].round_trip_time = Duration::from_millis(milliseconds);
+        let report = simulation.send_for_seconds(&[0], 20.0);
+        assert!(report.utilization > 0.85 * load, "{report:?} at load {load} and {milliseconds} ms");
+    }
 }
 
 #[test]
 fn recovers_from_an_estimate_near_the_minimum_rate() {
-    let mut simulation = Simulation { slice_packet_count: 3, ..Simulation::new() };
-    simulation.send_burst(0, 0.3 * MEGABIT, 600_000);
-    assert!(simulation.estimator.get_measured_rate().unwrap() < 0.4 * MEGABIT);
-    simulation.send_burst(0, 100.0 * MEGABIT, 5_000_000);
-    assert!(simulation.send_burst(0, 100.0 * MEGABIT, 5_000_000).0 > 90.0 * MEGABIT);
-}
-
-#[test]
-fn uneven_pauses_of_the_receivers_do_not_lower_the_rate() {
-    let start_time = Instant::now();
-    let mut estimator = UplinkEstimator::new(start_time);
-    let delays = [0, 30, 50, 600, 900, 900].map(Duration::from_millis);
-    let send_times = (0..).map(|index| start_time + Duration::from_micros(2600) * index);
-    send_times.clone().take(delays.len()).for_each(|time| estimator.record_sent(time, 0, 32_500));
-    for (send_time, delay) in send_times.zip(delays) {
-        estimator.record_ack(send_time + ROUND_TRIP_TIME + delay, 0, send_time, 32_500, delay);
-    }
-    estimator.update_capacity(start_time + Duration::from_secs(1));
-    assert!(estimator.get_measured_rate().unwrap() > 90.0 * MEGABIT);
+    let mut simulation = Simulation::new(0.3, &[80]);
+    simulation.send_burst(&[0], 600_000);
+    assert!(simulation.get_relative_estimate() < 1.3);
+    simulation.link_rate = 100.0 * MEGABIT;
+    simulation.send_burst(&[0], 5_000_000);
+    let report = simulation.send_burst(&[0], 5_000_000);
+    assert!(report.utilization > 0.9, "{report:?}");
 }
 
 #[test]
 fn slow_peer_does_not_lower_the_rate_to_others() {
-    let mut simulation = Simulation::new();
-    simulation.send_burst(0, 100.0 * MEGABIT, 850_000);
-    simulation.send_burst(1, 10.0 * MEGABIT, 3_000_000);
-    assert!(simulation.send_burst(0, 100.0 * MEGABIT, 850_000).0 > 99.0 * MEGABIT);
+    let mut simulation = Simulation::new(100.0, &[80, 80]);
+    simulation.paths[1].downlink_rate = 10.0 * MEGABIT;
+    simulation.send_burst(&[0], 5_000_000);
+    simulation.send_burst(&[1], 3_000_000);
+    let report = simulation.send_burst(&[0], 850_000);
+    assert!(report.utilization > 0.99, "{report:?}");
 }
 
 #[test]
 fn slow_application_and_paused_receiver_do_not_lower_the_rate() {
-    let mut simulation =
-        Simulation { application_rate: 40.0 * MEGABIT, receiver_pause: Duration::from_millis(50), ..Simulation::new() };
-    for _ in 0..10 {
-        simulation.send_burst(0, 100.0 * MEGABIT, 850_000);
+    for receiver_pauses in [vec![[90, 140]], vec![[82, 112], [115, 135], [137, 690], [692, 990]]] {
+        let mut simulation = Simulation::new(100.0, &[80]);
+        simulation.send_burst(&[0], 5_000_000);
+        (simulation.application_rate, simulation.receiver_pauses) = (40.0 * MEGABIT, receiver_pauses);
+        for _ in 0..10 {
+            simulation.send_burst(&[0], 850_000);
+        }
+        (simulation.application_rate, simulation.receiver_pauses) = (f64::INFINITY, Vec::new());
+        let report = simulation.send_burst(&[0], 850_000);
+        assert!(report.utilization > 0.99, "{report:?}");
     }
-    simulation.application_rate = f64::INFINITY;
-    assert!(simulation.send_burst(0, 100.0 * MEGABIT, 850_000).0 > 99.0 * MEGABIT);
 }

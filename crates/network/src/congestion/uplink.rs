@@ -1,57 +1,80 @@
-//! Estimates the capacity of the node's uplink and derives the pacing rate.
+//! Derives the node's pacing rate and its limit on bytes in flight from the packet events of all connections.
 
 use std::time::{Duration, Instant};
 
 use super::{
-    history::RateHistory,
+    Acknowledgement, SentPacket,
+    capacity::CapacityFilter,
+    overload::{Overload, OverloadDetector},
     random_loss::RandomLossDetector,
-    sampler::{RateSample, RateSampler, Route},
 };
 
 /// The assumed capacity before the first measurement, in bytes per second: 100 Mbit/s.
 const INITIAL_RATE: f64 = 12.5e6;
-/// Until the uplink has been measured, only this many unacknowledged bytes are sent at `INITIAL_RATE`, and further
-/// bytes at `UNMEASURED_RATE`. The burst is long enough for a measurement, and short enough for a 10 Mbit/s link.
-const UNMEASURED_BURST_BYTES: f64 = 320e3;
-/// The burst is renewed at this interval, because lost bytes are never acknowledged.
-const UNMEASURED_BURST_INTERVAL: Duration = Duration::from_secs(1);
-const UNMEASURED_RATE: f64 = 1.25e6;
-const MIN_RATE: f64 = 32e3;
-/// Pacing slightly above the estimate keeps the link busy and reveals spare capacity.
-const STEADY_GAIN: f64 = 1.1;
-/// The gain while the link delivers the estimated rate without building a queue.
-const GROWTH_GAIN: f64 = 1.5;
-/// The number of consecutive samples with spare capacity that select `GROWTH_GAIN`.
-const GROWTH_SAMPLE_COUNT: u32 = 2;
-const MIN_UNCONGESTED_FRACTION: f64 = 0.95;
-const MIN_GAIN: f64 = 0.2;
-/// The queueing delay above which the gain falls, by `DELAY_SLOPE` per second of delay.
-const DELAY_THRESHOLD: Duration = Duration::from_millis(10);
-const DELAY_SLOPE: f64 = 4.0;
+const MIN_RATE: f64 = 12.5e3;
+/// A quarter of a second at 1 Mbit/s.
+const MIN_WINDOW_BYTES: u64 = 32_000;
+/// A packet that was queued for less than this raises the window to twice the bytes that were in flight with it.
+const WINDOW_GROWTH_DELAY: Duration = Duration::from_millis(80);
+/// After an overload, the window covers the round trip plus this.
+const WINDOW_MARGIN: Duration = Duration::from_millis(200);
+/// A full window admits one write at this interval, because the bytes in flight may all be for a dead peer.
+const WINDOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Pacing above the estimate keeps the link busy and reveals spare capacity. The gain rises by `GAIN_PER_SECOND` of sending
+/// without congestion, and to `MAX_GAIN` at once when the estimate has grown by `GROWTH_RATIO`.
+const STEADY_GAIN: f64 = 1.05;
+const GAIN_PER_SECOND: f64 = 0.1;
+const GROWTH_RATIO: f64 = 1.12;
+const MAX_GAIN: f64 = 1.4;
+/// The gain from when the delay exceeds its threshold until the queue is empty, which keeps base round trips right.
+const DRAIN_GAIN: f64 = 0.92;
+const DELAY_THRESHOLD: Duration = Duration::from_millis(22);
+/// The threshold also covers the transmission of one write of this size.
+const DELAY_THRESHOLD_BYTES: f64 = 6000.0;
+/// The delay above the threshold that halves the gain. It bounds the queue even if the estimate is too high.
+const HALVING_DELAY: Duration = Duration::from_millis(250);
 /// The queueing delay is the minimum over one or two windows of this length.
-const DELAY_WINDOW: Duration = Duration::from_millis(40);
+const DELAY_WINDOW: Duration = Duration::from_millis(50);
 /// Loss up to this fraction is treated as random. Above it the gain falls by `LOSS_SLOPE` times the excess.
-const LOSS_THRESHOLD: f64 = 0.02;
-const LOSS_SLOPE: f64 = 5.0;
-const MAX_LOSS_PENALTY: f64 = 0.4;
+const LOSS_THRESHOLD: f64 = 0.03;
+const LOSS_SLOPE: f64 = 3.0;
+const MAX_LOSS_PENALTY: f64 = 0.3;
 const LOSS_TIME_CONSTANT_SECONDS: f64 = 0.2;
 /// Added to the delivered bytes, so that a few losses in light traffic do not count as a high loss fraction.
 const LOSS_PRIOR_BYTES: f64 = 64e3;
+/// A lasting queueing delay above this lengthens timeouts.
+const TOLERATED_DELAY: Duration = Duration::from_millis(100);
+const MAX_TIMEOUT_MARGIN: Duration = Duration::from_secs(10);
 
-/// Receives the packet events of all connections. The estimate does not decay while the node is idle.
+/// The last time at which delay or loss exceeded its threshold.
+#[derive(Clone, Copy, Debug)]
+struct Congestion {
+    time: Instant,
+    offset: u64,
+    capacity: f64,
+}
+
+/// The estimate does not decay while the node is idle.
 #[derive(Debug)]
 pub(crate) struct UplinkEstimator {
-    sampler: RateSampler,
-    history: RateHistory,
+    filter: CapacityFilter,
+    overload: OverloadDetector,
+    /// The capacity before the present overload lowered it.
+    previous_capacity: Option<f64>,
+    /// The delivery rate of the last overload that halved the estimate.
+    sustained_rate: f64,
+    /// The time and the delay of the last overload.
+    overload_delay: (Instant, Duration),
     pub(super) random_loss: RandomLossDetector,
-    /// Routes with a bottleneck beyond the uplink. Their delay and loss say nothing about the uplink.
-    slow_routes: Vec<Route>,
-    capacity: f64,
-    /// The number of consecutive samples that showed spare capacity.
-    spare_sample_count: u32,
-    /// The remainder of `UNMEASURED_BURST_BYTES`, or `None` once the uplink has been measured.
-    unmeasured_allowance: Option<f64>,
-    last_burst_time: Instant,
+    sent_offset: u64,
+    /// The uplink is first-in first-out, so an acknowledgement on any path shows that all earlier bytes have left it.
+    acked_offset: u64,
+    /// Bytes that the scheduler has released since the last acknowledgement, and that QUIC has not sent.
+    granted_bytes: u64,
+    window_bytes: u64,
+    last_grant_time: Instant,
+    last_blocked_time: Option<Instant>,
+    last_congestion: Option<Congestion>,
     /// The minimum queueing delays of the previous and the current window. A queue on the uplink delays every path.
     min_delays: [Option<Duration>; 2],
     window_start_time: Instant,
@@ -64,14 +87,19 @@ pub(crate) struct UplinkEstimator {
 impl UplinkEstimator {
     pub fn new(now: Instant) -> Self {
         Self {
-            sampler: RateSampler::default(),
-            history: RateHistory::default(),
+            filter: CapacityFilter::new(now),
+            overload: OverloadDetector::default(),
+            previous_capacity: None,
+            sustained_rate: 0.0,
+            overload_delay: (now, Duration::ZERO),
             random_loss: RandomLossDetector::default(),
-            slow_routes: Vec::new(),
-            capacity: INITIAL_RATE,
-            spare_sample_count: 0,
-            unmeasured_allowance: Some(UNMEASURED_BURST_BYTES),
-            last_burst_time: now,
+            sent_offset: 0,
+            acked_offset: 0,
+            granted_bytes: 0,
+            window_bytes: MIN_WINDOW_BYTES,
+            last_grant_time: now,
+            last_blocked_time: None,
+            last_congestion: None,
             min_delays: [None; 2],
             window_start_time: now,
             recent_acked_bytes: 0.0,
@@ -80,86 +108,124 @@ impl UplinkEstimator {
         }
     }
 
-    pub(super) fn record_sent(&mut self, now: Instant, path_id: u64, byte_count: u64) {
+    pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) -> SentPacket {
         self.random_loss.record_sent();
-        self.sampler.record_sent(now, path_id, byte_count);
+        self.sent_offset += byte_count;
+        self.granted_bytes = self.granted_bytes.saturating_sub(byte_count);
+        SentPacket {
+            send_time: now,
+            offset: self.sent_offset,
+            in_flight_bytes: self.sent_offset - self.acked_offset,
+            position: self.filter.record_sent(now, byte_count),
+        }
     }
 
-    pub(super) fn record_ack(
-        &mut self,
-        now: Instant,
-        path_id: u64,
-        send_time: Instant,
-        byte_count: u64,
-        queueing_delay: Duration,
-    ) {
+    pub(super) fn record_ack(&mut self, now: Instant, ack: Acknowledgement) {
         self.advance_window(now);
-        if !self.slow_routes.contains(&Route::Path(path_id)) {
-            self.min_delays[1] = Some(self.min_delays[1].map_or(queueing_delay, |delay| delay.min(queueing_delay)));
-            self.recent_acked_bytes += byte_count as f64;
+        // Paths that share the uplink are all slower than it, but none of them has most of its traffic.
+        let has_own_bottleneck = ack.path_capacity < self.get_capacity() / 2.0
+            && 2 * ack.path_in_flight_bytes > self.sent_offset - self.acked_offset
+            && !self.filter.is_fastest_path(ack.path_id);
+        if !has_own_bottleneck {
+            self.min_delays[1] = Some(self.min_delays[1].map_or(ack.delay, |delay| delay.min(ack.delay)));
         }
-        if let Some(allowance) = &mut self.unmeasured_allowance {
-            *allowance = (*allowance + byte_count as f64).min(UNMEASURED_BURST_BYTES);
+        self.recent_acked_bytes += ack.byte_count as f64;
+        (self.acked_offset, self.granted_bytes) = (self.acked_offset.max(ack.packet.offset), 0);
+        if ack.delay < WINDOW_GROWTH_DELAY {
+            self.window_bytes = self.window_bytes.max(2 * ack.packet.in_flight_bytes);
         }
-        self.sampler.record_ack(now, send_time, byte_count, queueing_delay);
+        self.filter.record_ack(now, ack.packet.position, &ack);
+        if let Some(overload) = self.overload.record_ack(now, ack, self.get_delay_threshold()) {
+            self.apply_overload(now, overload, (now - ack.packet.send_time).saturating_sub(ack.delay));
+        } else if !self.overload.is_overloaded {
+            self.previous_capacity = None;
+        }
     }
 
-    pub(super) fn record_loss(&mut self, now: Instant, path_id: u64, byte_count: u64) {
+    pub(super) fn record_loss(&mut self, now: Instant, byte_count: u64) {
         self.advance_window(now);
-        if !self.slow_routes.contains(&Route::Path(path_id)) {
-            self.recent_lost_bytes += byte_count as f64;
-        }
+        self.filter.record_loss(byte_count);
+        self.overload.record_loss(byte_count);
+        self.recent_lost_bytes += byte_count as f64;
         self.uncharged_lost_bytes += byte_count;
     }
 
-    /// Applies the samples that recent acknowledgements completed.
-    pub(super) fn update_capacity(&mut self, now: Instant) {
-        while let Some(sample) = self.sampler.take_sample(now, self.capacity.max(MIN_RATE)) {
-            self.apply_sample(now, sample);
+    /// Reverts the present overload's reduction, because its delay has turned out to be propagation.
+    pub(super) fn record_route_change(&mut self, now: Instant) {
+        if let Some(capacity) = self.previous_capacity.take() {
+            self.filter.set_capacity(now, capacity);
         }
     }
 
     /// Returns the capacity that pacing is based on, in bytes per second.
     pub(super) fn get_capacity(&self) -> f64 {
-        self.capacity
+        self.get_measured_rate().unwrap_or(INITIAL_RATE).max(MIN_RATE)
     }
 
-    /// Returns the upper quartile of the retained samples in bytes per second. A busy CPU only lowers samples.
+    /// Returns the capacity in bytes per second, once the node has filled the uplink or reached `INITIAL_RATE`.
     pub fn get_measured_rate(&self) -> Option<f64> {
-        self.history.get_rate(0.75)
+        self.filter.get_capacity().or(Some(self.filter.get_lower_bound()).filter(|rate| *rate >= INITIAL_RATE))
     }
 
     /// Returns the rate at which the node should send, in bytes per second.
     pub fn get_pacing_rate(&mut self, now: Instant) -> f64 {
         self.advance_window(now);
-        if self.unmeasured_allowance == Some(0.0) {
-            return UNMEASURED_RATE;
-        }
+        self.filter.apply_pending_bound(now);
         let delay = self.min_delays.into_iter().flatten().min().unwrap_or_default();
-        let delay_penalty = DELAY_SLOPE * delay.saturating_sub(DELAY_THRESHOLD).as_secs_f64();
-        let loss_penalty = (LOSS_SLOPE * (self.get_loss_fraction() - LOSS_THRESHOLD)).clamp(0.0, MAX_LOSS_PENALTY);
-        let gain = if self.spare_sample_count >= GROWTH_SAMPLE_COUNT { GROWTH_GAIN } else { STEADY_GAIN };
-        (self.capacity * (gain - delay_penalty - loss_penalty).max(MIN_GAIN)).max(MIN_RATE)
+        let (capacity, threshold) = (self.get_capacity(), self.get_delay_threshold());
+        if delay > threshold || self.get_loss_fraction() > LOSS_THRESHOLD {
+            self.last_congestion = Some(Congestion { time: now, offset: self.sent_offset, capacity });
+        }
+        match self.last_congestion {
+            Some(congestion) if now - congestion.time < threshold.div_f64(1.0 - DRAIN_GAIN) => {
+                self.get_drain_rate(delay)
+            }
+            Some(congestion) if capacity < GROWTH_RATIO * congestion.capacity => {
+                let busy_seconds = (self.sent_offset - congestion.offset) as f64 / capacity;
+                capacity * MAX_GAIN.min(STEADY_GAIN + GAIN_PER_SECOND * busy_seconds)
+            }
+            _ => capacity * MAX_GAIN,
+        }
     }
 
-    /// Records that the scheduler released `byte_count` bytes at the pacing rate.
-    pub fn record_grant(&mut self, now: Instant, byte_count: usize) {
-        let is_new_burst = now.saturating_duration_since(self.last_burst_time) > UNMEASURED_BURST_INTERVAL;
-        if let Some(allowance) = &mut self.unmeasured_allowance {
-            if is_new_burst {
-                (*allowance, self.last_burst_time) = (UNMEASURED_BURST_BYTES, now);
-            }
-            *allowance = (*allowance - byte_count as f64).max(0.0);
+    /// Returns how many bytes the window admits. Control messages are exempt from it.
+    pub fn get_window_allowance(&mut self, now: Instant) -> u64 {
+        let allowance = self.window_bytes.saturating_sub(self.sent_offset - self.acked_offset + self.granted_bytes);
+        if allowance == 0 {
+            self.last_blocked_time = Some(now);
         }
+        allowance.max(u64::from(now - self.last_grant_time > WINDOW_PROBE_INTERVAL))
+    }
+
+    /// Records that the scheduler released `byte_count` bytes of the window.
+    pub fn record_grant(&mut self, now: Instant, byte_count: usize) {
+        self.granted_bytes += byte_count as u64;
+        self.last_grant_time = now;
+    }
+
+    /// Returns the time to add to timeouts, because every packet waits in a queue that is probably this node's own.
+    pub fn get_timeout_margin(&self, now: Instant) -> Duration {
+        let (time, delay) = self.overload_delay;
+        MAX_TIMEOUT_MARGIN.min(2 * delay.saturating_sub(TOLERATED_DELAY)).saturating_sub((now - time) / 2)
     }
 
     /// Returns the capacity in bytes per second if the link loses packets at random.
     pub fn get_lossy_capacity(&self) -> Option<f64> {
-        self.random_loss.has_random_loss().then_some(self.capacity)
+        self.random_loss.has_random_loss().then(|| self.get_capacity())
     }
 
     pub fn take_lost_bytes(&mut self) -> u64 {
         std::mem::take(&mut self.uncharged_lost_bytes)
+    }
+
+    fn get_delay_threshold(&self) -> Duration {
+        DELAY_THRESHOLD + Duration::from_secs_f64(DELAY_THRESHOLD_BYTES / self.get_capacity())
+    }
+
+    fn get_drain_rate(&self, delay: Duration) -> f64 {
+        let loss_penalty = (LOSS_SLOPE * (self.get_loss_fraction() - LOSS_THRESHOLD)).clamp(0.0, MAX_LOSS_PENALTY);
+        let divisor = 1.0 + delay.saturating_sub(self.get_delay_threshold()).div_duration_f64(HALVING_DELAY);
+        (self.get_capacity() * (DRAIN_GAIN - loss_penalty) / divisor).max(MIN_RATE)
     }
 
     fn get_loss_fraction(&self) -> f64 {
@@ -167,12 +233,14 @@ impl UplinkEstimator {
     }
 
     fn advance_window(&mut self, now: Instant) {
-        let elapsed = now.saturating_duration_since(self.window_start_time);
+        let elapsed = now - self.window_start_time;
         if elapsed < DELAY_WINDOW {
             return;
         }
         let is_consecutive = elapsed < 2 * DELAY_WINDOW;
-        self.min_delays = [self.min_delays[1].filter(|_| is_consecutive), None];
+        // Without newer acknowledgements, the queue has drained by at most the elapsed time.
+        let drained_delay = self.min_delays[1].or(self.min_delays[0]).and_then(|delay| delay.checked_sub(elapsed));
+        self.min_delays = [self.min_delays[1].filter(|_| is_consecutive).or(drained_delay), None];
         self.window_start_time = now;
         let decay = (-elapsed.as_secs_f64() / LOSS_TIME_CONSTANT_SECONDS).exp();
         self.recent_acked_bytes *= decay;
@@ -182,29 +250,29 @@ impl UplinkEstimator {
         }
     }
 
-    fn apply_sample(&mut self, now: Instant, sample: RateSample) {
-        // A fast enough sample ends the startup limit even if the application, not the link, set its rate.
-        if sample.rate > 2.5 * UNMEASURED_RATE {
-            self.unmeasured_allowance = None;
-        }
-        let has_overflow = sample.unacknowledged_fraction > 0.1 && self.get_loss_fraction() > 0.1;
-        let is_congested = sample.has_growing_delay || has_overflow;
-        // Any other sample only shows that the application had little to send.
-        if !is_congested && sample.send_rate < 0.85 * self.capacity {
+    /// Lowers the capacity to the delivery rate, unless something other than this node's traffic explains the overload.
+    fn apply_overload(&mut self, now: Instant, overload: Overload, base_rtt: Duration) {
+        let is_beyond_uplink = overload.sole_path_id.is_some_and(|id| !self.filter.is_fastest_path(id));
+        if is_beyond_uplink {
             return;
         }
-        self.unmeasured_allowance = None;
-        // Without congestion, a low sample is most likely a descheduled process, so it has a limited effect.
-        let rate = if is_congested { sample.rate } else { sample.rate.max(MIN_UNCONGESTED_FRACTION * self.capacity) };
-        let sustained_rate = self.history.add_sample(now, sample.route, rate);
-        let upper_quartile = self.get_measured_rate().unwrap_or(INITIAL_RATE);
-        let has_spare_capacity = sample.rate > 0.96 * sample.send_rate.max(upper_quartile)
-            && sample.delay_seconds < DELAY_THRESHOLD.as_secs_f64();
-        self.spare_sample_count = if has_spare_capacity { self.spare_sample_count.saturating_add(1) } else { 0 };
-        if self.spare_sample_count >= GROWTH_SAMPLE_COUNT {
-            self.history.raise_samples(sustained_rate);
+        self.overload_delay = (now, overload.delay);
+        let is_backlogged = overload.send_rate > 0.85 * self.get_drain_rate(overload.delay)
+            || self.last_blocked_time.is_some_and(|time| now - time < DELAY_WINDOW);
+        // Other traffic on the uplink can keep its queue full at any rate of this node, which must not starve.
+        let is_needed = self.previous_capacity.is_none() || overload.delivery_rate < 0.85 * overload.send_rate;
+        let capacity = self.get_capacity();
+        if is_backlogged && is_needed && overload.delivery_rate < capacity {
+            // A link that repeatedly falls from a much higher rate to the same one has a token bucket.
+            if self.filter.get_lower_bound() > 2.0 * overload.delivery_rate {
+                let ratio =
+                    overload.delivery_rate / std::mem::replace(&mut self.sustained_rate, overload.delivery_rate);
+                self.filter.has_token_bucket = (0.85..1.15).contains(&ratio);
+            }
+            self.previous_capacity.get_or_insert(capacity.min(self.filter.get_lower_bound()));
+            self.filter.set_capacity(now, overload.delivery_rate);
+            let window_bytes = (overload.delivery_rate * (base_rtt + WINDOW_MARGIN).as_secs_f64()) as u64;
+            self.window_bytes = self.window_bytes.min(window_bytes).max(MIN_WINDOW_BYTES);
         }
-        self.capacity = upper_quartile.max(sustained_rate);
-        self.slow_routes = self.history.list_slower_routes(self.capacity / 2.0);
     }
 }

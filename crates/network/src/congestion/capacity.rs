@@ -1,0 +1,175 @@
+//! Estimates a bottleneck's capacity as the maximum of lower bounds.
+//!
+//! A packet that is acknowledged with some queueing delay proves that the bottleneck carried all earlier bytes of its
+//! train by then. Jitter, a descheduled process, a queue elsewhere and a longer route can only lower such a bound, so the
+//! maximum ignores them all.
+
+use std::time::{Duration, Instant};
+
+use super::{Acknowledgement, Deliveries};
+
+/// A train ends after this long, or when a link at half the capacity would have sent all of it.
+const MAX_TRAIN_DURATION: Duration = Duration::from_millis(400);
+const MIN_TRAIN_GAP_SECONDS: f64 = 0.005;
+/// A shorter delivery counts as this long, because a token bucket passes a short burst at any rate.
+const MIN_DELIVERY_DURATION: Duration = Duration::from_millis(20);
+/// Once a token bucket has been detected, a train up to this size counts as if it had taken `MAX_TRAIN_DURATION`.
+const MAX_TOKEN_BUCKET_BYTES: u64 = 256_000;
+/// The base round trip may include the transmission of two packets, which is then missing from a queueing delay.
+const UNTIMED_BYTES: u64 = 3000;
+/// A bound is applied after this long, less the fraction that was lost meanwhile.
+const LOSS_DETECTION_DURATION: Duration = Duration::from_millis(30);
+/// A train exceeded a rate if a link at that rate would have queued its last packet for this many seconds.
+const MIN_EXCESS_SECONDS: f64 = 0.03;
+/// The number of trains that must exceed the highest bound, without raising it, before it counts as the capacity.
+const EXCESS_TRAIN_COUNT: u64 = 3;
+/// Excess on two paths within this time is attributed to their common bottleneck.
+const SHARED_EXCESS_DURATION: Duration = Duration::from_secs(1);
+const SIGNIFICANT_INCREASE: f64 = 1.25;
+/// Bounds expire after one or two windows of at least this length. A window ends only on excess trains, so nothing
+/// expires while the sender is idle or slow.
+const WINDOW: Duration = Duration::from_secs(5);
+
+/// A packet's position in its train.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct TrainPosition {
+    start_time: Instant,
+    /// Up to and including the packet.
+    byte_count: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct PendingBound {
+    start_time: Instant,
+    rate: f64,
+    /// Of the train's packets before `start_time`.
+    earlier_loss_fraction: f64,
+    deliveries: Deliveries,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct CapacityFilter {
+    train: TrainPosition,
+    /// The start of the newest train with an acknowledgement, and the deliveries since that.
+    acked_train: (Instant, Deliveries),
+    pending_bound: Option<PendingBound>,
+    /// The highest bounds of the previous and the current window, in bytes per second.
+    max_rates: [f64; 2],
+    window_start_time: Instant,
+    fastest_path_id: u64,
+    excess_train_count: u64,
+    /// The start of the last excess train, and the path that acknowledged it.
+    last_excess: Option<(Instant, u64)>,
+    /// One peer's slow downlink cannot explain the excess since the last bound was applied.
+    is_excess_shared: bool,
+    is_saturated: bool,
+    pub has_token_bucket: bool,
+}
+
+impl CapacityFilter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            train: TrainPosition { start_time: now, byte_count: 0 },
+            acked_train: (now, Deliveries::default()),
+            pending_bound: None,
+            max_rates: [0.0; 2],
+            window_start_time: now,
+            excess_train_count: 0,
+            fastest_path_id: 0,
+            last_excess: None,
+            is_excess_shared: false,
+            is_saturated: false,
+            has_token_bucket: false,
+        }
+    }
+
+    /// Returns a rate that the bottleneck has carried, in bytes per second.
+    pub fn get_lower_bound(&self) -> f64 {
+        self.max_rates[0].max(self.max_rates[1])
+    }
+
+    /// Returns the lower bound once faster trains have failed to raise it.
+    pub fn get_capacity(&self) -> Option<f64> {
+        self.is_saturated.then(|| self.get_lower_bound())
+    }
+
+    /// Replaces all bounds by `rate`.
+    pub fn set_capacity(&mut self, now: Instant, rate: f64) {
+        (self.max_rates, self.window_start_time) = ([0.0, rate], now);
+        (self.pending_bound, self.is_saturated) = (None, true);
+    }
+
+    pub fn record_sent(&mut self, now: Instant, byte_count: u64) -> TrainPosition {
+        let (age, rate) = (now - self.train.start_time, self.get_lower_bound());
+        let busy_seconds = if rate > 0.0 { 2.0 * self.train.byte_count as f64 / rate } else { 0.0 };
+        if age > MAX_TRAIN_DURATION || age.as_secs_f64() > busy_seconds.max(MIN_TRAIN_GAP_SECONDS) {
+            self.train = TrainPosition { start_time: now, byte_count: 0 };
+        }
+        self.train.byte_count += byte_count;
+        self.train
+    }
+
+    /// `position` is that of the acknowledgement's newest packet.
+    pub fn record_ack(&mut self, now: Instant, position: TrainPosition, ack: &Acknowledgement) {
+        self.apply_pending_bound(now);
+        if position.start_time > self.acked_train.0 {
+            self.acked_train = (position.start_time, Deliveries::default());
+        }
+        self.acked_train.1.acked_bytes += ack.byte_count;
+        let byte_count = position.byte_count.saturating_sub(UNTIMED_BYTES) as f64;
+        let send_duration = ack.packet.send_time - position.start_time;
+        let is_burst = self.has_token_bucket && position.byte_count < MAX_TOKEN_BUCKET_BYTES;
+        let min_duration = if is_burst { MAX_TRAIN_DURATION } else { MIN_DELIVERY_DURATION };
+        let rate = byte_count / (send_duration + ack.max_delay).max(min_duration).as_secs_f64();
+        if rate > self.get_lower_bound() {
+            self.fastest_path_id = ack.path_id;
+        }
+        let bound = self.pending_bound.get_or_insert(PendingBound {
+            start_time: now,
+            rate,
+            earlier_loss_fraction: self.acked_train.1.get_loss_fraction(),
+            deliveries: Deliveries::default(),
+        });
+        bound.rate = bound.rate.max(rate);
+        bound.deliveries.acked_bytes += ack.byte_count;
+        let excess_seconds = byte_count / bound.rate.max(self.get_lower_bound()) - send_duration.as_secs_f64();
+        if excess_seconds > MIN_EXCESS_SECONDS {
+            let previous = self.last_excess.replace((position.start_time, ack.path_id));
+            self.excess_train_count += u64::from(previous.is_none_or(|(time, _)| time < position.start_time));
+            self.is_excess_shared |= self.is_fastest_path(ack.path_id)
+                || previous.is_some_and(|(time, id)| id != ack.path_id && now - time < SHARED_EXCESS_DURATION);
+        }
+    }
+
+    pub fn record_loss(&mut self, byte_count: u64) {
+        self.acked_train.1.lost_bytes += byte_count;
+        self.pending_bound.iter_mut().for_each(|bound| bound.deliveries.lost_bytes += byte_count);
+    }
+
+    /// Returns whether `path_id` proved the lower bound, and therefore had no slower bottleneck of its own.
+    pub fn is_fastest_path(&self, path_id: u64) -> bool {
+        self.fastest_path_id == path_id
+    }
+
+    pub fn apply_pending_bound(&mut self, now: Instant) {
+        let Some(bound) = self.pending_bound.take_if(|bound| now - bound.start_time > LOSS_DETECTION_DURATION) else {
+            return;
+        };
+        let rate = bound.rate * (1.0 - bound.earlier_loss_fraction.max(bound.deliveries.get_loss_fraction()));
+        let significant_rate = SIGNIFICANT_INCREASE * self.get_lower_bound();
+        if rate > significant_rate {
+            self.excess_train_count = self.excess_train_count.min(1);
+        } else if bound.rate > significant_rate {
+            // A short buffer dropped the excess instead of delaying it.
+            self.excess_train_count += 1;
+        }
+        self.max_rates[1] = self.max_rates[1].max(rate);
+        let is_excess_shared = std::mem::take(&mut self.is_excess_shared);
+        if self.excess_train_count >= EXCESS_TRAIN_COUNT {
+            self.is_saturated = true;
+            if is_excess_shared && now - self.window_start_time > WINDOW {
+                (self.max_rates, self.window_start_time, self.excess_train_count) = ([self.max_rates[1], 0.0], now, 0);
+            }
+        }
+    }
+}
