@@ -27,7 +27,7 @@ const MAX_SESSIONS_PER_PEER: usize = 4;
 /// Without a responsive connection, queued messages and requests to connect expire after this long.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// iroh dials only the path of an existing connection. An unresponsive connection to a peer that has other addresses
-/// or a relay is therefore closed after this long.
+/// or a relay is therefore closed after this long plus two round trips.
 const ALTERNATIVE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
 const SUPERSESSION_RETENTION: Duration = Duration::from_secs(60);
 
@@ -98,9 +98,15 @@ impl Peer {
             }
             return;
         };
+        // A peer with a new IP address redials before this side has noticed that the old connection is dead.
+        if let Some(index) = self.sessions.iter().rposition(|other| other.replaces_session(current)) {
+            current.close("replaced");
+            return self.select_session(index);
+        }
         self.unreachable_since.get_or_insert(unresponsive_since);
         let has_alternatives = self.addresses.len() > 1 || current.connection.has_relay_path();
-        if self.has_new_addresses || (has_alternatives && now - unresponsive_since >= ALTERNATIVE_ADDRESS_TIMEOUT) {
+        let timeout = ALTERNATIVE_ADDRESS_TIMEOUT + timeout_margin + 2 * current.get_path_state().unwrap_or_default().0;
+        if self.has_new_addresses || (has_alternatives && now - unresponsive_since >= timeout) {
             self.sessions.iter().for_each(|session| session.close("unresponsive"));
         }
     }
@@ -304,7 +310,7 @@ impl PeerTable {
 
     /// Applies all timeouts. Called periodically.
     pub fn check_peers(&self, shared: &Arc<Shared>) {
-        let timeout_margin = shared.timers.get_timeout_margin();
+        let timeout_margin = shared.get_timeout_margin();
         let now = Instant::now();
         let State { peers, active_peers, past_traffic, .. } = &mut *self.state.lock();
         active_peers.retain(|id| {
@@ -346,7 +352,7 @@ impl PeerTable {
             let current = peer.sessions.first();
             let path_state = current.and_then(|session| session.get_path_state());
             let queued_tensor_bytes = peer.queues[Priority::Tensor as usize].get_payload_bytes()
-                + current.map_or(0, |session| session.get_unwritten_tensor_bytes());
+                + current.map_or(0, |session| session.get_unsent_tensor_bytes());
             LinkStatistics {
                 round_trip_time: path_state.map(|(round_trip_time, _)| round_trip_time),
                 queued_tensor_bytes: queued_tensor_bytes as u64,

@@ -60,6 +60,12 @@ struct Activity {
     last_response_time: Instant,
     received_datagram_count: u64,
     sent_frame_count: u64,
+    /// The bytes of sent datagrams that were not lost.
+    transmitted_bytes: u64,
+    /// A lower bound on the `Tensor` bytes in QUIC's send buffer at `check_time`.
+    buffered_tensor_bytes: u64,
+    /// The `Tensor` bytes written since then.
+    new_tensor_bytes: u64,
     /// When sent frames were first observed without a later received datagram.
     unanswered_since: Option<Instant>,
     is_unresponsive: bool,
@@ -77,6 +83,9 @@ impl Session {
             last_response_time: Instant::now(),
             received_datagram_count: 0,
             sent_frame_count: 0,
+            transmitted_bytes: 0,
+            buffered_tensor_bytes: 0,
+            new_tensor_bytes: 0,
             unanswered_since: None,
             is_unresponsive: false,
             path_state: None,
@@ -125,8 +134,13 @@ impl Session {
         activity.last_write_time = Some(activity.last_use_time);
     }
 
-    pub fn get_unwritten_tensor_bytes(&self) -> usize {
-        self.unwritten_tensor_bytes.load(Ordering::Relaxed)
+    pub fn record_buffered_tensor_bytes(&self, byte_count: usize) {
+        self.activity.lock().new_tensor_bytes += byte_count as u64;
+    }
+
+    /// Returns the `Tensor` bytes that have left the queue and wait for the scheduler or the congestion window.
+    pub fn get_unsent_tensor_bytes(&self) -> usize {
+        self.unwritten_tensor_bytes.load(Ordering::Relaxed) + self.activity.lock().buffered_tensor_bytes as usize
     }
 
     pub fn get_last_use_time(&self) -> Instant {
@@ -144,6 +158,15 @@ impl Session {
         let start_times = self.remote_start_time.get().zip(other.remote_start_time.get());
         start_times.is_some_and(|(own_time, other_time)| own_time > other_time)
             && self.activity.lock().last_response_time > other.creation_time
+    }
+
+    /// Returns whether the same process redialed to replace `other`, and has been heard since `other` last responded.
+    pub fn replaces_session(&self, other: &Self) -> bool {
+        let last_response_time = other.activity.lock().last_response_time;
+        self.remote_start_time.get().is_some_and(|time| Some(time) == other.remote_start_time.get())
+            && self.creation_time > other.creation_time + RESPONSE_TIMEOUT
+            && self.get_last_use_time() > last_response_time
+            && self.connection.close_reason().is_none()
     }
 
     pub fn has_written(&self) -> bool {
@@ -172,7 +195,7 @@ impl Session {
         let write_age = activity.last_write_time.map_or(Duration::MAX, |time| now - time);
         let is_due = write_age < QUIET_CHECK_INTERVAL
             || (write_age < MONITORING_DURATION && now - activity.check_time >= QUIET_CHECK_INTERVAL);
-        if !is_due && activity.unanswered_since.is_none() {
+        if !is_due && activity.unanswered_since.is_none() && activity.buffered_tensor_bytes == 0 {
             return;
         }
         let previous_check_time = std::mem::replace(&mut activity.check_time, now);
@@ -188,6 +211,12 @@ impl Session {
         }
         activity.received_datagram_count = statistics.udp_rx.datagrams;
         activity.sent_frame_count = sent_frame_count;
+        let transmitted_bytes = statistics.udp_tx.bytes.saturating_sub(statistics.lost_bytes);
+        let drained_bytes =
+            transmitted_bytes.saturating_sub(std::mem::replace(&mut activity.transmitted_bytes, transmitted_bytes));
+        activity.buffered_tensor_bytes = (activity.buffered_tensor_bytes
+            + std::mem::take(&mut activity.new_tensor_bytes))
+        .saturating_sub(drained_bytes);
         activity.is_unresponsive = activity.unanswered_since.is_some_and(|time| {
             now - time >= RESPONSE_TIMEOUT + timeout_margin + 2 * self.connection.get_path_state().unwrap_or_default().0
         });

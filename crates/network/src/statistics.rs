@@ -9,7 +9,7 @@ use crate::{Incompatibility, endpoint::Connection};
 pub struct LinkStatistics {
     /// The smoothed round-trip time, or `None` without a connection.
     pub round_trip_time: Option<Duration>,
-    /// Bytes of [`crate::Priority::Tensor`] messages that have not been passed to QUIC yet.
+    /// Bytes of [`crate::Priority::Tensor`] messages that have not been sent yet.
     pub queued_tensor_bytes: u64,
     /// For how long dials or sent packets have had no response; zero for a responsive or unused peer.
     pub unreachable_duration: Duration,

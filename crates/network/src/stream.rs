@@ -78,6 +78,9 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
                 stream.write_all_chunks(&mut [std::mem::take(&mut header), remaining.split_to(byte_count)]).await?;
                 shared.sent_bytes[priority as usize].fetch_add(byte_count as u64, Ordering::Relaxed);
                 session.record_write(priority, remaining.len() + unframed_bytes);
+                if priority == Priority::Tensor {
+                    session.record_buffered_tensor_bytes(byte_count);
+                }
                 // Large messages to different peers alternate, so that they do not converge on one downlink.
                 if message.get_length() > SMALL_MESSAGE_BYTES {
                     queue_time = Instant::now();

@@ -292,6 +292,7 @@ impl Context<'_> {
         }
         let busy_time = member.and_then(|member| self.environment.last_busy_times.get(&member.public_key));
         let idle_duration = self.now - busy_time.map_or(send_time, |busy_time| send_time.max(*busy_time));
-        idle_duration >= Duration::from_millis(700) + 4 * self.get_round_trip_time(recipient)
+        idle_duration
+            >= Duration::from_millis(700) + 4 * self.get_round_trip_time(recipient) + self.environment.timeout_margin
     }
 }
