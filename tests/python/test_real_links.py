@@ -91,7 +91,7 @@ def test_slow_uplinks_keep_their_deep_queues_short(tmp_path: Path, megabits: int
 
         def has_saved_step() -> bool:
             backlogs.extend(read_queue_statistics(host)["backlog"] for host in run.hosts)
-            return any(event["step"] == 1 for event in run.read_events(0, "saved"))
+            return any(event["position"]["step"] == 1 for event in run.read_events(0, "saved"))
 
         wait_until(has_saved_step)
         assert 0 < max(backlogs) / (megabits * 125_000) < QUEUE_SECONDS / 2
