@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PeerId, RaftId};
 
+/// A restart on the evidence of witnesses skips this many terms. An absent voter may hold entries of terms that no
+/// witness has seen, and Raft would take those for the new entries with the same term and index.
+pub(crate) const SKIPPED_TERM_COUNT: u64 = 1 << 16;
+
 /// The term and index of a log entry. Of two logs, the one with the greater last position is newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPosition {
@@ -157,6 +161,7 @@ impl RestartRule {
 
     /// Decides from the reports so far and from what this member's own witnesses have said.
     pub fn evaluate_evidence(&mut self, witnessed: Witnessed, now: Instant) -> RestartDecision {
+        let mut term = self.newest.term;
         if !self.get_awaited_peers().is_empty() && !self.intersects_every_quorum() {
             if !self.has_majority(&self.own_voter_sets) && !self.has_majority(&self.newest.voter_sets) {
                 return RestartDecision::AwaitVoters;
@@ -168,10 +173,11 @@ impl RestartRule {
             if !witnessed.has_quorum {
                 return RestartDecision::AwaitWitnesses;
             }
+            term = term.saturating_add(SKIPPED_TERM_COUNT);
         }
         let tentative = Some((self.newest.last_entry, now + self.inquiry_timeout));
         let floor = VoteFloor { committed: self.newest.committed, witnessed: self.witnessed, tentative };
-        RestartDecision::Participate { term: self.newest.term, floor }
+        RestartDecision::Participate { term, floor }
     }
 
     fn intersects_every_quorum(&self) -> bool {

@@ -23,6 +23,7 @@ use crate::membership::{commit_change, plan_change};
 use crate::message::{Body, Request, Response};
 use crate::raft_network::ClientFactory;
 use crate::raft_server::RaftServer;
+use crate::restart_rule::SKIPPED_TERM_COUNT;
 use crate::state_machine::StateMachineAdapter;
 use crate::types::{Command, LogId, Metrics, Raft, RaftId, get_index, get_position, get_term, lock_mutex};
 use crate::{ConsensusError, PeerId, Role, VoteFloor};
@@ -116,7 +117,13 @@ async fn run_raft<F: FileSystem>(
         (voters, state.get_term(), state.vote.is_some_and(|vote| vote.committed))
     });
     // After a restart openraft honors the previous leader's lease, so an earlier campaign would fail.
-    let initial_ticks = if has_followed_leader { TICKS_PER_TIMEOUT } else { TICKS_PER_TIMEOUT / 5 };
+    // A restart on the evidence of witnesses waits as long, so that late evidence can still prevent a loss.
+    let last_term = log_store.read_state(|state| get_position(state.get_last_log_id()).term);
+    let initial_ticks = if has_followed_leader || term.saturating_sub(last_term) >= SKIPPED_TERM_COUNT {
+        TICKS_PER_TIMEOUT
+    } else {
+        TICKS_PER_TIMEOUT / 5
+    };
     let session = Session {
         member,
         own_id,

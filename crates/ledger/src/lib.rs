@@ -35,7 +35,7 @@ pub use self::command::{Command, Refusal, Registration, Save, StageSave};
 pub use self::config::RunConfig;
 pub use self::entry::{Entry, extend_history};
 pub use self::genesis::{Genesis, GenesisContents};
-pub use self::lineage::DeliveredHistory;
+pub use self::lineage::{DeliveredHistory, Lineage};
 pub use self::overlap::StaleSource;
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 pub use self::quorum::get_quorum_size;
@@ -126,9 +126,8 @@ pub struct Ledger {
     pub index: u64,
     /// The end of a hash chain over all applied entries.
     pub history_digest: Digest,
-    /// The newest ranges of entries, oldest first.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
-    lineage: Vec<lineage::EntryRange>,
+    lineage: Lineage,
     pub members: BTreeMap<MemberId, Member>,
     #[serde(skip)]
     member_ids: BTreeMap<PublicKey, MemberId>,
@@ -173,7 +172,7 @@ impl Ledger {
             protocol_version: genesis.get_protocol_version(),
             index: 0,
             history_digest: Digest([0; 32]),
-            lineage: Vec::new(),
+            lineage: Lineage::default(),
             members: BTreeMap::new(),
             member_ids: BTreeMap::new(),
             next_member_id: 0,

@@ -1,6 +1,8 @@
 //! Decides whether two ledgers belong to one history.
 
-use super::{Entry, Ledger};
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Ledger, MemberId};
 use crate::entry::extend_history;
 use crate::feature::Feature;
 use crate::version::Digest;
@@ -10,7 +12,36 @@ const MAX_RANGE_COUNT: usize = 128;
 /// Entries with consecutive indices: the first index, a prefix of the history digest there, and the last index.
 ///
 /// An election takes an index of its own, so one leader has written all entries of a range, and a fork starts a range.
-pub(super) type EntryRange = (u64, u64, u64);
+type EntryRange = (u64, u64, u64);
+
+/// The newest ranges of a ledger's entries, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Lineage(Vec<EntryRange>);
+
+impl Lineage {
+    /// Whether each of the two histories has an entry that the other lacks.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let get_last_index = |lineage: &Self| lineage.0.last().map(|(.., last_index)| *last_index);
+        let (older, newer) = if get_last_index(self) <= get_last_index(other) { (self, other) } else { (other, self) };
+        let Some(&(first_index, digest, last_index)) = older.0.last() else { return false };
+        let contains_entry =
+            |&(first, prefix, last): &EntryRange| (first, prefix) == (first_index, digest) && last >= last_index;
+        newer.0.first().is_some_and(|(oldest_index, ..)| *oldest_index <= first_index)
+            && !newer.0.iter().any(contains_entry)
+    }
+
+    /// Returns the lineage of the entries up to `index`.
+    pub fn get_prefix(&self, index: u64) -> Self {
+        let ranges = self.0.iter().filter(|(first_index, ..)| *first_index <= index);
+        Self(ranges.map(|&(first_index, prefix, last_index)| (first_index, prefix, last_index.min(index))).collect())
+    }
+
+    /// Whether a ledger can have this many ranges.
+    pub fn is_bounded(&self) -> bool {
+        self.0.len() <= MAX_RANGE_COUNT
+    }
+}
 
 /// The end of the history that a voter's consensus member has delivered. The voter's ledger may be ahead of it.
 pub struct DeliveredHistory {
@@ -43,12 +74,13 @@ impl Ledger {
         if !self.is_active(Feature::Lineage) {
             return;
         }
-        match self.lineage.last_mut() {
+        let Lineage(ranges) = &mut self.lineage;
+        match ranges.last_mut() {
             Some((_, _, last_index)) if last_index.checked_add(1) == Some(self.index) => *last_index = self.index,
             _ => {
                 let prefix = *self.history_digest.0.first_chunk().expect("a digest has 32 bytes");
-                self.lineage.push((self.index, u64::from_le_bytes(prefix), self.index));
-                self.lineage.drain(..self.lineage.len().saturating_sub(MAX_RANGE_COUNT));
+                ranges.push((self.index, u64::from_le_bytes(prefix), self.index));
+                ranges.drain(..ranges.len().saturating_sub(MAX_RANGE_COUNT));
             }
         }
     }
@@ -60,15 +92,24 @@ impl Ledger {
             return older.history_digest != newer.history_digest;
         }
         older.get_generation_number() == newer.get_generation_number()
-            && (newer.lacks_last_entry(older) || newer.contradicts_save(older))
+            && (newer.lineage.conflicts_with(&older.lineage) || newer.contradicts_save(older))
     }
 
-    fn lacks_last_entry(&self, older: &Self) -> bool {
-        let Some(&(first_index, digest, last_index)) = older.lineage.last() else { return false };
-        let contains_entry =
-            |&(first, prefix, last): &EntryRange| (first, prefix) == (first_index, digest) && last >= last_index;
-        self.lineage.first().is_some_and(|(oldest_index, ..)| *oldest_index <= first_index)
-            && !self.lineage.iter().any(contains_entry)
+    pub fn get_lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    /// Whether the replicas that satisfy `is_holder`, with `old_disk_count` others in each stage, suffice to confirm an
+    /// entry: one replica more than half of some stage rounded up, or a majority of every stage but the first.
+    pub fn has_confirmation_quorum(&self, is_holder: impl Fn(MemberId) -> bool, old_disk_count: usize) -> bool {
+        let has_quorum = |stage_index: usize, get_size: fn(usize) -> usize| {
+            let replicas = &self.replicas[stage_index];
+            let replica_count = self.count_quorum_members(replicas);
+            let holder_count = self.count_quorum_members(replicas.iter().filter(|id| is_holder(**id)));
+            replica_count > 0 && holder_count + old_disk_count >= get_size(replica_count).min(replica_count)
+        };
+        (0..self.get_stage_count()).any(|stage_index| has_quorum(stage_index, |count| count.div_ceil(2) + 1))
+            || (1..self.get_stage_count()).all(|stage_index| has_quorum(stage_index, |count| count / 2 + 1))
     }
 
     /// Also covers a ledger that is older than this one's lineage.

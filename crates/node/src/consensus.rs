@@ -91,6 +91,7 @@ pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {
         ConsensusRequest::SetWitnessedIndex(index) => consensus.set_witnessed_index(index),
         ConsensusRequest::SetWitnessedTerm(term) => consensus.set_witnessed_term(term),
         ConsensusRequest::ConfirmWitnessQuorum => consensus.confirm_witness_quorum(),
+        ConsensusRequest::DiscardLog => unreachable!("the driver replaces the member"),
     }
 }
 

@@ -10,7 +10,12 @@ use shapeshift_storage::{Contents, FileSystem, Store};
 use crate::handle::NodeHandle;
 
 /// The sending side of the storage thread. The thread ends once this is dropped and its queue is empty.
-pub(crate) struct StorageThread(mpsc::Sender<(u64, StorageRequest)>);
+pub(crate) struct StorageThread(mpsc::Sender<DiskRequest>);
+
+enum DiskRequest {
+    Store(u64, StorageRequest),
+    ReadFile(String),
+}
 
 impl StorageThread {
     /// Starts the thread. Writes that would take the stored bytes above `byte_limit` fail like on a full disk.
@@ -23,15 +28,26 @@ impl StorageThread {
         let (sender, receiver) = mpsc::channel();
         let mut store = LimitedStore::new(store, contents, byte_limit.unwrap_or(u64::MAX));
         std::thread::Builder::new().name("storage".into()).spawn(move || {
-            for (request_id, request) in receiver {
-                handle.send_input(Input::StorageFinished { request_id, result: store.execute_request(request) });
+            for request in receiver {
+                handle.send_input(match request {
+                    DiskRequest::Store(request_id, request) => {
+                        Input::StorageFinished { request_id, result: store.execute_request(request) }
+                    }
+                    DiskRequest::ReadFile(name) => {
+                        Input::FileRead(store.store.read_file(&name).map_err(|error| error.to_string()))
+                    }
+                });
             }
         })?;
         Ok(Self(sender))
     }
 
     pub fn submit_request(&self, request_id: u64, request: StorageRequest) {
-        let _ = self.0.send((request_id, request));
+        let _ = self.0.send(DiskRequest::Store(request_id, request));
+    }
+
+    pub fn read_file(&self, name: String) {
+        let _ = self.0.send(DiskRequest::ReadFile(name));
     }
 }
 
@@ -57,7 +73,7 @@ impl<F: FileSystem> LimitedStore<F> {
     fn new(store: Store<F>, contents: &StoredContents, byte_limit: u64) -> Self {
         let files = contents.files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64));
         let logs = contents.logs.iter().map(|(name, records)| (name.clone(), count_bytes(records)));
-        Self { store, byte_counts: files.chain(logs).collect(), byte_limit }
+        Self { store, byte_counts: files.chain(logs).chain(contents.archives.clone()).collect(), byte_limit }
     }
 
     fn execute_request(&mut self, request: StorageRequest) -> Result<(), String> {

@@ -9,7 +9,9 @@ use shapeshift_protocol::Node;
 use shapeshift_protocol::event::Event;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::io::{ExitReason, InitialWeights, Input, Output, TICK_INTERVAL, TransferSpool};
+use shapeshift_protocol::io::{
+    ConsensusRequest, ExitReason, InitialWeights, Input, Output, TICK_INTERVAL, TransferSpool,
+};
 use shapeshift_protocol::version::Version;
 use shapeshift_storage::DiskEmulator;
 use tokio::sync::mpsc;
@@ -184,6 +186,11 @@ impl Driver {
             Output::RunJob(job) => self.compute.submit_job(job).map_err(NodeError::Thread)?,
             Output::Free(buffers) => self.compute.add_garbage(buffers),
             Output::Store { request_id, request } => self.storage.submit_request(request_id, request),
+            Output::ReadFile(name) => self.storage.read_file(name),
+            Output::Consensus(ConsensusRequest::DiscardLog) => {
+                let stage_zero = self.state.stage_zero.take();
+                self.state.stage_zero = stage_zero.map(|stage_zero| stage_zero.discard_log(self)).transpose()?;
+            }
             Output::Consensus(request) => {
                 if let Some(stage_zero) = &self.state.stage_zero {
                     consensus::submit_request(&stage_zero.consensus, request);

@@ -113,6 +113,9 @@ pub(crate) fn log_event(event: &Event) {
             tracing::info!(step = version.position.step, byte_count, "caught up")
         }
         Event::WrongResult { member } => tracing::warn!(replica = %member, "replica computed a wrong inference result"),
+        Event::HistorySetAside { saved, other_saved } => {
+            tracing::warn!(?saved, ?other_saved, "set unconfirmed ledger entries aside in superseded-ledger.log")
+        }
         Event::BecameCoordinator { term } => tracing::info!(term, "became coordinator"),
         Event::Quarantined { member, cause } => tracing::warn!(replica = %member, ?cause, "replica quarantined"),
         _ => {}

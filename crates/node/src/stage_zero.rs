@@ -9,6 +9,7 @@ use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::ledger::{Ledger, MemberId};
 use shapeshift_protocol::status::DownloadProgress;
+use shapeshift_storage::{OsFileSystem, Store};
 use tokio::sync::{mpsc, watch};
 
 use crate::consensus::start_consensus;
@@ -85,6 +86,24 @@ impl StageZero {
             self.consensus_route.send_replace(Arc::downgrade(&self.consensus));
         }
         Ok(())
+    }
+
+    /// Replaces the consensus member with one whose log is empty.
+    pub fn discard_log(self, driver: &Driver) -> Result<Self, NodeError> {
+        let Some(ledger) = driver.node.get_ledger() else { return Ok(self) };
+        // The transport holds the member only while it passes on one message. The last reference joins its thread.
+        self.consensus_route.send_replace(Weak::new());
+        while Arc::strong_count(&self.consensus) > 1 {
+            std::thread::yield_now();
+        }
+        drop(self.consensus);
+        let (mut store, contents) =
+            Store::open(OsFileSystem::open(driver.directory.get_consensus_path(self.generation_number))?)?;
+        contents.logs.keys().try_for_each(|name| store.delete(name))?;
+        drop(store);
+        let consensus = Arc::new(start_consensus(driver, ledger.genesis.clone())?);
+        self.consensus_route.send_replace(Arc::downgrade(&consensus));
+        Ok(Self { consensus, ..self })
     }
 
     /// Records the other members of stage 0, which alone may send consensus messages or receive the dataset.

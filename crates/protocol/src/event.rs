@@ -122,6 +122,11 @@ pub enum Event {
         saved: Option<Position>,
         other_saved: Option<Position>,
     },
+    /// This node has replaced its ledger, whose entries after the fork were not confirmed, with the confirmed one.
+    HistorySetAside {
+        saved: Option<Position>,
+        other_saved: Option<Position>,
+    },
 }
 
 /// Why the coordinator withholds work from a replica.

@@ -65,11 +65,13 @@ pub struct TransferSpool {
 pub struct StoredContents {
     pub files: BTreeMap<String, Bytes>,
     pub logs: BTreeMap<String, Vec<Bytes>>,
+    /// The size of each file that is read only on `Output::ReadFile`.
+    pub archives: BTreeMap<String, u64>,
 }
 
 impl From<Contents> for StoredContents {
     fn from(contents: Contents) -> Self {
-        Self { files: contents.files, logs: contents.logs }
+        Self { files: contents.files, logs: contents.logs, archives: contents.archives }
     }
 }
 
@@ -87,6 +89,8 @@ pub enum Input {
         request_id: u64,
         result: Result<(), String>,
     },
+    /// Answers `Output::ReadFile`. The contents are `None` if the file does not exist.
+    FileRead(Result<Option<Bytes>, String>),
     Consensus(ConsensusEvent),
     /// The state of the transport, a few times a second.
     Links {
@@ -164,6 +168,9 @@ pub enum ConsensusRequest {
     SetWitnessedTerm(u64),
     /// A quorum of witnesses knows of no index or term beyond those already set.
     ConfirmWitnessQuorum,
+    /// The member's log belongs to a history that is set aside. The driver deletes it durably before it carries out the
+    /// next output, and the member rejoins like one with an empty disk.
+    DiscardLog,
 }
 
 /// Something that the driver must do.
@@ -190,6 +197,8 @@ pub enum Output {
         request_id: u64,
         request: StorageRequest,
     },
+    /// Reads the file with this name.
+    ReadFile(String),
     Consensus(ConsensusRequest),
     /// A joining node has learned its run. The next output spends its invitation.
     GenesisReceived(Arc<Genesis>),

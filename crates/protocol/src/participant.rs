@@ -2,6 +2,7 @@
 //! changes.
 
 mod fork;
+mod fork_survey;
 mod ledger_updates;
 mod status;
 
@@ -14,6 +15,7 @@ use shapeshift_model::compute::StateId;
 
 use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
+use self::fork_survey::ForkSurvey;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
@@ -25,7 +27,7 @@ use crate::identity::PublicKey;
 use crate::io::{ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
 use crate::ledger::{Command, DeliveredHistory, Ledger, MemberId, Registration};
-use crate::message::{AdmissionMessage, ControlMessage, Message};
+use crate::message::{AdmissionMessage, ControlMessage, FeedMessage, Message};
 use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::Serving;
 use crate::version::Version;
@@ -72,6 +74,9 @@ pub(crate) struct Participant {
     confirmer: LedgerConfirmer,
     delivered_history: DeliveredHistory,
     fork: Option<Fork>,
+    fork_survey: Option<ForkSurvey>,
+    /// A vetted member has found that both histories of a fork may be confirmed.
+    has_fork_notice: bool,
     /// When this process started or last reached the coordinator.
     contact_time: Instant,
     /// The number of committed rotations, and when this process saw it change.
@@ -102,6 +107,8 @@ impl Participant {
         let mut participant = Self {
             admission: AdmissionRole::new(&mut process.get_context(environment), redemption, &contents),
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
+            fork_survey: None,
+            has_fork_notice: false,
             replica: Replica::new(contents),
             process,
             group,
@@ -179,6 +186,8 @@ impl Participant {
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
+                self.advance_fork_survey(environment);
+                let context = &mut self.process.get_context(environment);
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
                 self.handle_admission_outcome(environment, outcome);
                 self.advance_witness_survey(environment);
@@ -196,6 +205,7 @@ impl Participant {
                 self.admission.handle_storage_result(context, request_id, result.is_ok());
                 self.replica.handle_storage_result(context, request_id, result);
             }
+            Input::FileRead(result) => self.replica.handle_file_contents(context, result),
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::SendCredit(_) => self.replica.handle_send_credit(context),
             Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
@@ -228,7 +238,12 @@ impl Participant {
             return self.handle_admission_outcome(environment, outcome);
         }
         // The sender may have joined after this node's newest entry. It will retry.
-        let Some(sender) = context.ledger.find_member_id(&peer) else { return };
+        let Some(sender) = context.ledger.find_member_id(&peer) else {
+            if let Message::Feed(FeedMessage::Lineage(lineage)) = message {
+                self.record_lineage(&peer, lineage);
+            }
+            return;
+        };
         match message {
             _ if self.fork.is_some() => self.handle_message_after_fork(environment, (peer, sender), message),
             Message::Control(message) => self.handle_control_message(environment, peer, sender, message),
@@ -247,6 +262,12 @@ impl Participant {
             Some(AdmissionOutcome::InstallLedger(ledger)) => self.install_ledger(environment, (*ledger).into()),
             Some(AdmissionOutcome::InstallSnapshot(peer, snapshot)) => {
                 self.install_snapshot(environment, peer, *snapshot)
+            }
+            Some(AdmissionOutcome::RetainVersion(requester, version)) => {
+                let context = &mut self.process.get_context(environment);
+                let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
+                let lineage = context.ledger.get_lineage().clone();
+                context.send(requester, AdmissionMessage::RetentionReply { retained_version, lineage }.into());
             }
             Some(AdmissionOutcome::SendSnapshot(recipient)) => {
                 if let Some(snapshot) = self.process.feed.create_snapshot(environment) {
@@ -323,6 +344,9 @@ impl Participant {
             context.environment.proposals.clear();
             return fork.send_notices(context);
         }
+        if self.admission.is_generation_suspended(context.ledger, context.now) {
+            return context.environment.proposals.clear();
+        }
         refresh_registration(context, &mut self.registration);
         let mut report = self.replica.get_report(context);
         report.registration.clone_from(&self.registration);
@@ -345,7 +369,8 @@ impl Participant {
     }
 
     fn advance_coordinator(&mut self, environment: &mut Environment) {
-        if let Some(coordinator) = &mut self.coordinator {
+        let is_suspended = self.admission.is_generation_suspended(self.get_ledger(), environment.now);
+        if let Some(coordinator) = self.coordinator.as_mut().filter(|_| !is_suspended) {
             let held_step = self.replica.get_held_position().map_or(0, |position| position.step);
             // Joiners that wait for the next epoch trigger a rotation, so that churn cannot outpace it.
             let has_waiting_members = self.process.feed.get_ledger().admission.get_waiting_count() > 0;

@@ -28,6 +28,8 @@ const MAX_REPLAY_COUNT: usize = 30;
 pub(crate) struct Consensus {
     /// The state after every committed entry.
     pub ledger: Ledger,
+    /// The state before `log`.
+    first_ledger: Ledger,
     log: Vec<Entry>,
     /// The last committed entry. As in Raft, each election and each change of voters takes an index.
     pub last_entry: LogPosition,
@@ -53,6 +55,7 @@ impl Consensus {
                 .iter()
                 .map(|voter| RaftId { peer: voter.public_key.0, nonce: 0 })
                 .collect(),
+            first_ledger: ledger.clone(),
             ledger,
             last_entry: LogPosition::default(),
             log: Vec::new(),
@@ -66,6 +69,19 @@ impl Consensus {
         }
     }
 
+    /// Drops the entries after `last_entry`, and returns the ledger that had them.
+    pub fn truncate_log(&mut self, last_entry: LogPosition) -> Ledger {
+        self.log.retain(|entry| entry.index <= last_entry.index);
+        self.last_entry = last_entry;
+        self.proposals.clear();
+        self.members.values_mut().for_each(|voter| voter.delivered.0 = voter.delivered.0.min(self.log.len()));
+        let mut ledger = self.first_ledger.clone();
+        for entry in &self.log {
+            ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
+        }
+        std::mem::replace(&mut self.ledger, ledger)
+    }
+
     pub fn remove_process(&mut self, index: MachineIndex) {
         self.members.remove(&index);
         self.leader.take_if(|leader| *leader == index);
@@ -74,7 +90,8 @@ impl Consensus {
 
 impl World {
     /// Continues from the first `ledger` of a founders' recovery. No process takes part until it has that generation.
-    pub(crate) fn begin_generation(&mut self, ledger: Ledger, voters: BTreeSet<MachineIndex>) {
+    pub(crate) fn begin_generation(&mut self, ledger: Ledger) {
+        let voters = BTreeSet::from_iter(ledger.get_generation().voters.iter().map(|key| self.machine_indices[key]));
         let last_entry = LogPosition { term: ledger.index, index: ledger.index };
         let log = LogSummary { term: last_entry.term, last_entry, committed: last_entry, voter_sets: Vec::new() };
         self.machines.iter_mut().for_each(|machine| machine.voter_disk = VoterDisk { nonce: 0, log: log.clone() });
@@ -84,10 +101,13 @@ impl World {
 
     pub(crate) fn handle_consensus_request(&mut self, index: MachineIndex, request: ConsensusRequest) {
         self.follow_recovery(index);
+        let has_lost_entries = self.holds_lost_entries(index);
         let Some(voter) = self.consensus.members.get_mut(&index) else { return };
         let is_current = voter.delivered.1 == self.consensus.term;
         match request {
-            ConsensusRequest::SetWitnessedIndex(ledger_index) if ledger_index > self.consensus.ledger.index => {
+            ConsensusRequest::SetWitnessedIndex(ledger_index)
+                if ledger_index > self.consensus.ledger.index && !has_lost_entries =>
+            {
                 self.report_violation(
                     Promise::Progress,
                     format!("machine {index} witnesses the uncommitted index {ledger_index}"),
@@ -101,6 +121,11 @@ impl World {
             }
             ConsensusRequest::SetWitnessedTerm(term) => voter.witnessed.term = voter.witnessed.term.max(term),
             ConsensusRequest::ConfirmWitnessQuorum => voter.witnessed.has_quorum = true,
+            ConsensusRequest::DiscardLog => {
+                self.machines[index].voter_disk = VoterDisk { nonce: self.rng.random(), ..VoterDisk::default() };
+                self.consensus.remove_process(index);
+                self.start_voter(index);
+            }
             _ if self.consensus.leader != Some(index) || !is_current => {}
             ConsensusRequest::Propose(bytes) => {
                 self.consensus.proposals.push_back((self.now + 2 * self.network.one_way_delay, bytes));
@@ -134,7 +159,9 @@ impl World {
         machines
             .iter()
             .copied()
-            .filter(|index| self.can_reach(leader, *index) && self.is_participating(*index))
+            .filter(|index| {
+                self.can_reach(leader, *index) && self.is_participating(*index) && !self.holds_lost_entries(*index)
+            })
             .collect()
     }
 
@@ -216,8 +243,8 @@ impl World {
         let candidates = self.consensus.voters.iter().filter_map(|voter| Some((*voter, self.find_electors(*voter)?)));
         let Some((leader, electors)) = candidates.collect::<Vec<_>>().into_iter().choose(&mut self.rng) else { return };
         let (last_entry, committed) = (self.machines[leader].voter_disk.log.last_entry, self.consensus.last_entry);
-        if last_entry < committed {
-            return self.check_lost_entries(leader, last_entry);
+        if last_entry < committed && !self.lose_entries(leader, last_entry) {
+            return;
         }
         let surviving_count = self.rng.random_range(0..=self.consensus.proposals.len());
         for (_, bytes) in std::mem::take(&mut self.consensus.proposals).into_iter().take(surviving_count) {

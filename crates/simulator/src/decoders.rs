@@ -30,7 +30,7 @@ static FIXTURE: LazyLock<(Ledger, Vec<Vec<u8>>)> = LazyLock::new(|| {
             .encode()
             .to_vec(),
         serde_json::to_vec(&ledger.genesis).expect("a genesis is serializable"),
-        world.scenario.sign_proposal(FounderAction::Pause, Default::default()).to_string().into_bytes(),
+        world.scenario.sign_proposal(FounderAction::Pause, [0; 16], Default::default()).to_string().into_bytes(),
     ];
     samples.extend(machine.invitation.iter().map(|token| token.to_string().into_bytes()));
     let names = machine.disk.list_files().expect("the disk works");

@@ -10,13 +10,15 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::{Event, Input};
 use shapeshift_storage::MemoryFileSystem;
 
-use crate::lost_majorities::MajorityLoss;
 use crate::machine::MachineIndex;
+use crate::recoveries::Recovery;
 use crate::scenario::draw_milliseconds;
 use crate::voter::VoterDisk;
 use crate::world::{Timer, World};
 
 const MAX_MACHINE_COUNT: usize = 22;
+/// The share of runs that the founders recover while they train.
+const NEEDLESS_RECOVERY_PROBABILITY: f64 = 0.05;
 const FORMATION_JOIN_INTERVAL: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +78,7 @@ pub(crate) struct Faults {
     is_over: bool,
     /// The processes that were asked to leave, by machine and generation.
     leaving_processes: Vec<(MachineIndex, u64)>,
-    pub majority_loss: Option<MajorityLoss>,
+    pub recovery: Option<Recovery>,
     /// The machines that stay dead, once the liveness phase has begun.
     pub dead_machines: Option<BTreeSet<MachineIndex>>,
 }
@@ -196,7 +198,7 @@ impl World {
     }
 
     pub(crate) fn submit_proposal(&mut self, index: MachineIndex, action: FounderAction) {
-        let proposal = self.scenario.sign_proposal(action, self.rng.random());
+        let proposal = self.scenario.sign_proposal(action, self.rng.random(), self.now);
         self.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
     }
 
@@ -262,6 +264,7 @@ impl World {
         let has_damaged_disk =
             (0..self.machines.len()).any(|index| self.machines[index].has_damaged_disk && self.is_vetted(index));
         if self.faults.dead_machines.is_none()
+            && !self.advance_fork()
             && self.consensus.ledger.saved.is_some()
             && !has_damaged_disk
             && is_running
@@ -278,7 +281,7 @@ impl World {
         {
             self.submit_proposal(leader, FounderAction::Resume);
         }
-        if self.scenario.loses_majorities {
+        if self.faults.recovery.is_some() {
             self.advance_recovery()
         } else {
             self.revive_excess_machines()
@@ -287,8 +290,16 @@ impl World {
     }
 
     fn kill_machines(&mut self) {
-        let selected =
-            if self.scenario.loses_majorities { self.select_lost_majorities() } else { Some(self.select_minorities()) };
+        if self.faults.recovery.is_none() && self.rng.random_bool(NEEDLESS_RECOVERY_PROBABILITY) {
+            self.faults.recovery = Some(Recovery::default());
+        }
+        let selected = if self.faults.recovery.is_some() {
+            Some(BTreeSet::new())
+        } else if self.scenario.loses_majorities {
+            self.select_lost_majorities()
+        } else {
+            Some(self.select_minorities())
+        };
         let Some(mut dead_machines) = selected else { return };
         if self.rng.random() {
             dead_machines.extend(self.list_open_machines());

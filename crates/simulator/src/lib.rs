@@ -16,6 +16,7 @@ mod consensus;
 mod decoders;
 mod faults;
 mod faulty_device;
+mod forks;
 mod invalid_input;
 mod lost_majorities;
 mod machine;
@@ -23,6 +24,7 @@ mod mutation;
 mod network;
 mod open_members;
 mod planted_bug;
+mod recoveries;
 mod rollback;
 mod samples;
 mod scenario;
@@ -78,8 +80,12 @@ pub struct Statistics {
     pub recovery_count: u64,
     /// Activations of a protocol version.
     pub activation_count: u64,
-    /// Runs that ended when a restart lost committed entries that no node had confirmed.
+    /// Restarts that lost committed entries which no node had confirmed.
     pub unreported_loss_count: u64,
+    /// Nodes that gave up such entries without the founders.
+    pub resolved_fork_count: u64,
+    /// Nodes that stopped for the founders, because they could not rule out a confirmation of such entries.
+    pub reported_fork_count: u64,
 }
 
 impl Statistics {
@@ -98,6 +104,8 @@ impl Statistics {
         self.invalid_message_count += other.invalid_message_count;
         self.open_majority_count += other.open_majority_count;
         self.unreported_loss_count += other.unreported_loss_count;
+        self.resolved_fork_count += other.resolved_fork_count;
+        self.reported_fork_count += other.reported_fork_count;
         self.activation_count += other.activation_count;
         self.recovery_count += other.recovery_count;
     }

@@ -8,6 +8,7 @@ use shapeshift_protocol::Message;
 use shapeshift_protocol::inference::ServingResponse;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TensorKind};
+use shapeshift_storage::FileSystem;
 
 use crate::machine::MachineIndex;
 use crate::world::World;
@@ -30,6 +31,8 @@ pub enum PlantedBug {
     TrustBareMajority,
     /// A node reports its ledger to a user without confirming it.
     ReportUnconfirmed,
+    /// A replica deletes its segments as soon as it has written the snapshot of an unsaved version.
+    DeleteBeforeSave,
 }
 
 pub(crate) struct BugInjector {
@@ -60,6 +63,22 @@ impl BugInjector {
 }
 
 impl World {
+    /// Called after machine `index` has executed `request`.
+    pub(crate) fn delete_segments_early(&mut self, index: MachineIndex, request: &StorageRequest) {
+        let (Some(PlantedBug::DeleteBeforeSave), StorageRequest::WriteFile { name: new_name, .. }) =
+            (self.bug_injector.bug, request)
+        else {
+            return;
+        };
+        let disk = self.machines[index].disk.clone();
+        for name in disk.list_files().unwrap_or_default() {
+            if name != *new_name && [&name, new_name].iter().all(|name| name.ends_with(".safetensors")) {
+                disk.remove_file(&name).and_then(|()| disk.sync_directory()).ok();
+                self.check_deletion(index, &StorageRequest::Delete { name });
+            }
+        }
+    }
+
     /// Returns the message and its recipient after the planted bug, or `None` if the bug loses it.
     pub(crate) fn alter_message(
         &mut self,

@@ -138,8 +138,9 @@ impl Scenario {
         }
     }
 
-    pub fn sign_proposal(&self, action: FounderAction, id: [u8; 16]) -> Proposal {
-        let mut proposal = Proposal::new(&self.genesis, ProposalTerms { id, expires_at: EXPIRY_SECONDS, action });
+    pub fn sign_proposal(&self, action: FounderAction, id: [u8; 16], now: Duration) -> Proposal {
+        let mut proposal =
+            Proposal::new(&self.genesis, ProposalTerms { id, expires_at: EXPIRY_SECONDS + now.as_secs(), action });
         for founder in &self.founders[..2] {
             proposal.sign(&self.genesis, founder).expect("the key is a founder's");
         }

@@ -21,6 +21,7 @@ use crate::byzantine_member::ByzantineMember;
 use crate::checkers::{Checkers, Promise, Violation};
 use crate::consensus::Consensus;
 use crate::faults::{Faults, Repair};
+use crate::forks::LostHistory;
 use crate::invalid_input::InvalidInput;
 use crate::machine::{Machine, MachineIndex, Process};
 use crate::network::{Network, QUEUE_TIMEOUT, choose_send_window};
@@ -42,6 +43,7 @@ pub(crate) enum ProcessTimer {
     Message { sender: MachineIndex, bytes: Bytes },
     JobFinished(JobLane, JobResult),
     StorageFinished,
+    ReadFile(String),
     SendCredit { credit: SendCredit, request_time: Duration },
 }
 
@@ -66,6 +68,7 @@ pub(crate) struct World {
     pub consensus: Consensus,
     pub faults: Faults,
     pub rollback: Option<Rollback>,
+    pub lost_history: Option<LostHistory>,
     pub bug_injector: BugInjector,
     pub invalid_input: Option<InvalidInput>,
     pub byzantine_member: Option<ByzantineMember>,
@@ -104,6 +107,7 @@ impl World {
             consensus: Consensus::new(Ledger::new(scenario.genesis.clone())),
             faults: Faults::default(),
             rollback: None,
+            lost_history: None,
             bug_injector: BugInjector::new(options.planted_bug),
             checkers: Checkers::default(),
             statistics: Statistics::default(),
@@ -115,9 +119,7 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Statistics, Violation> {
-        while self.checkers.violation.is_none()
-            && !self.checkers.is_liveness_shown
-            && self.statistics.unreported_loss_count == 0
+        while self.checkers.violation.is_none() && !self.checkers.is_liveness_shown && !self.checkers.has_unmodeled_loss
         {
             self.handle_next_timer();
         }
@@ -301,13 +303,19 @@ impl World {
                 }
                 self.handle_input(index, Input::JobFinished(result));
             }
+            ProcessTimer::ReadFile(name) => {
+                let result = process.store.read_file(&name).map_err(|error| error.to_string());
+                self.handle_input(index, Input::FileRead(result));
+            }
             ProcessTimer::StorageFinished => {
                 let Some((request_id, request)) = process.storage_queue.pop_front() else { return };
-                let result = process.store.execute_request(&self.bug_injector.alter_storage_request(request));
-                let result = result.map_err(|error| error.to_string());
+                let request = self.bug_injector.alter_storage_request(request);
+                let result = process.store.execute_request(&request).map_err(|error| error.to_string());
                 if !process.storage_queue.is_empty() {
                     self.start_write(index);
                 }
+                self.check_deletion(index, &request);
+                self.delete_segments_early(index, &request);
                 self.handle_input(index, Input::StorageFinished { request_id, result });
             }
         }
@@ -382,6 +390,10 @@ impl World {
                     if has_seed {
                         self.report_violation(Promise::Confinement, format!("machine {index} writes a seed to disk"));
                     }
+                }
+                Output::ReadFile(name) => {
+                    let duration = self.machines[index].write_duration;
+                    self.schedule_process(index, duration, ProcessTimer::ReadFile(name));
                 }
                 Output::Consensus(request) => self.handle_consensus_request(index, request),
                 Output::Admitted { stage_index, .. } => {

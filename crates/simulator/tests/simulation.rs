@@ -21,6 +21,7 @@ fn keep_every_promise_on_a_thousand_seeds() {
     assert!(totals.witnessed_restart_count > 30, "too few restarts needed witnesses: {totals:?}");
     assert!((5..100).contains(&totals.unreported_loss_count), "unexpected count of lost entries: {totals:?}");
     assert!(totals.wrong_result_count > 300, "too few wrong replicas were identified: {totals:?}");
+    assert!(totals.resolved_fork_count >= 5, "too few forks resolved themselves: {totals:?}");
     assert!(totals.activation_count > 50, "too few upgrades finished: {totals:?}");
     assert!(totals.open_majority_count > 20 && totals.recovery_count > 100, "too few lost quorums: {totals:?}");
 }
@@ -57,6 +58,14 @@ fn catch_a_rollback_by_a_bare_majority() {
         let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
         assert!(caught_count >= 3, "{bug:?} was caught in {caught_count} of {seed_count} seeds: {failures:?}");
     }
+}
+
+#[test]
+fn catch_the_deletion_of_the_saved_version() {
+    let options = Options { planted_bug: Some(PlantedBug::DeleteBeforeSave), ..Options::default() };
+    let (_, failures) = simulate_seeds(0..10, options);
+    let caught_count = failures.iter().filter(|(_, violation)| violation.description.contains("has deleted")).count();
+    assert!(caught_count >= 8, "an early deletion was caught in {caught_count} of 10 seeds: {failures:?}");
 }
 
 #[test]

@@ -68,6 +68,10 @@ impl<F: FileSystem> FileSystem for EmulatedFileSystem<F> {
         self.inner.read_file(name)
     }
 
+    fn count_file_bytes(&self, name: &str) -> io::Result<u64> {
+        self.inner.count_file_bytes(name)
+    }
+
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let conditions = self.emulator.get_conditions();
         if conditions.is_full {

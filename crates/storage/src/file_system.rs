@@ -14,6 +14,8 @@ pub trait FileSystem: Send + 'static {
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Returns a file's contents.
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>>;
+    /// Returns a file's size without reading it.
+    fn count_file_bytes(&self, name: &str) -> io::Result<u64>;
     /// Appends `bytes`, creating the file if necessary. A failed call may have appended a prefix of `bytes`.
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
     /// Shortens a file to `byte_count` bytes.

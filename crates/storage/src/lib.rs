@@ -18,4 +18,4 @@ pub use file_system::FileSystem;
 pub use memory_file_system::MemoryFileSystem;
 pub use os_file_system::OsFileSystem;
 pub use spool::{DirectorySpool, Spool, SpooledFile, read_file_range};
-pub use store::{Contents, StorageRequest, Store, read_contents, read_log};
+pub use store::{ARCHIVE_SUFFIX, Contents, StorageRequest, Store, read_contents, read_log};

@@ -158,6 +158,10 @@ impl FileSystem for MemoryFileSystem {
         Ok(self.lock_disk().get_inode(name)?.bytes.clone())
     }
 
+    fn count_file_bytes(&self, name: &str) -> io::Result<u64> {
+        Ok(self.lock_disk().get_inode(name)?.bytes.len() as u64)
+    }
+
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.begin_operation()?;
         if !disk.directory.contains_key(name) {

@@ -58,6 +58,10 @@ impl FileSystem for OsFileSystem {
         fs::read(self.directory.join(name))
     }
 
+    fn count_file_bytes(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.directory.join(name))?.len())
+    }
+
     fn append_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         OpenOptions::new().append(true).create(true).mode(0o600).open(self.directory.join(name))?.write_all(bytes)
     }

@@ -9,6 +9,8 @@ use bytes::Bytes;
 use crate::log_format::{FORMAT_VERSION, UnsupportedVersion, decode_log, encode_records};
 use crate::{FileSystem, StorageError};
 
+/// A file with this suffix is not read with its directory, but only by [`Store::read_file`].
+pub const ARCHIVE_SUFFIX: &str = ".archive";
 const LOG_SUFFIX: &str = ".log";
 const TEMPORARY_SUFFIX: &str = ".partial";
 
@@ -17,6 +19,8 @@ const TEMPORARY_SUFFIX: &str = ".partial";
 pub struct Contents {
     /// The files written by [`Store::write_file`]. They have no checksum; the caller verifies them.
     pub files: BTreeMap<String, Bytes>,
+    /// The size of each file that ends in [`ARCHIVE_SUFFIX`]. `files` omits them.
+    pub archives: BTreeMap<String, u64>,
     /// Each log's records up to its first bad checksum.
     pub logs: BTreeMap<String, Vec<Bytes>>,
     /// The logs that had invalid bytes after their last valid record, from a torn write or from corruption.
@@ -94,9 +98,13 @@ fn scan_directory(file_system: &impl FileSystem) -> Result<(Contents, BTreeMap<S
     let mut states = BTreeMap::new();
     let names = file_system.list_files().map_err(|source| describe_error(file_system, "list", "", source))?;
     for name in names.into_iter().filter(|name| !name.ends_with(TEMPORARY_SUFFIX)) {
-        let bytes =
-            file_system.read_file(&name).map_err(|source| describe_error(file_system, "read", &name, source))?;
-        let bytes = Bytes::from(bytes);
+        let describe_read_error = |source| describe_error(file_system, "read", &name, source);
+        if name.ends_with(ARCHIVE_SUFFIX) {
+            let byte_count = file_system.count_file_bytes(&name).map_err(describe_read_error)?;
+            contents.archives.insert(name, byte_count);
+            continue;
+        }
+        let bytes = Bytes::from(file_system.read_file(&name).map_err(describe_read_error)?);
         if !name.ends_with(LOG_SUFFIX) {
             contents.files.insert(name, bytes);
             continue;
@@ -152,6 +160,16 @@ impl<F: FileSystem> Store<F> {
             StorageRequest::ReplaceLog { name, records } => self.replace_log(name, records),
             StorageRequest::AppendLog { name, record, sync } => self.append_log(name, record, *sync),
             StorageRequest::Delete { name } => self.delete(name),
+        }
+    }
+
+    /// Returns the contents of a file, or `None` if it does not exist.
+    pub fn read_file(&self, name: &str) -> Result<Option<Bytes>, StorageError> {
+        validate_name(name, Some(false))?;
+        match self.file_system.read_file(name) {
+            Ok(bytes) => Ok(Some(bytes.into())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(source) => Err(describe_error(&self.file_system, "read", name, source)),
         }
     }
 

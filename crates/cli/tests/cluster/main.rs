@@ -7,6 +7,7 @@ mod boundaries;
 mod devices;
 mod disks;
 mod epoch_mismatch;
+mod forks;
 mod founders;
 mod harness;
 mod large_tensors;

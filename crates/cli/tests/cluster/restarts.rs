@@ -25,11 +25,11 @@ struct Run {
     workspace: Workspace,
 }
 
-fn get_saved_step(status: &Value) -> u64 {
+pub fn get_saved_step(status: &Value) -> u64 {
     status["saved_step"].as_u64().unwrap()
 }
 
-fn kill_nodes(nodes: &[NodeEntry]) {
+pub fn kill_nodes(nodes: &[NodeEntry]) {
     nodes.iter().for_each(NodeEntry::kill_process);
 }
 
@@ -38,7 +38,7 @@ fn list_state_directories(nodes: &[NodeEntry]) -> Vec<PathBuf> {
 }
 
 /// Pauses the nodes meanwhile, because consensus would recognize an inconsistent copy as damaged.
-fn back_up_disks(nodes: &[NodeEntry], backup_name: &str) {
+pub fn back_up_disks(nodes: &[NodeEntry], backup_name: &str) {
     nodes.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
     copy_disks(nodes, backup_name);
     nodes.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
@@ -48,7 +48,7 @@ fn copy_disks(nodes: &[NodeEntry], backup_name: &str) {
     list_state_directories(nodes).iter().for_each(|path| copy_directory(path, &path.with_extension(backup_name)));
 }
 
-fn restore_disks(nodes: &[NodeEntry], backup_name: &str) {
+pub fn restore_disks(nodes: &[NodeEntry], backup_name: &str) {
     for path in list_state_directories(nodes) {
         std::fs::remove_dir_all(&path).unwrap();
         std::fs::rename(path.with_extension(backup_name), path).unwrap();

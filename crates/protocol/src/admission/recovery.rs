@@ -3,16 +3,22 @@
 //! The first voter that the proposal names surveys the members, which are the witnesses of every commit record, and
 //! adopts the newest ledger. It then starts a new generation from that ledger. The new generation's index exceeds all
 //! earlier ones, so the ordinary ledger feed carries it to every node.
+//!
+//! The members stop the old generation while they are asked, and the new one starts only once a replica of every stage
+//! has archived the saved version.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
+
+use rand::seq::IteratorRandom;
 
 use super::role::take_timeout;
 use crate::context::Context;
 use crate::ledger::admission::{Proposal, get_majority_size};
-use crate::ledger::{Ledger, MemberId};
-use crate::message::AdmissionMessage;
+use crate::ledger::{Ledger, Lineage, MemberId};
+use crate::message::{AdmissionMessage, FeedMessage, Message};
+use crate::version::Version;
 
 /// The lost voters' last entries may still be in transit, so the survey repeats its question for at least this long.
 const MIN_SURVEY_DURATION: Duration = Duration::from_secs(3);
@@ -27,6 +33,40 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The number of further witnesses that are asked for their ledger in each interval.
 const LEDGER_REQUEST_COUNT: usize = 8;
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A member resumes the old generation this long after the last request of a survey.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Whether `proposal` is a valid recovery that `member_id` has to carry out.
+fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {
+    let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
+    first_voter.and_then(|voter| context.ledger.find_member_id(voter)) == Some(member_id)
+        && proposal.verify_signatures(&context.ledger.genesis).is_ok()
+        && context.ledger.check_proposal(proposal, context.environment.get_unix_time().as_secs()).is_ok()
+}
+
+/// The recovery for which this member has stopped the old generation.
+pub(super) struct Suspension {
+    generation_number: u64,
+    /// Of two concurrent recoveries, only the one with the later expiry continues.
+    rank: (u64, [u8; 16]),
+    deadline: Instant,
+}
+
+impl Suspension {
+    /// Returns `None` if `proposal` is not a valid recovery of `sender`, or if `present` outranks it.
+    pub fn start(context: &Context, sender: MemberId, proposal: &Proposal, present: Option<&Self>) -> Option<Self> {
+        let (ledger, now, rank) = (context.ledger, context.now, (proposal.terms.expires_at, proposal.terms.id));
+        let is_outranked = present.is_some_and(|present| present.is_active(ledger, now) && present.rank > rank);
+        let suspension =
+            Self { generation_number: ledger.get_generation_number(), rank, deadline: now + SUSPENSION_TIMEOUT };
+        (!is_outranked && is_responsible_for_recovery(context, sender, proposal)).then_some(suspension)
+    }
+
+    pub fn is_active(&self, ledger: &Ledger, now: Instant) -> bool {
+        self.generation_number == ledger.get_generation_number() && now < self.deadline
+    }
+}
 
 /// A recovery that this node has passed to its first voter.
 pub(super) struct SubmittedRecovery {
@@ -51,15 +91,15 @@ pub(super) struct Survey {
     ledger_indices: BTreeMap<MemberId, u64>,
     /// When each witness was first asked for its ledger.
     ledger_request_times: BTreeMap<MemberId, Instant>,
+    retained_versions: BTreeMap<MemberId, Option<Version>>,
+    /// The members on the other side of a fork.
+    conflicting_members: BTreeSet<MemberId>,
 }
 
 impl Survey {
     /// Returns `None` unless `proposal` is a valid recovery that this node has to carry out.
     pub fn start(context: &Context, proposal: Proposal) -> Option<Self> {
-        let is_responsible = proposal.get_recovery_voters()?.first() == Some(&context.environment.public_key);
-        let is_valid = is_responsible
-            && proposal.verify_signatures(&context.ledger.genesis).is_ok()
-            && context.ledger.check_proposal(&proposal, context.environment.get_unix_time().as_secs()).is_ok();
+        let is_valid = is_responsible_for_recovery(context, context.member_id, &proposal);
         let ledger_indices = [(context.member_id, context.ledger.index)].into();
         let ledger_request_times = BTreeMap::new();
         is_valid.then_some(Self {
@@ -68,6 +108,8 @@ impl Survey {
             request_time: None,
             ledger_indices,
             ledger_request_times,
+            retained_versions: BTreeMap::new(),
+            conflicting_members: BTreeSet::new(),
         })
     }
 
@@ -90,9 +132,27 @@ impl Survey {
         self.ledger_indices.insert(member_id, ledger_index);
     }
 
+    pub fn record_retention(
+        &mut self,
+        ledger: &Ledger,
+        member_id: MemberId,
+        version: Option<Version>,
+        lineage: &Lineage,
+    ) {
+        self.retained_versions.insert(member_id, version);
+        if lineage.conflicts_with(ledger.get_lineage()) {
+            self.record_conflict(member_id);
+        }
+    }
+
+    pub fn record_conflict(&mut self, member_id: MemberId) {
+        self.conflicting_members.insert(member_id);
+    }
+
     /// Whether `member_id` has reported a ledger that is newer than this node's.
     pub fn is_newer_witness(&self, ledger: &Ledger, member_id: MemberId) -> bool {
         self.ledger_indices.get(&member_id).is_some_and(|index| *index > ledger.index)
+            && !self.conflicting_members.contains(&member_id)
     }
 
     /// Returns the new generation's first ledger once this node's ledger is the newest that survives.
@@ -101,7 +161,9 @@ impl Survey {
         self.record_index(context.member_id, ledger.index);
         let is_overdue =
             |id: &MemberId| self.ledger_request_times.get(id).is_some_and(|time| now - *time > DELIVERY_TIMEOUT);
-        self.ledger_indices.retain(|member_id, index| *index <= ledger.index || !is_overdue(member_id));
+        self.ledger_indices.retain(|member_id, index| {
+            *index <= ledger.index || !is_overdue(member_id) || self.conflicting_members.contains(member_id)
+        });
         let mut newer_witnesses: Vec<_> =
             self.ledger_indices.keys().copied().filter(|member_id| self.is_newer_witness(ledger, *member_id)).collect();
         let members =
@@ -109,6 +171,13 @@ impl Survey {
         if take_timeout(&mut self.request_time, now, REQUEST_INTERVAL) {
             for member_id in members {
                 context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
+                let (proposal, version) =
+                    (Box::new(self.proposal.clone()), ledger.get_saved_version(ledger.members[&member_id].stage_index));
+                context.send(member_id, AdmissionMessage::RetentionRequest { proposal, version }.into());
+            }
+            // The other ledger makes this node find out which history is confirmed.
+            if let Some(member_id) = self.conflicting_members.iter().choose(&mut context.environment.rng) {
+                context.send(*member_id, Message::Feed(FeedMessage::SnapshotRequest));
             }
             newer_witnesses
                 .sort_by_key(|id| (self.ledger_request_times.contains_key(id), Reverse(self.ledger_indices[id])));
@@ -119,10 +188,7 @@ impl Survey {
                 context.send(*witness, AdmissionMessage::LedgerRequest.into());
             }
         }
-        if now - self.start_time < MIN_SURVEY_DURATION
-            || !newer_witnesses.is_empty()
-            || self.describe_wait(ledger, now).is_some()
-        {
+        if !newer_witnesses.is_empty() || self.describe_wait(ledger, now).is_some() {
             return None;
         }
         let mut recovered = ledger.clone();
@@ -150,8 +216,38 @@ impl Survey {
         }
     }
 
-    /// Says whose answers the survey still needs.
+    /// Says why the recovery cannot be carried out yet.
     pub fn describe_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
+        if now - self.start_time < MIN_SURVEY_DURATION {
+            return Some("the recovery asks the members for their ledgers".to_owned());
+        }
+        self.describe_missing_answer(ledger, now).or_else(|| self.describe_missing_version(ledger))
+    }
+
+    fn describe_missing_version(&self, ledger: &Ledger) -> Option<String> {
+        let (position, voters) = (ledger.get_saved_position()?, self.proposal.get_recovery_voters()?);
+        let has_fork = !self.conflicting_members.is_empty();
+        let held_stages = self.retained_versions.iter().filter_map(|(member_id, version)| {
+            let member = ledger.members.get(member_id)?;
+            // Only replicas are sources, and the claim of an open one must not supersede another history.
+            let is_source = match member.stage_index {
+                0 => voters.contains(&member.public_key),
+                _ => ledger.is_replica(*member_id) && (ledger.is_quorum_member(*member_id) || !has_fork),
+            };
+            (is_source && *version == ledger.get_saved_version(member.stage_index)).then_some(member.stage_index)
+        });
+        let held_stages = BTreeSet::from_iter(held_stages);
+        let stage_index = (0..ledger.get_stage_count()).find(|stage_index| !held_stages.contains(stage_index))?;
+        let holder = if stage_index == 0 { "named voter" } else { "running replica" };
+        let remedy = if has_fork { ", or name first a voter of the fork's other history" } else { "" };
+        Some(format!(
+            "the recovery is refused while no {holder} of stage {stage_index} has retained step {} of epoch {}; add one \
+             that holds it{remedy}",
+            position.step, position.epoch
+        ))
+    }
+
+    fn describe_missing_answer(&self, ledger: &Ledger, now: Instant) -> Option<String> {
         let has_answered = |member_id: &MemberId| self.ledger_indices.contains_key(member_id);
         let mut voters = self.proposal.get_recovery_voters()?.iter();
         if let Some(voter) = voters.find(|voter| !ledger.find_member_id(voter).is_some_and(|id| has_answered(&id))) {

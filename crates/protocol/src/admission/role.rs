@@ -12,7 +12,7 @@ use super::intake::Intake;
 use super::issuer::Issuer;
 use super::ledger_requests::LedgerRequests;
 use super::pledge_records::PledgeRecords;
-use super::recovery::{SubmittedRecovery, Survey};
+use super::recovery::{SubmittedRecovery, Survey, Suspension};
 use super::signer::BatchSigner;
 use crate::context::Context;
 use crate::genesis::Contact;
@@ -27,6 +27,7 @@ use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
 use crate::migration::version1;
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
+use crate::version::Version;
 
 const CERTIFICATE_FILE_NAME: &str = "certificate.log";
 /// Proposals and requests can be lost. They are repeated at this interval until they have had their effect.
@@ -54,6 +55,8 @@ pub(crate) enum AdmissionOutcome {
     InstallSnapshot(PublicKey, Box<Snapshot>),
     /// An applicant or a recovery asks for the ledger.
     SendSnapshot(MemberId),
+    /// The first voter of a recovery asks the replica to keep a version.
+    RetainVersion(MemberId, Option<Version>),
 }
 
 pub(crate) struct AdmissionRole {
@@ -75,6 +78,7 @@ pub(crate) struct AdmissionRole {
     witness_records: Option<PledgeRecords>,
     survey: Option<Survey>,
     submitted_recovery: Option<SubmittedRecovery>,
+    suspension: Option<Suspension>,
 }
 
 /// Sends `message` to every other voter of the voter chain's last set.
@@ -121,6 +125,7 @@ impl AdmissionRole {
             voter,
             survey: None,
             submitted_recovery: None,
+            suspension: None,
         };
         role.verify_stored_certificate(context);
         role
@@ -206,6 +211,14 @@ impl AdmissionRole {
             (AdmissionMessage::LedgerIndex(index), Some(sender)) => {
                 self.survey.iter_mut().for_each(|survey| survey.record_index(sender, index));
             }
+            (AdmissionMessage::RetentionRequest { proposal, version }, Some(sender)) => {
+                self.suspension = Some(Suspension::start(context, sender, &proposal, self.suspension.as_ref())?);
+                self.survey.take_if(|_| sender != context.member_id);
+                return Some(AdmissionOutcome::RetainVersion(sender, version));
+            }
+            (AdmissionMessage::RetentionReply { retained_version, lineage }, Some(sender)) => {
+                self.survey.as_mut()?.record_retention(context.ledger, sender, retained_version, &lineage);
+            }
             (AdmissionMessage::Ledger(snapshot), Some(sender)) => {
                 let is_requested =
                     self.survey.as_ref().is_some_and(|survey| survey.is_newer_witness(context.ledger, sender));
@@ -220,8 +233,17 @@ impl AdmissionRole {
     /// Keeps a recovery from waiting for the ledger of `peer`, which belongs to the other history of a fork.
     pub fn disregard_ledger(&mut self, ledger: &Ledger, peer: &PublicKey) {
         if let Some((survey, member_id)) = self.survey.as_mut().zip(ledger.find_member_id(peer)) {
-            survey.record_index(member_id, 0);
+            survey.record_conflict(member_id);
         }
+    }
+
+    pub fn cancel_recovery(&mut self) {
+        self.survey = None;
+    }
+
+    /// Whether a recovery has stopped this node, so that the ledger that it adopts stays the newest.
+    pub fn is_generation_suspended(&self, ledger: &Ledger, now: Instant) -> bool {
+        self.suspension.as_ref().is_some_and(|suspension| suspension.is_active(ledger, now))
     }
 
     /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
@@ -356,6 +378,11 @@ impl AdmissionRole {
     pub fn describe_activity(&self, ledger: &Ledger, member_id: MemberId, now: Instant, status: &mut Status) {
         status.wait_reasons.extend(self.survey.as_ref().and_then(|survey| survey.describe_wait(ledger, now)));
         status.wait_reasons.extend(self.voter.as_ref().and_then(|voter| voter.signer.describe_wait(now)));
+        if self.survey.is_none() && self.is_generation_suspended(ledger, now) {
+            status
+                .wait_reasons
+                .push("a founders' recovery has stopped the run; its first voter's status says more".to_owned());
+        }
         let submitted_recovery = self.submitted_recovery.as_ref().filter(|_| self.survey.is_none());
         status.wait_reasons.extend(submitted_recovery.and_then(|recovery| recovery.describe_wait(ledger, now)));
         let queue = &ledger.admission.queue;

@@ -158,6 +158,11 @@ impl Environment {
         self.next_request_id
     }
 
+    /// `Input::FileRead` brings the contents.
+    pub fn read_file(&mut self, name: String) {
+        self.outbox.outputs.push_back(Output::ReadFile(name));
+    }
+
     /// Replaces the log `name` with one record, which thereby has a checksum.
     pub fn store_record(&mut self, name: &str, value: &impl serde::Serialize) {
         self.store(StorageRequest::ReplaceLog { name: name.to_owned(), records: vec![encode_versioned(value).into()] });

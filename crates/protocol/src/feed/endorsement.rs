@@ -85,7 +85,7 @@ impl EntryBatch {
 impl Snapshot {
     /// Encodes `ledger` in the format that `endorsement` covers, which is version 1 until the first entry after an
     /// upgrade from that version.
-    pub(super) fn new(ledger: &Ledger, endorsement: Endorsement) -> Self {
+    pub(crate) fn new(ledger: &Ledger, endorsement: Endorsement) -> Self {
         let mut bytes = ledger.to_bytes();
         if Digest::from_content(&bytes) != endorsement.state_digest {
             bytes = encode_version1_snapshot(ledger.genesis.get_json(), ledger).unwrap_or(bytes);

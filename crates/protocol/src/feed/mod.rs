@@ -162,6 +162,12 @@ impl LedgerFeed {
         is_newer
     }
 
+    /// Writes the ledger to the log `name`.
+    pub fn store_copy(&self, environment: &mut Environment, name: &str) {
+        let record = stored::StoredRecord::Snapshot(self.ledger.to_bytes().into(), self.endorsement.clone());
+        environment.store_record(name, &record);
+    }
+
     /// See [`LedgerWriter::flush_log`].
     pub fn flush_log(&mut self, environment: &mut Environment, is_sync_requested: bool) {
         self.writer.flush_log(environment, (&self.ledger, &self.endorsement), is_sync_requested);

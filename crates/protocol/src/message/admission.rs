@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use super::{Priority, Snapshot};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
-use crate::ledger::MemberId;
 use crate::ledger::admission::{
     Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, Redemption,
 };
+use crate::ledger::{Lineage, MemberId};
 use crate::message::Message;
+use crate::version::Version;
 
 /// A message about joining, certificates or the draw.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +64,16 @@ pub enum AdmissionMessage {
     },
     /// The answer to a voter's `CertificateRequest` from a vetted replica that has lost its certificate.
     Vetting(Box<Redemption>),
+    /// From the first voter of the recovery `proposal`: stop the present generation, and keep `version` for the next.
+    RetentionRequest {
+        proposal: Box<Proposal>,
+        version: Option<Version>,
+    },
+    /// The sender keeps `retained_version` on its disk until the next generation has saved another version.
+    RetentionReply {
+        retained_version: Option<Version>,
+        lineage: Lineage,
+    },
 }
 
 /// A message between voters. Pledges also go to witnesses.

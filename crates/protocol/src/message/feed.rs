@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::CoordinatorAnnouncement;
 use crate::identity::Signature;
 use crate::ledger::admission::Certificate;
-use crate::ledger::{Entry, Ledger, MemberId};
+use crate::ledger::{Entry, Ledger, Lineage, MemberId};
 use crate::version::Digest;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub enum FeedMessage {
     /// Asks for `Durable` once the recipient's disk holds this state or a descendant.
     DurabilityRequest(LedgerStateId),
     Durable(LedgerStateId),
+    /// Asks which side of a fork the recipient is on.
+    LineageRequest,
+    Lineage(Lineage),
 }
 
 /// Identifies the ledger after one entry of one history.

@@ -1,7 +1,8 @@
-//! What a node does once it has seen two committed histories, which takes more old disks than a restart tolerates.
+//! What a node does once it has seen two committed histories.
 //!
-//! It keeps its ledger and its stage, stops training and serving, and shows the proof to its peers, who then stop too.
-//! Only a founders' recovery ends this state.
+//! If only one has confirmed entries after the split, the nodes of the other set theirs aside and follow it. If both may
+//! have, which takes more old disks than a restart tolerates, a node keeps its ledger and its stage, stops training and
+//! serving, and shows the proof to its peers, who then stop too. Only a founders' recovery ends that state.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -10,16 +11,20 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use super::Participant;
+use super::fork_survey::{ForkSurvey, Verdict};
 use crate::context::{Context, Environment};
 use crate::event::Event;
+use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
-use crate::io::StoredContents;
-use crate::ledger::{Ledger, MemberId};
+use crate::io::{ConsensusRequest, StoredContents};
+use crate::ledger::{DeliveredHistory, Ledger, Lineage, MemberId};
 use crate::message::{FeedMessage, Message, Snapshot};
 use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const FORK_LOG_NAME: &str = "fork.log";
+/// The ledger that this node had when a fork was last resolved, in the format of `ledger.log`.
+const SUPERSEDED_LEDGER_LOG_NAME: &str = "superseded-ledger.log";
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 const NOTIFIED_VOTER_COUNT: usize = 3;
 
@@ -37,22 +42,26 @@ pub(crate) fn read_stored_fork(contents: &StoredContents) -> Result<Option<ForkR
     Ok(contents.read_records::<ForkRecord, _>(FORK_LOG_NAME)?.pop())
 }
 
+/// The state of a node that a fork has stopped.
 pub(super) struct Fork {
-    record: ForkRecord,
+    /// Present once the whole run has to stop. Until then this node may still set its history aside.
+    record: Option<ForkRecord>,
     /// The members that have sent a control message since the last notice, and so have not stopped.
     running_peers: BTreeSet<MemberId>,
     notice_time: Option<Instant>,
 }
 
 impl Fork {
-    fn new(record: ForkRecord) -> Self {
+    fn new(record: Option<ForkRecord>) -> Self {
         Self { record, running_peers: BTreeSet::new(), notice_time: None }
     }
 
     /// Returns the fork that an earlier process found, unless `ledger` follows a later recovery.
     pub fn load_unresolved(contents: &StoredContents, ledger: &Ledger) -> Option<Self> {
         let record = read_stored_fork(contents).expect(CHECKED_AT_START);
-        record.filter(|record| record.generation_number == ledger.get_generation_number()).map(Self::new)
+        record
+            .filter(|record| record.generation_number == ledger.get_generation_number())
+            .map(|record| Self::new(Some(record)))
     }
 
     pub fn send_notices(&mut self, context: &mut Context) {
@@ -61,8 +70,12 @@ impl Fork {
         }
         self.notice_time = Some(context.now);
         let voters = context.ledger.replicas[0].iter().copied().filter(|voter| *voter != context.member_id);
+        let Some(ForkRecord { generation_number, .. }) = self.record else {
+            // The survey needs the other history's present ledger.
+            let voter = voters.choose(&mut context.environment.rng);
+            return voter.into_iter().for_each(|id| context.send(id, Message::Feed(FeedMessage::SnapshotRequest)));
+        };
         self.running_peers.extend(voters.choose_multiple(&mut context.environment.rng, NOTIFIED_VOTER_COUNT));
-        let generation_number = self.record.generation_number;
         for recipient in std::mem::take(&mut self.running_peers) {
             context.send(recipient, Message::Feed(FeedMessage::ForkNotice { generation_number }));
         }
@@ -71,7 +84,15 @@ impl Fork {
     pub fn describe_activity(&self, status: &mut Status) {
         "stopped: the ledger has forked".clone_into(&mut status.activity);
         status.coordinator = None;
-        let other_step = self.record.saved_step.map(|step| format!(", which has step {step}")).unwrap_or_default();
+        let Some(record) = &self.record else {
+            status.wait_reasons = vec![format!(
+                "this node's history, with saved step {}, conflicts with the run's; it follows the run once enough \
+                 replicas have shown that its own entries were never confirmed, and a recovery cannot name it first",
+                status.saved_step
+            )];
+            return;
+        };
+        let other_step = record.saved_step.map(|step| format!(", which has step {step}")).unwrap_or_default();
         status.wait_reasons = vec![format!(
             "the ledger has forked: this node's history, with saved step {}, conflicts with another{other_step}; the \
              run is stopped until the founders choose one with `shapeshift propose recover`, naming first a voter \
@@ -82,22 +103,113 @@ impl Fork {
 }
 
 impl Participant {
-    /// Stops this node, because a committed history conflicts with its own. `other` is its ledger, if known.
-    pub(super) fn record_fork(
+    fn has_recorded_fork(&self) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.record.is_some())
+    }
+
+    /// Stops this node alone, because its history cannot continue.
+    pub(super) fn stop_at_fork(&mut self, environment: &mut Environment) {
+        if self.fork.is_none() {
+            (self.fork, self.coordinator, self.witness_survey) = (Some(Fork::new(None)), None, None);
+            self.group.announcements.set_consensus_leader(&self.process.get_context(environment), None);
+        }
+    }
+
+    /// Handles the authentic ledger `other`, which `peer` has sent and which conflicts with this node's.
+    pub(super) fn handle_conflicting_ledger(
         &mut self,
         environment: &mut Environment,
-        other: Option<&Ledger>,
-        snapshot: Option<Snapshot>,
+        peer: PublicKey,
+        other: EndorsedLedger,
     ) {
-        if self.fork.is_none() {
+        // Ledgers without overlapping lineages do not show where they have split.
+        let has_known_split = other.ledger.get_lineage().conflicts_with(self.get_ledger().get_lineage());
+        if self.has_recorded_fork() || self.has_fork_notice || !has_known_split {
+            self.record_fork(environment, other);
+        } else if let Some(survey) = &mut self.fork_survey {
+            survey.replace_ledger(other, environment.now);
+        } else {
+            let ledger = self.process.feed.get_ledger();
+            for (member_id, member) in &other.ledger.members {
+                if ledger.members.get(member_id).is_none_or(|own| own.registration_count < member.registration_count) {
+                    environment.outbox.set_addresses(member.public_key, member.addresses.clone());
+                }
+            }
+            self.fork_survey = Some(ForkSurvey::new(other, environment.now));
+            self.process.feed.answer_request(environment, peer, None);
+        }
+    }
+
+    /// Accepts the answers of members that only the other history has admitted, too.
+    pub(super) fn record_lineage(&mut self, peer: &PublicKey, lineage: Lineage) {
+        if let Some(survey) = &mut self.fork_survey
+            && let Some(member_id) =
+                survey.other.ledger.find_member_id(peer).or(self.process.feed.get_ledger().find_member_id(peer))
+        {
+            survey.record_lineage(member_id, lineage);
+        }
+    }
+
+    pub(super) fn advance_fork_survey(&mut self, environment: &mut Environment) {
+        self.fork_survey.take_if(|survey| self.fork.is_none() && survey.is_expired(environment.now));
+        let Some(survey) = &mut self.fork_survey else { return };
+        let verdict = survey.poll_verdict(&mut self.process.get_context(environment));
+        // A recovery from this node's history would discard confirmed entries.
+        if survey.awaits_first_answers(environment.now)
+            || matches!(verdict, Some(Verdict::OtherConfirmed | Verdict::OnlyOtherConfirmed))
+        {
+            self.admission.cancel_recovery();
+        }
+        // A node's ledger index never decreases, so it waits until the other history is the longer one.
+        let is_other_longer = survey.other.ledger.index > self.process.feed.get_ledger().index;
+        let resolve_fork = match verdict {
+            None | Some(Verdict::Undecided) => return,
+            Some(Verdict::BothConfirmed) => Self::record_fork,
+            Some(Verdict::OnlyOtherConfirmed) if is_other_longer => Self::set_history_aside,
+            Some(_) => return self.stop_at_fork(environment),
+        };
+        self.fork_survey.take().into_iter().for_each(|survey| resolve_fork(self, environment, survey.other));
+    }
+
+    /// Stops this node across restarts, and through its notices the run.
+    fn record_fork(&mut self, environment: &mut Environment, other: EndorsedLedger) {
+        if !self.has_recorded_fork() {
             let ledger = self.get_ledger();
-            let (saved, other_saved) = (ledger.get_saved_position(), other.and_then(Ledger::get_saved_position));
-            let (generation_number, saved_step) = (ledger.get_generation_number(), other.map(Ledger::get_saved_step));
+            let (saved, other_saved) = (ledger.get_saved_position(), other.ledger.get_saved_position());
+            let (generation_number, saved_step) = (ledger.get_generation_number(), Some(other.ledger.get_saved_step()));
+            let snapshot = other.endorsement.map(|endorsement| Snapshot::new(&other.ledger, endorsement));
             let record = ForkRecord { generation_number, saved_step, snapshot };
             environment.store_record(FORK_LOG_NAME, &record);
             environment.emit_event(Event::ForkDetected { saved, other_saved });
-            (self.fork, self.coordinator, self.witness_survey) = (Some(Fork::new(record)), None, None);
-            self.group.announcements.set_consensus_leader(&self.process.get_context(environment), None);
+            self.stop_at_fork(environment);
+            (self.fork, self.fork_survey) = (Some(Fork::new(Some(record))), None);
+        }
+    }
+
+    fn set_history_aside(&mut self, environment: &mut Environment, other: EndorsedLedger) {
+        if let Err(error) = environment.check_ledger_version(&other.ledger) {
+            return self.request_exit(environment, error.into());
+        }
+        let (saved, other_saved) = (self.get_ledger().get_saved_position(), other.ledger.get_saved_position());
+        environment.emit_event(Event::HistorySetAside { saved, other_saved });
+        environment.outbox.request_consensus(ConsensusRequest::DiscardLog);
+        self.stop_at_fork(environment);
+        self.delivered_history = DeliveredHistory::EMPTY;
+        self.replace_history(environment, other);
+    }
+
+    /// Continues with a newer ledger that need not descend from this node's.
+    pub(super) fn replace_history(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
+        if self.fork.is_some() {
+            self.process.feed.store_copy(environment, SUPERSEDED_LEDGER_LOG_NAME);
+        }
+        if self.process.feed.install_ledger(environment, endorsed) {
+            (self.coordinator, self.witness_survey) = (None, None);
+            (self.fork, self.fork_survey, self.has_fork_notice) = (None, None, false);
+            // The new history may lack this process's registration, although no other has replaced it.
+            self.is_registered &= self.process.get_context(environment).is_registered();
+            self.announced_members.clear();
+            self.handle_ledger_change(environment);
         }
     }
 
@@ -114,11 +226,16 @@ impl Participant {
             // One of the two ledgers conflicts with the peer's, or the peer installs the first.
             Message::Feed(FeedMessage::SnapshotRequest) => {
                 self.process.feed.answer_request(environment, peer, None);
-                if let Some(snapshot) = fork.record.snapshot.clone() {
+                if let Some(snapshot) = fork.record.as_ref().and_then(|record| record.snapshot.clone()) {
                     environment.send_public_message(peer, FeedMessage::Snapshot(Box::new(snapshot)));
                 }
             }
-            Message::Feed(message @ (FeedMessage::Snapshot(_) | FeedMessage::ForkNotice { .. })) => {
+            Message::Feed(
+                message @ (FeedMessage::Snapshot(_)
+                | FeedMessage::ForkNotice { .. }
+                | FeedMessage::LineageRequest
+                | FeedMessage::Lineage(_)),
+            ) => {
                 self.handle_feed_message(environment, peer, sender, message);
             }
             _ => {}
@@ -134,7 +251,9 @@ impl Participant {
     ) {
         if generation_number < self.get_ledger().get_generation_number() {
             self.process.feed.answer_request(environment, peer, None);
-        } else if self.fork.is_none() {
+        } else if !self.has_recorded_fork() {
+            let ledger = self.get_ledger();
+            self.has_fork_notice |= ledger.find_member_id(&peer).is_some_and(|id| ledger.is_quorum_member(id));
             environment.send_public_message(peer, FeedMessage::SnapshotRequest);
         }
     }

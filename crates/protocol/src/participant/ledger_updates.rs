@@ -42,6 +42,10 @@ impl Participant {
                 self.process.feed.observe_peer_index(environment, peer, report.ledger_index);
                 survey.record_report(sender, *report);
             }
+            FeedMessage::LineageRequest => {
+                environment.send_public_message(peer, FeedMessage::Lineage(self.get_ledger().get_lineage().clone()))
+            }
+            FeedMessage::Lineage(lineage) => self.record_lineage(&peer, lineage),
             FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),
             FeedMessage::Durable(state) => {
                 self.confirmer.record_holder(&mut self.process.get_context(environment), sender, state);
@@ -67,15 +71,13 @@ impl Participant {
             _ if self.fork.is_some() => {}
             ConsensusEvent::Committed(entry) => {
                 if !self.delivered_history.append_entry(&entry, self.process.feed.get_ledger()) {
-                    self.record_fork(environment, None, None);
+                    self.stop_at_fork(environment);
                 } else if entry.follows_index(self.get_ledger().index) {
                     self.append_entries(environment, vec![entry], None);
                 }
             }
             ConsensusEvent::Restored(bytes) => match Ledger::from_bytes(&bytes) {
-                Ok(ledger) if ledger.conflicts_with(self.get_ledger()) => {
-                    self.record_fork(environment, Some(&ledger), None)
-                }
+                Ok(ledger) if ledger.conflicts_with(self.get_ledger()) => self.stop_at_fork(environment),
                 Ok(ledger) => {
                     self.delivered_history = DeliveredHistory::from_ledger(&ledger);
                     self.install_ledger(environment, ledger.into());
@@ -105,7 +107,7 @@ impl Participant {
         match self.process.feed.verify_snapshot(environment, &snapshot) {
             Ok(Some(other)) if other.ledger.conflicts_with(self.get_ledger()) => {
                 self.admission.disregard_ledger(self.process.feed.get_ledger(), &peer);
-                self.record_fork(environment, Some(&other.ledger), Some(snapshot));
+                self.handle_conflicting_ledger(environment, peer, other);
             }
             Ok(Some(endorsed)) => self.install_ledger(environment, endorsed),
             Ok(None) => {}
@@ -117,14 +119,9 @@ impl Participant {
         if let Err(error) = environment.check_ledger_version(&endorsed.ledger) {
             return self.request_exit(environment, error.into());
         }
-        let is_new_generation = endorsed.ledger.get_generation_number() != self.get_ledger().get_generation_number();
-        if self.process.feed.install_ledger(environment, endorsed) {
-            if is_new_generation {
-                (self.coordinator, self.witness_survey, self.fork) = (None, None, None);
-                // The recovered history may lack this process's registration, although no other has replaced it.
-                self.is_registered &= self.process.get_context(environment).is_registered();
-                self.announced_members.clear();
-            }
+        if endorsed.ledger.get_generation_number() > self.get_ledger().get_generation_number() {
+            self.replace_history(environment, endorsed);
+        } else if self.process.feed.install_ledger(environment, endorsed) {
             self.handle_ledger_change(environment);
         }
     }

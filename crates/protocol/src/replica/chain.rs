@@ -49,6 +49,10 @@ pub(super) struct HeldVersion {
 }
 
 impl HeldVersion {
+    pub fn from_state(version: Version, state: StateId) -> Self {
+        Self { version, state, record: None, operation: None, acknowledgement: None }
+    }
+
     pub fn create_snapshot_job(&self) -> SnapshotJob {
         let Position { step, epoch } = self.version.position;
         SnapshotJob { state: self.state.clone(), step, epoch }
@@ -142,6 +146,15 @@ impl Chain {
         self.truncate_versions(context, 0);
     }
 
+    /// Replaces all versions with one, unless a job is computing a version. Returns whether it did.
+    pub fn replace_base(&mut self, context: &mut Context, version: Version, state: StateId) -> bool {
+        if !self.is_deriving {
+            self.clear(context);
+            self.versions.push_back(HeldVersion::from_state(version, state));
+        }
+        !self.is_deriving
+    }
+
     fn truncate_versions(&mut self, context: &mut Context, length: usize) {
         context.free_buffers(self.versions.split_off(length));
         if length == 0 {
@@ -226,7 +239,7 @@ impl Chain {
     /// Starts to load the base of an empty chain. The last digest in `stored` must be that of `version`.
     pub fn load_base(&mut self, context: &mut Context, version: Version, stored: StoredState) {
         self.start_job(context, version.position, DeriveJob::Restore(stored), move |DerivedState { state, .. }| {
-            Ok(HeldVersion { version, state, record: None, operation: None, acknowledgement: None })
+            Ok(HeldVersion::from_state(version, state))
         });
     }
 

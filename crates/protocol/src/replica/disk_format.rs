@@ -46,7 +46,7 @@ pub enum RestoreError {
     Record(#[from] RecordError),
 }
 
-fn get_stem(base: Version) -> String {
+pub(super) fn get_stem(base: Version) -> String {
     format!("stage-{}-{}-{}", base.position.step, base.position.epoch, hex::encode(base.digest.0))
 }
 
@@ -119,7 +119,7 @@ impl StoredSegment {
     }
 }
 
-/// Reads `version` from the directory of a node that is not running.
+/// Reads `version` from the segments of a node that is not running.
 pub fn restore_stored_version(
     contents: &StoredContents,
     config: &RunConfig,

@@ -5,6 +5,7 @@
 
 mod accumulation;
 mod ancestors;
+mod archive;
 mod backlog;
 mod catch_up;
 mod chain;
@@ -15,6 +16,7 @@ mod partners;
 mod persistence;
 mod pipeline;
 mod reduction;
+mod retention;
 mod routes;
 mod seeds;
 mod stale_weights;
@@ -29,9 +31,11 @@ mod warm_up;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use shapeshift_data::Dataset;
 use shapeshift_model::compute::{JobError, StateId};
 
+use self::archive::{Archive, ArchiveJobResult, ArchiveKey};
 pub(crate) use self::catch_up::check_download_records;
 use self::catch_up::{CatchUp, VerifiedChunk};
 use self::chain::{Chain, Derived};
@@ -55,6 +59,7 @@ pub(crate) enum ReplicaJobResult {
     Step(StepJobResult),
     Derived(Box<Derived>),
     Encoded(EncodedVersion),
+    Archive(ArchiveJobResult),
     Source(Box<SourceJobResult>),
     Chunk(VerifiedChunk),
     WarmedUp(Result<(), JobError>),
@@ -65,6 +70,9 @@ impl RoleOutput for ReplicaJobResult {}
 pub(crate) struct Replica {
     chain: Chain,
     persistence: Persistence,
+    archive: Archive,
+    /// The version that a recovery has last asked this replica to keep.
+    recovery_key: Option<ArchiveKey>,
     trainer: Trainer,
     seeds: SeedExchange,
     source: TransferSource,
@@ -82,6 +90,8 @@ impl Replica {
         Self {
             chain: Chain::default(),
             persistence: Persistence::new(&contents),
+            archive: Archive::new(&contents),
+            recovery_key: None,
             trainer: Trainer::default(),
             seeds: SeedExchange::default(),
             source: TransferSource::default(),
@@ -126,6 +136,7 @@ impl Replica {
     pub fn handle_tick(&mut self, context: &mut Context, is_lead: bool) {
         self.seeds.exchange_seeds(context, is_lead);
         self.reconcile_with_ledger(context);
+        self.update_archive(context);
         self.trainer.handle_tick(context);
         self.partners.handle_tick(context);
     }
@@ -198,6 +209,7 @@ impl Replica {
                 }
             }
             ReplicaJobResult::Encoded(encoded) => self.persistence.write_version(context, encoded),
+            ReplicaJobResult::Archive(result) => self.archive.handle_job_result(context, result),
             ReplicaJobResult::Source(result) => return self.source.handle_job_result(context, *result),
             ReplicaJobResult::Chunk(chunk) => self.catch_up.store_chunk(context, chunk),
             ReplicaJobResult::WarmedUp(result) => {
@@ -207,7 +219,12 @@ impl Replica {
         self.reconcile_with_ledger(context);
     }
 
+    pub fn handle_file_contents(&mut self, context: &mut Context, result: Result<Option<Bytes>, String>) {
+        self.archive.handle_file_contents(context, result);
+    }
+
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, result: Result<(), String>) {
+        self.archive.handle_storage_result(context, request_id, &result);
         if self.persistence.handle_storage_result(context, &mut self.chain, request_id, result) {
             self.has_urgent_change = true;
             self.reconcile_with_ledger(context);
@@ -230,7 +247,7 @@ impl Replica {
             warm_up::submit_warm_up(context, held.state.clone());
         }
         self.persistence.start_restoration(context, &mut self.chain);
-        if !self.persistence.is_restoring() {
+        if !self.persistence.is_restoring() && !self.restore_from_archive(context) {
             self.seeds.advance_fold(context, &mut self.chain);
             self.trainer.update_open_steps(context, &mut self.chain);
             self.persistence.persist_versions(context, &mut self.chain);
@@ -289,6 +306,8 @@ impl Replica {
         if let Some(reason) = self.persistence.get_failure() {
             status.wait_reasons.push(format!("this node cannot write to its disk: {reason}"));
         }
+        let archive_failure = self.archive.get_write_failure();
+        status.warnings.extend(archive_failure.map(|reason| format!("this node cannot retain a version: {reason}")));
         if self.catch_up.is_too_slow() {
             let reason = "this node downloads or computes more slowly than its stage advances, so it cannot catch up";
             status.wait_reasons.push(reason.to_owned());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shapeshift_model::compute::JobError;
+use shapeshift_model::compute::{JobError, StoredState};
 
 use super::ReplicaJobResult;
 use super::chain::{Chain, Operation};
@@ -17,7 +17,7 @@ use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
 use crate::ledger::disk_budget::MIN_SEGMENT_UPDATE_COUNT;
-use crate::version::Version;
+use crate::version::{Position, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -51,6 +51,10 @@ pub(super) struct Persistence {
     durable_versions: BTreeMap<Version, Version>,
     /// The segments to delete, each with the ledger index that must be durable first.
     unused_segments: BTreeMap<Version, u64>,
+    /// The segments that may belong to a history that a recovery has superseded.
+    superseded_segments: BTreeSet<Version>,
+    /// The generation and the saved position of the last ledger.
+    observed_save: Option<(u64, Option<Position>)>,
     failure: Option<(Instant, String)>,
     /// The versions on disk that were unsaved at the restart, with their segments. Other replicas' votes can still save
     /// one, and this node may then be its last holder.
@@ -73,6 +77,8 @@ impl Persistence {
             segments,
             durable_versions: BTreeMap::new(),
             unused_segments: BTreeMap::new(),
+            superseded_segments: BTreeSet::new(),
+            observed_save: None,
             failure: None,
             unsaved_versions,
         }
@@ -90,7 +96,26 @@ impl Persistence {
         self.failure.as_ref().map(|(_, reason)| reason.as_str())
     }
 
+    /// Returns `version` as the disk had it at the start, unless the ledger has passed it since.
+    pub fn find_stored_state(&self, version: Version) -> Option<StoredState> {
+        self.unsaved_versions.get(&version).map(|segment| segment.select_state(version))
+    }
+
+    /// Keeps the segments from before a recovery until its generation saves a version. A restarted process cannot tell
+    /// whether that has happened, so it waits for the next save.
+    fn update_superseded_segments(&mut self, context: &Context) {
+        let save @ (generation_number, _) =
+            (context.ledger.get_generation_number(), context.ledger.get_saved_position());
+        let previous = self.observed_save.replace(save);
+        if generation_number > previous.map_or(0, |(number, _)| number) {
+            self.superseded_segments = self.segments.keys().copied().collect();
+        } else if previous != Some(save) {
+            self.superseded_segments.clear();
+        }
+    }
+
     pub fn persist_versions(&mut self, context: &mut Context, chain: &mut Chain) {
+        self.update_superseded_segments(context);
         if matches!(self.activity, Activity::Idle) {
             self.find_unused_segments(context, chain);
             self.delete_unused_segments(context);
@@ -148,7 +173,8 @@ impl Persistence {
         let base_parent = base.record.as_ref().and_then(|record| record.parent);
         let needed_parent = base_parent.filter(|_| !self.is_durable(base.version) && self.failure.is_none());
         self.durable_versions.retain(|version, _| chain.find(*version).is_some() || Some(*version) == needed_parent);
-        let used_segments: BTreeSet<_> = self.durable_versions.values().copied().collect();
+        let used_segments: BTreeSet<_> =
+            self.durable_versions.values().chain(&self.superseded_segments).copied().collect();
         for (segment, _) in self.segments.extract_if(.., |segment, _| !used_segments.contains(segment)) {
             // A later segment may have the same base, but lack the log records that made these versions durable.
             self.unsaved_versions.retain(|_, stored| stored.base != segment);

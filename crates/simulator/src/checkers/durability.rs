@@ -1,17 +1,20 @@
 //! P1: a saved version is durable on a majority of each stage's vetted replicas, and on at least two.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
 use shapeshift_consensus::LogPosition;
 use shapeshift_model::StageState;
+use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::ledger::Save;
 use shapeshift_protocol::version::{Digest, Position, Version};
-use shapeshift_protocol::{Input, restore_stored_version};
-use shapeshift_storage::read_contents;
+use shapeshift_protocol::{Feature, Input, StoredContents, restore_stored_version};
+use shapeshift_storage::{FileSystem, read_contents};
 
 use super::Promise;
 use crate::PlantedBug;
+use crate::forks::LostHistory;
 use crate::machine::MachineIndex;
 use crate::world::World;
 
@@ -20,14 +23,24 @@ const MAX_DISK_LAG: usize = 8;
 /// The probability that a user queries some node in one world tick.
 const QUERY_PROBABILITY: f64 = 0.1;
 
+fn contains_version(models: &BTreeMap<Position, Vec<Arc<StageState>>>, stage_index: usize, version: Version) -> bool {
+    models.get(&version.position).is_some_and(|stages| stages[stage_index].get_digest() == version.digest.0)
+}
+
 impl World {
     /// Reads `version` from what the machine's disk would hold after a power loss.
     pub(crate) fn restore_after_power_loss(&mut self, index: MachineIndex, version: Version) -> Option<StageState> {
         let machine = &self.machines[index];
         let disk = machine.disk.duplicate_disk();
         disk.crash(&mut self.rng);
-        let contents = read_contents(&disk).ok()?.into();
-        restore_stored_version(&contents, &self.scenario.genesis.config, machine.stage_index?, version).ok()
+        let (contents, stage_index) = (StoredContents::from(read_contents(&disk).ok()?), machine.stage_index?);
+        let config = &self.scenario.genesis.config;
+        restore_stored_version(&contents, config, stage_index, version).ok().or_else(|| {
+            let files = contents.archives.keys().filter_map(|name| disk.read_file(name).ok());
+            let mut states =
+                files.filter_map(|bytes| StageState::from_safetensors(&config.model, stage_index, &bytes).ok());
+            states.find(|state| state.get_digest() == version.digest.0)
+        })
     }
 
     /// Returns the saved model if enough disks hold each stage. A disk that a fault has destroyed counts, but one
@@ -69,19 +82,53 @@ impl World {
             let index = unconfirmed.map_or(node.get_confirmed_index(), |ledger| ledger.index);
             self.checkers.reported_index = self.checkers.reported_index.max(index);
         }
+        let reported_save = self.checkers.save_indices.range(..=self.checkers.reported_index).next_back();
+        self.checkers.reported_position = reported_save.map(|(_, position)| *position);
     }
 
-    /// A leader whose log ends at `last_entry` may lack only entries that were neither witnessed nor reported. Such a
-    /// loss ends the simulation, because the run stops with a fork once a holder of those entries returns.
-    pub(crate) fn check_lost_entries(&mut self, leader: MachineIndex, last_entry: LogPosition) {
+    /// A leader whose log ends at `last_entry` may lack only entries that were neither witnessed nor reported. Returns
+    /// whether the simulation continues without them.
+    pub(crate) fn lose_entries(&mut self, leader: MachineIndex, last_entry: LogPosition) -> bool {
         let (committed, reported_index) = (self.consensus.last_entry, self.checkers.reported_index);
-        if self.checkers.unwitnessed_indices.contains(&last_entry.index) && last_entry.index >= reported_index {
-            self.statistics.unreported_loss_count += 1;
-        } else {
+        if !self.checkers.unwitnessed_indices.contains(&last_entry.index) || last_entry.index < reported_index {
             let description = format!(
                 "machine {leader} is elected with {last_entry:?}, but {committed:?} is committed and index \
                  {reported_index} was reported"
             );
+            self.report_violation(Promise::Durability, description);
+            return false;
+        }
+        self.trace(leader, format_args!("loses the entries from {last_entry:?} to {committed:?}"));
+        self.statistics.unreported_loss_count += 1;
+        let (lost_ledger, ledger, checkers) =
+            (self.consensus.truncate_log(last_entry), &self.consensus.ledger, &mut self.checkers);
+        // The model tracks one lost history, which it recognizes by its lineage.
+        checkers.has_unmodeled_loss = self.lost_history.is_some() || !ledger.is_active(Feature::Lineage);
+        checkers.lost_models = checkers.saved_models.clone();
+        checkers.saved_models.retain(|position, _| Some(*position) <= ledger.get_saved_position());
+        checkers.save_indices.retain(|index, _| *index <= ledger.index);
+        self.lost_history = Some(LostHistory::new(lost_ledger, ledger.index));
+        !checkers.has_unmodeled_loss
+    }
+
+    /// After every deletion, a surviving machine of that stage still holds the saved version.
+    pub(crate) fn check_deletion(&mut self, index: MachineIndex, request: &StorageRequest) {
+        if let (StorageRequest::Delete { name }, Some(stage_index), None) =
+            (request, self.machines[index].stage_index, &self.script)
+        {
+            self.check_saved_copy(stage_index, &format!("machine {index} has deleted {name}"));
+        }
+    }
+
+    fn check_saved_copy(&mut self, stage_index: usize, occasion: &str) {
+        let Some(version) = self.consensus.ledger.get_saved_version(stage_index) else { return };
+        let has_copy = (0..self.machines.len()).any(|index| {
+            self.machines[index].stage_index == Some(stage_index)
+                && !self.faults.dead_machines.iter().any(|dead| dead.contains(&index))
+                && self.restore_after_power_loss(index, version).is_some()
+        });
+        if !has_copy {
+            let description = format!("stage {stage_index} has no copy of {version:?} after {occasion}");
             self.report_violation(Promise::Durability, description);
         }
     }
@@ -93,13 +140,22 @@ impl World {
             let description = format!("the recovery continues from {position:?}, before {witnessed_position:?}");
             self.report_violation(Promise::Durability, description);
         }
-        self.checkers.saved_models.retain(|saved, _| Some(*saved) <= position);
+        let (ledger, checkers) = (&self.consensus.ledger, &mut self.checkers);
+        if ledger.get_saved_version(0).is_some_and(|version| !contains_version(&checkers.saved_models, 0, version)) {
+            std::mem::swap(&mut checkers.saved_models, &mut checkers.lost_models);
+        }
+        checkers.saved_models.retain(|saved, _| Some(*saved) <= position);
+        (0..ledger.get_stage_count()).for_each(|stage_index| self.check_saved_copy(stage_index, "the recovery"));
     }
 
     /// No node reports a version as saved unless it is the one that committed.
     pub(super) fn check_reported_save(&mut self, index: MachineIndex, position: Position, digest: Digest) {
-        let stages = self.checkers.saved_models.get(&position).zip(self.machines[index].stage_index);
-        if stages.is_none_or(|(stages, stage_index)| stages[stage_index].get_digest() != digest.0) {
+        let is_committed = |stage_index| {
+            [&self.checkers.saved_models, &self.checkers.lost_models]
+                .iter()
+                .any(|models| contains_version(models, stage_index, Version { position, digest }))
+        };
+        if !self.machines[index].stage_index.is_some_and(is_committed) {
             self.report_violation(Promise::Durability, format!("machine {index} reports {digest:?} at {position:?}"));
         }
     }

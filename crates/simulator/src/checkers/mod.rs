@@ -54,6 +54,14 @@ pub(crate) struct Checkers {
     pub unwitnessed_indices: Range<u64>,
     /// The newest index that a node has reported to a user.
     reported_index: u64,
+    /// The saved position at `reported_index`.
+    pub reported_position: Option<Position>,
+    /// The saved position after each entry that has changed it.
+    save_indices: BTreeMap<u64, Position>,
+    /// A restart has lost entries in a way that the consensus model cannot continue from.
+    pub has_unmodeled_loss: bool,
+    /// The saved versions of the history that a restart has lost.
+    lost_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
@@ -79,6 +87,7 @@ impl World {
     /// No node may follow a ledger that consensus has not committed.
     fn check_ledger_copies(&mut self) {
         let ledgers = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.get_ledger());
+        let ledgers = ledgers.filter(|ledger| !self.lost_history.iter().any(|lost| lost.contains_ledger(ledger)));
         if let Some(index) = ledgers.map(|ledger| ledger.index).find(|index| *index > self.consensus.ledger.index) {
             self.report_violation(Promise::Durability, format!("a node has applied the uncommitted index {index}"));
         }
@@ -99,6 +108,7 @@ impl World {
                     if let Some(stages) = self.check_durability(save) {
                         self.check_consistency(save.position, schedule.clone(), &stages);
                         self.checkers.saved_models.insert(save.position, stages);
+                        self.checkers.save_indices.insert(self.consensus.ledger.index, save.position);
                     }
                 }
                 _ => {}
@@ -116,7 +126,11 @@ impl World {
             Event::BecameLead if !self.is_vetted(index) => {
                 self.report_violation(Promise::Durability, format!("the open machine {index} leads its stage"));
             }
-            Event::ForkDetected { .. } => {
+            Event::ForkDetected { .. } if self.lost_history.is_some() => self.statistics.reported_fork_count += 1,
+            Event::HistorySetAside { .. } if self.lost_history.is_some() && !self.holds_lost_entries(index) => {
+                self.statistics.resolved_fork_count += 1
+            }
+            Event::ForkDetected { .. } | Event::HistorySetAside { .. } => {
                 self.report_violation(Promise::Durability, format!("machine {index} reports a fork"))
             }
             Event::Registered { saved, .. } => self.check_resumption(index, *saved),

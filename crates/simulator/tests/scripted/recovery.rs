@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shapeshift_protocol::Message;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage};
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::ledger_driver::LedgerDriver;
@@ -100,7 +100,11 @@ fn stage_whose_ledger_names_only_lost_voters_finds_the_recovered_run() {
     let (mut cluster, learner) = create_cluster_without_voters();
     let replicas: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
     cluster.interceptor = Box::new(move |_, recipient, message| {
-        !replicas.contains(&recipient) || matches!(message, Message::Admission(AdmissionMessage::LedgerIndexRequest))
+        !replicas.contains(&recipient)
+            || matches!(
+                message,
+                Message::Admission(AdmissionMessage::LedgerIndexRequest | AdmissionMessage::RetentionRequest { .. })
+            )
     });
     recover_run(&mut cluster, learner);
     replicas.into_iter().for_each(|index| cluster.stop_node(index));
@@ -145,4 +149,73 @@ fn recovery_refuses_open_and_removed_members_and_those_of_other_stages() {
         let refusal = ledger.execute_proposal(&proposal, 0).unwrap_err().to_string();
         assert!(refusal.contains("members of stage 0"), "{refusal}");
     }
+}
+
+fn submit_recovery(cluster: &mut TestCluster, voters: &[usize]) {
+    let identities = voters.iter().map(|index| cluster.nodes[*index].identity).collect();
+    let proposal = cluster.run.create_proposal(FounderAction::Recover { generation: 1, voters: identities }, 2);
+    cluster.handle_input(voters[0], Input::SubmitProposal(Box::new(proposal)));
+}
+
+#[test]
+fn recovery_is_refused_until_every_stage_holds_its_version() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let [damaged, holder, lost] = cluster.list_replicas(2).try_into().unwrap();
+    cluster.is_consensus_stopped = true;
+    cluster.run_for(Duration::from_secs(2));
+    let saved = cluster.ledger.get_saved_position();
+    [1, 2, damaged, holder, lost].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.edit_disk(damaged, |contents| {
+        contents.files.values_mut().for_each(|bytes| bytes.truncate(bytes.len() - 1));
+    });
+    cluster.restart_node(damaged);
+    cluster.is_consensus_stopped = false;
+    submit_recovery(&mut cluster, &[0]);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.ledger.get_generation_number(), 0);
+    let reasons = cluster.get_status(0).wait_reasons.join("; ");
+    assert!(reasons.contains("refused while no running replica of stage 2"), "{reasons}");
+
+    cluster.restart_node(holder);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    assert_eq!(cluster.ledger.get_saved_position(), saved);
+    cluster.wait_until(|cluster| holds_saved_version(cluster, damaged));
+}
+
+#[test]
+fn retained_version_outlives_restarts_and_later_saves_of_the_old_generation() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let proposal = cluster.run.create_proposal(
+        FounderAction::Recover { generation: 1, voters: cluster.nodes[..3].iter().map(|node| node.identity).collect() },
+        2,
+    );
+    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
+    cluster.run_for(Duration::from_millis(2800));
+    // The first voter fails with the new generation's ledger on its disk, before any peer has received that.
+    let mut recovered = cluster.ledger.clone();
+    recovered.execute_proposal(&proposal, 0).unwrap();
+    (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
+    cluster.wait_for_steps(20);
+
+    cluster.install_ledger(0, &recovered);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.wait_for_steps(5);
+    let has_retained_file = |cluster: &TestCluster, index| {
+        cluster.read_disk(index).archives.keys().any(|name| name.starts_with("recovery"))
+    };
+    cluster.wait_until(|cluster| !(0..cluster.nodes.len()).any(|index| has_retained_file(cluster, index)));
+}
+
+#[test]
+fn only_one_of_two_concurrent_recoveries_starts_a_generation() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    cluster.is_consensus_stopped = true;
+    cluster.run_for(Duration::from_secs(2));
+    submit_recovery(&mut cluster, &[0]);
+    submit_recovery(&mut cluster, &[1]);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.run_for(Duration::from_secs(10));
+    let [first, second] =
+        [0, 1].map(|index| cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation());
+    assert_eq!(first, second);
 }

@@ -1,0 +1,54 @@
+//! A voter returns with entries that a restart has lost, and that nobody had confirmed.
+
+use std::path::Path;
+
+use shapeshift_node::{NodeDirectory, StoppedNode};
+use shapeshift_protocol::Event;
+
+use crate::harness::{Workspace, wait_until};
+use crate::outages::ENDLESS_RUN;
+use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
+
+#[test]
+fn continues_the_confirmed_history_even_if_a_recovery_names_the_other_first() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(ENDLESS_RUN);
+    local.wait_for_step(3);
+    let voters = workspace.read_stage_nodes(0);
+    let (returning, restored) = (&voters[0], &voters[1..2]);
+    let others = [&voters[2..], &workspace.read_stage_nodes(1), &workspace.read_stage_nodes(2)].concat();
+
+    // Two voters alone commit that the other stages are unreachable, and one of them then gets its old disk back.
+    kill_nodes(&others);
+    back_up_disks(restored, "old");
+    let read_ledger = || Some(StoppedNode::read(&NodeDirectory((&returning.data_dir).into())).ok()??.ledger);
+    let backup_index = workspace.wait_for_status(&restored[0].data_dir, |_| true)["ledger_index"].as_u64();
+    wait_until("an entry without witnesses", || {
+        read_ledger().is_some_and(|ledger| Some(ledger.index) > backup_index && !ledger.has_available_quorum(2))
+    });
+    kill_nodes(&voters[..2]);
+    restore_disks(restored, "old");
+    let _others = Vec::from_iter(others.iter().chain(restored).map(|node| workspace.restart_node(node)));
+    let restart_step = get_saved_step(&workspace.wait_for_available_replica(&restored[0].data_dir));
+    let confirmed_step = restart_step + 10;
+    workspace
+        .wait_for_status(&restored[0].data_dir, |status| status["confirmed_step"].as_u64() >= Some(confirmed_step));
+    workspace.wait_for_progress(&restored[0].data_dir);
+
+    let _returning = workspace.restart_node(returning);
+    let status = workspace.wait_for_status(&returning.data_dir, |status| {
+        status["is_registered"] == true || status["wait_reasons"].to_string().contains("until the founders choose")
+    });
+    let names = Vec::from_iter(voters.iter().map(|voter| format!("--voter {}", voter.identity)));
+    workspace.run_successfully(&format!("propose recover {} --data-dir cluster", names.join(" ")));
+    let recovered_step = get_saved_step(&workspace.wait_for_status("cluster", |_| true));
+    assert!(recovered_step >= confirmed_step, "confirmed step {confirmed_step} became {recovered_step}");
+    workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    workspace.wait_for_progress("cluster");
+    workspace.check_history();
+
+    assert!(get_saved_step(&status) >= confirmed_step, "the fork did not resolve itself: {status}");
+    assert!(returning.read_events().iter().any(|event| matches!(event, Event::HistorySetAside { .. })));
+    assert!(Path::new(&returning.data_dir).join("state/superseded-ledger.log").exists());
+}

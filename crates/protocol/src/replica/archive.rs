@@ -1,0 +1,218 @@
+//! Snapshots that a replica keeps beside its segments. They are read only on demand, and verified whenever they are.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use shapeshift_model::compute::{DeriveJob, JobError, StateId, StoredState};
+use shapeshift_storage::ARCHIVE_SUFFIX;
+
+use super::ReplicaJobResult;
+use super::chain::HeldVersion;
+use super::disk_format::{get_stem, parse_segment_name};
+use crate::context::Context;
+use crate::event::Event;
+use crate::io::{JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::version::{Digest, Version};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// A loaded state is freed once nobody has asked for it for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Names one file of the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ArchiveKey {
+    pub version: Version,
+    /// The generation for whose recovery the version is kept. `None` for a checkpoint.
+    pub generation_number: Option<u64>,
+}
+
+impl ArchiveKey {
+    fn get_file_name(self) -> String {
+        let prefix = self.generation_number.map_or("checkpoint".to_owned(), |number| format!("recovery{number}"));
+        format!("{prefix}-{}{ARCHIVE_SUFFIX}", get_stem(self.version))
+    }
+
+    fn parse_file_name(name: &str) -> Option<Self> {
+        let generation_number = match name.split_once('-')?.0 {
+            "checkpoint" => None,
+            prefix => Some(prefix.strip_prefix("recovery")?.parse().ok()?),
+        };
+        Some(Self { version: parse_segment_name(name.split_once('-')?.1)?, generation_number })
+    }
+}
+
+pub(crate) enum ArchiveJobResult {
+    Encoded(Result<Vec<Bytes>, JobError>),
+    Decoded(Result<StateId, JobError>),
+}
+
+impl From<ArchiveJobResult> for JobOutput {
+    fn from(result: ArchiveJobResult) -> Self {
+        Box::new(ReplicaJobResult::Archive(result))
+    }
+}
+
+/// One write and one load run at a time.
+#[derive(Default)]
+pub(super) struct Archive {
+    /// The durable files, each with whether this process has written or verified it.
+    files: BTreeMap<ArchiveKey, bool>,
+    /// The files to delete, each with the ledger index that must be durable first.
+    unused_files: BTreeMap<ArchiveKey, u64>,
+    unwritten_states: BTreeMap<ArchiveKey, StateId>,
+    /// The write in progress, with its storage request once the state is encoded.
+    write: Option<(ArchiveKey, Option<u64>)>,
+    write_failure: Option<(Instant, String)>,
+    /// The digest that is being loaded, and its file unless the bytes came from elsewhere.
+    load: Option<(Digest, Option<ArchiveKey>)>,
+    load_failure_time: Option<Instant>,
+    /// Each with the time of its last use.
+    loaded_states: BTreeMap<Digest, (StateId, Instant)>,
+}
+
+impl Archive {
+    pub fn new(contents: &StoredContents) -> Self {
+        let keys = contents.archives.keys().filter_map(|name| ArchiveKey::parse_file_name(name));
+        Self { files: keys.map(|key| (key, false)).collect(), ..Self::default() }
+    }
+
+    pub fn is_verified(&self, key: ArchiveKey) -> bool {
+        self.files.get(&key) == Some(&true)
+    }
+
+    pub fn find_file(&self, digest: Digest) -> Option<ArchiveKey> {
+        self.files.keys().copied().find(|key| key.version.digest == digest)
+    }
+
+    pub fn get_write_failure(&self) -> Option<&str> {
+        self.write_failure.as_ref().filter(|_| !self.unwritten_states.is_empty()).map(|(_, reason)| reason.as_str())
+    }
+
+    pub fn store_state(&mut self, key: ArchiveKey, state: StateId) {
+        if !self.is_verified(key) {
+            self.unwritten_states.insert(key, state);
+        }
+    }
+
+    /// Returns the state with `digest` if it is in memory, and otherwise starts to read it. The caller polls.
+    pub fn acquire_state(&mut self, context: &mut Context, digest: Digest) -> Option<StateId> {
+        if let Some((state, use_time)) = self.loaded_states.get_mut(&digest) {
+            *use_time = context.now;
+            return Some(state.clone());
+        }
+        if let Some((_, state)) = self.unwritten_states.iter().find(|(key, _)| key.version.digest == digest) {
+            self.loaded_states.insert(digest, (state.clone(), context.now));
+            return Some(state.clone());
+        }
+        if let Some(key) = self.find_file(digest).filter(|_| self.can_load(context.now)) {
+            self.load = Some((digest, Some(key)));
+            context.environment.read_file(key.get_file_name());
+        }
+        None
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.load.is_some()
+    }
+
+    pub fn can_load(&self, now: Instant) -> bool {
+        self.load.is_none() && self.load_failure_time.is_none_or(|time| now - time >= RETRY_INTERVAL)
+    }
+
+    /// Starts to load a state that is not in the archive, for [`Self::acquire_state`]. Requires [`Self::can_load`].
+    pub fn load_state(&mut self, context: &mut Context, digest: Digest, stored: StoredState) {
+        self.load.get_or_insert((digest, None));
+        context.submit_job(JobLane::Transfer, JobPriority::Deferred, DeriveJob::Restore(stored), |result| {
+            ArchiveJobResult::Decoded(result.map(|derived| derived.state)).into()
+        });
+    }
+
+    pub fn handle_file_contents(&mut self, context: &mut Context, result: Result<Option<Bytes>, String>) {
+        let Some((digest, Some(_))) = self.load else { return };
+        match result {
+            Ok(bytes) => {
+                let stored = StoredState {
+                    snapshot_parts: Vec::from_iter(bytes),
+                    snapshot_digest: digest.0,
+                    updates: Vec::new(),
+                };
+                self.load_state(context, digest, stored);
+            }
+            Err(reason) => {
+                (self.load, self.load_failure_time) = (None, Some(context.now));
+                context.emit_event(Event::StorageFailed { reason });
+            }
+        }
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, result: ArchiveJobResult) {
+        match result {
+            ArchiveJobResult::Encoded(Ok(parts)) => {
+                let Some((key, request_id)) = &mut self.write else { return };
+                let name = key.get_file_name();
+                *request_id = Some(context.environment.store(StorageRequest::WriteFile { name, parts }));
+            }
+            ArchiveJobResult::Encoded(Err(error)) => self.finish_write(context, Err(error.to_string())),
+            ArchiveJobResult::Decoded(result) => match (self.load.take(), result) {
+                (Some((digest, key)), Ok(state)) => {
+                    self.files.extend(key.map(|key| (key, true)));
+                    self.loaded_states.insert(digest, (state, context.now));
+                }
+                (Some((_, Some(key))), Err(JobError::Model(error))) => {
+                    let reason = format!("{} is damaged: {error}", key.get_file_name());
+                    context.emit_event(Event::StorageFailed { reason });
+                    self.delete_file(context, key);
+                }
+                _ => self.load_failure_time = Some(context.now),
+            },
+        }
+    }
+
+    pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, result: &Result<(), String>) {
+        if self.write.is_some_and(|(_, id)| id == Some(request_id)) {
+            self.finish_write(context, result.clone());
+        }
+    }
+
+    fn finish_write(&mut self, context: &Context, result: Result<(), String>) {
+        self.write_failure = result.err().map(|reason| (context.now, reason));
+        if let Some((key, _)) = self.write.take().filter(|_| self.write_failure.is_none()) {
+            self.files.insert(key, true);
+            self.unwritten_states.remove(&key);
+        }
+    }
+
+    /// Deletes the files that do not satisfy `is_needed`, once the ledger that says so is durable, and writes the next.
+    pub fn update_files(&mut self, context: &mut Context, is_needed: impl Fn(ArchiveKey) -> bool) {
+        let now = context.now;
+        self.loaded_states.retain(|_, (_, use_time)| now - *use_time < IDLE_TIMEOUT);
+        self.unwritten_states.retain(|key, _| is_needed(*key));
+        self.unused_files.retain(|key, _| !is_needed(*key));
+        let is_idle = self.load.is_none() && self.write.is_none();
+        for key in Vec::from_iter(self.files.keys().copied().filter(|key| is_idle && !is_needed(*key))) {
+            let index = *self.unused_files.entry(key).or_insert(context.ledger.index);
+            let log = &mut context.environment.ledger_log;
+            log.required_index = log.required_index.max(index);
+            if index <= log.durable_index {
+                self.delete_file(context, key);
+            }
+        }
+        if self.write.is_none()
+            && self.write_failure.as_ref().is_none_or(|(time, _)| now - *time >= RETRY_INTERVAL)
+            && let Some((key, state)) = self.unwritten_states.last_key_value()
+        {
+            self.write = Some((*key, None));
+            let job = HeldVersion::from_state(key.version, state.clone()).create_snapshot_job();
+            context.submit_job(JobLane::Transfer, JobPriority::Deferred, job, |parts| {
+                ArchiveJobResult::Encoded(parts).into()
+            });
+        }
+    }
+
+    fn delete_file(&mut self, context: &mut Context, key: ArchiveKey) {
+        self.files.remove(&key);
+        self.unused_files.remove(&key);
+        context.environment.store(StorageRequest::Delete { name: key.get_file_name() });
+    }
+}

@@ -1,0 +1,54 @@
+//! Which versions a replica keeps in its archive, and how one of them becomes the base of its chain.
+
+use super::Replica;
+use super::archive::ArchiveKey;
+use crate::context::Context;
+use crate::version::Version;
+
+impl Replica {
+    /// Starts to archive `version`, from which a recovery would begin the next generation. Returns whether it is
+    /// verified and durable. The file outlives restarts and any further saves of the present generation.
+    pub fn retain_for_recovery(&mut self, context: &mut Context, version: Version) -> bool {
+        let key = ArchiveKey { version, generation_number: Some(context.ledger.get_generation_number() + 1) };
+        self.recovery_key = Some(key);
+        self.update_archive(context);
+        self.archive.is_verified(key)
+    }
+
+    /// Also runs in an unregistered process, which is all that a recovery may find.
+    pub(super) fn update_archive(&mut self, context: &mut Context) {
+        let generation_number = context.ledger.get_generation_number();
+        self.recovery_key.take_if(|key| key.generation_number <= Some(generation_number));
+        if let Some(key) = self.recovery_key.filter(|key| !self.archive.is_verified(*key)) {
+            self.archive_version(context, key);
+        }
+        let saved = context.ledger.get_saved_version(context.stage_index);
+        let newest_key = self.recovery_key.filter(|key| self.archive.is_verified(*key));
+        self.archive.update_files(context, |key| match key.generation_number {
+            Some(number) if number > generation_number => newest_key.is_none_or(|newest| newest == key),
+            _ => Some(key.version) == saved,
+        });
+    }
+
+    /// Archives the version from memory, from another file or from a segment, if this node has it.
+    fn archive_version(&mut self, context: &mut Context, key: ArchiveKey) {
+        let version = key.version;
+        if let Some(state) = self.find_state(version).or_else(|| self.archive.acquire_state(context, version.digest)) {
+            self.archive.store_state(key, state);
+        } else if self.archive.can_load(context.now)
+            && let Some(stored) = self.persistence.find_stored_state(version)
+        {
+            self.archive.load_state(context, version.digest, stored);
+        }
+    }
+
+    /// Anchors the chain with the archive's copy of the saved version. Returns whether that copy is still being read.
+    pub(super) fn restore_from_archive(&mut self, context: &mut Context) -> bool {
+        let saved = context.ledger.get_saved_version(context.stage_index).filter(|_| !self.chain.is_anchored(context));
+        let Some(saved) = saved.filter(|saved| self.archive.find_file(saved.digest).is_some()) else { return false };
+        match self.archive.acquire_state(context, saved.digest) {
+            Some(state) => !self.chain.replace_base(context, saved, state),
+            None => self.archive.is_loading(),
+        }
+    }
+}

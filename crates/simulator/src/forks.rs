@@ -1,0 +1,55 @@
+//! A restart has lost unconfirmed entries, and their holders return with another history than the run's.
+
+use std::time::Duration;
+
+use rand::Rng;
+use shapeshift_protocol::Ledger;
+
+use crate::machine::MachineIndex;
+use crate::recoveries::Recovery;
+use crate::world::World;
+
+/// How long after the last fault the founders wait for a fork to resolve itself, unless they recover at once.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct LostHistory {
+    ledger: Ledger,
+    /// The index of the last entry that both histories have.
+    split_index: u64,
+    recovery_time: Option<Duration>,
+}
+
+impl LostHistory {
+    pub fn new(ledger: Ledger, split_index: u64) -> Self {
+        Self { ledger, split_index, recovery_time: None }
+    }
+
+    pub fn contains_ledger(&self, ledger: &Ledger) -> bool {
+        (self.split_index + 1..=self.ledger.index).contains(&ledger.index) && !ledger.conflicts_with(&self.ledger)
+    }
+}
+
+impl World {
+    pub(crate) fn holds_lost_entries(&self, index: MachineIndex) -> bool {
+        self.lost_history
+            .as_ref()
+            .zip(self.get_node_ledger(index))
+            .is_some_and(|(lost, ledger)| lost.contains_ledger(ledger))
+    }
+
+    /// Lets the founders recover from a fork. Returns whether one is unresolved.
+    pub(crate) fn advance_fork(&mut self) -> bool {
+        let is_unresolved = self.consensus.ledger.get_generation_number() == 0
+            && (self.statistics.reported_fork_count > 0
+                || !self.consensus.voters.iter().all(|index| self.is_current_voter(*index))
+                || (0..self.machines.len())
+                    .any(|index| self.holds_lost_entries(index) || !self.machines[index].is_running()));
+        let Some(lost) = self.lost_history.as_mut().filter(|_| is_unresolved) else { return false };
+        let draw_time = || self.now + RESOLUTION_TIMEOUT * u32::from(self.rng.random_bool(0.6));
+        if self.now >= *lost.recovery_time.get_or_insert_with(draw_time) && self.faults.recovery.is_none() {
+            self.faults.recovery = Some(Recovery::default());
+            self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
+        }
+        true
+    }
+}

@@ -1,0 +1,105 @@
+//! The founders' recoveries: after lost majorities, at a fork that does not resolve itself, and of a healthy run.
+//!
+//! The first proposal names any members of stage 0 in any order. Later ones name those that run, in any order.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::version::Position;
+use shapeshift_protocol::{Input, Ledger};
+
+use crate::machine::MachineIndex;
+use crate::world::World;
+
+/// How often the founders repeat their proposal, or invite a volunteer for a stage that has a single survivor.
+const FOUNDER_INTERVAL: Duration = Duration::from_secs(3);
+/// After this many submissions, the founders name other voters.
+const SUBMISSION_COUNT: u32 = 6;
+
+/// A recovery on which the founders have decided.
+#[derive(Default)]
+pub(crate) struct Recovery {
+    /// The newest save that a surviving replica has seen. `None` if no machine is lost.
+    witnessed_position: Option<Position>,
+    proposal: Option<Proposal>,
+    submission_count: u32,
+    founder_time: Duration,
+}
+
+impl Recovery {
+    pub fn after_loss(witnessed_position: Option<Position>) -> Self {
+        Self { witnessed_position, ..Self::default() }
+    }
+}
+
+impl World {
+    pub(crate) fn get_node_ledger(&self, index: MachineIndex) -> Option<&Ledger> {
+        self.machines[index].process.as_ref()?.node.get_ledger()
+    }
+
+    /// Acts as the founders do.
+    pub(crate) fn advance_recovery(&mut self) {
+        let Some(mut recovery) = self.faults.recovery.take_if(|recovery| self.now >= recovery.founder_time) else {
+            return;
+        };
+        recovery.founder_time = self.now + FOUNDER_INTERVAL;
+        let is_recovered = self.consensus.ledger.get_generation_number() > 0;
+        if !is_recovered && recovery.submission_count.is_multiple_of(SUBMISSION_COUNT) {
+            recovery.proposal = Some(self.draw_recovery_proposal(recovery.submission_count / SUBMISSION_COUNT));
+        }
+        recovery.submission_count += 1;
+        let proposal = self.faults.recovery.insert(recovery).proposal.clone().filter(|_| !is_recovered);
+        let running = (0..self.machines.len()).filter(|index| self.get_node_ledger(*index).is_some());
+        if let Some((proposal, index)) = proposal.zip(Vec::from_iter(running).into_iter().choose(&mut self.rng)) {
+            self.handle_input(index, Input::SubmitProposal(Box::new(proposal)));
+        } else if (0..self.consensus.ledger.get_stage_count()).any(|index| self.lacks_vetted_members(index)) {
+            self.add_joiner(true);
+        }
+    }
+
+    fn draw_recovery_proposal(&mut self, proposal_index: u32) -> Proposal {
+        let mut voters: Vec<_> =
+            (0..self.machines.len()).filter(|index| self.machines[*index].stage_index == Some(0)).collect();
+        voters.shuffle(&mut self.rng);
+        let replicas = self.list_vetted_replicas(0);
+        voters.retain(|index| match (proposal_index, self.machines[*index].is_running()) {
+            (0, is_running) => self.rng.random_bool(if is_running { 0.75 } else { 0.05 }),
+            (_, is_running) => is_running && replicas.contains(index),
+        });
+        // After two refusals the founders follow the advice of `status`.
+        voters.sort_by_key(|index| proposal_index > 1 && self.holds_lost_entries(*index));
+        self.trace(0, format_args!("the founders name the voters {voters:?}"));
+        let voters = voters.iter().map(|index| self.machines[*index].public_key).collect();
+        self.scenario.sign_proposal(FounderAction::Recover { generation: 1, voters }, self.rng.random(), self.now)
+    }
+
+    fn lacks_vetted_members(&self, stage_index: usize) -> bool {
+        let ledger = &self.consensus.ledger;
+        let required_count =
+            if ledger.saved.is_some() { 2 } else { ledger.get_config().placement.get_formation_size(stage_index) };
+        let members = self.machines.iter().enumerate().filter(|(_, machine)| machine.stage_index == Some(stage_index));
+        members.filter(|(index, machine)| machine.is_running() && self.is_vetted(*index)).count() < required_count
+    }
+
+    /// Starts the next generation of consensus if the node at `index` has just finished a recovery, and that node's
+    /// consensus member once the recovery has reached it.
+    pub(crate) fn follow_recovery(&mut self, index: MachineIndex) {
+        let Some((recovery, ledger)) = self.faults.recovery.as_ref().zip(self.get_node_ledger(index)) else { return };
+        let generation_number = ledger.get_generation_number();
+        if generation_number > self.consensus.ledger.get_generation_number() {
+            let witnessed_position = recovery.witnessed_position.or(self.checkers.reported_position);
+            self.begin_generation(ledger.clone());
+            self.trace(index, format_args!("recovered {:?}", self.consensus.ledger.get_saved_position()));
+            self.statistics.recovery_count += 1;
+            self.check_recovery(witnessed_position);
+        }
+        if generation_number > 0
+            && self.machines[index].stage_index == Some(0)
+            && !self.consensus.members.contains_key(&index)
+        {
+            self.start_voter(index);
+        }
+    }
+}
