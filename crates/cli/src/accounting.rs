@@ -92,7 +92,8 @@ impl ReportOptions {
                 let key_path = NodeDirectory(directory.clone()).get_key_path();
                 let identity = read_key(&key_path)?.get_public_key();
                 if !ledger.genesis.founders.contains(&identity) {
-                    return Ok(Viewer::Volunteer(identity.to_string()));
+                    let operator = ledger.find_member_id(&identity).and_then(|id| ledger.get_operator(id));
+                    return Ok(Viewer::Volunteer(operator.unwrap_or(identity).to_string()));
                 }
                 Founders::read(&[key_path])?
             }

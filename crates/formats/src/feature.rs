@@ -39,6 +39,8 @@ pub enum Feature {
     PipelineDepth,
     /// The ledger records when the saved epoch began.
     EpochStart,
+    /// Operators invite and revoke their own machines, and the founders appoint vetters.
+    Operators,
 }
 
 impl Feature {

@@ -33,7 +33,7 @@ impl Ledger {
                 self.metering.convert_accounts(&self.genesis, self.history_digest, self.serving.get_reservations_mut())
             }
             Feature::MachineClaims => {}
-            Feature::VerifiedAnswers => {}
+            Feature::VerifiedAnswers | Feature::Operators => {}
             Feature::VettedQuorums => self.record_provisional_members(),
             Feature::PlannedOverlap | Feature::PipelineDepth if self.overlaps_steps() => self.abort_attempt(),
             Feature::PipelineDepth | Feature::EpochStart => {}

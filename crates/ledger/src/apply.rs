@@ -133,19 +133,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// Checks that `required_count` of `holders` are quorum members in `replicas` that have not restarted since
-    /// `ledger_index`.
+    /// Checks that those of `holders` that have not restarted since `ledger_index` have a majority of the votes of
+    /// `replicas`, and at least `min_count`.
     fn check_holders(
         &self,
         stage_index: usize,
         replicas: &BTreeSet<MemberId>,
         holders: &BTreeSet<MemberId>,
         ledger_index: u64,
-        required_count: usize,
+        min_count: usize,
     ) -> Result<BTreeSet<MemberId>, Refusal> {
         let is_same_process = |member_id: &&MemberId| self.members[member_id].incarnation_index <= ledger_index;
         let holders: BTreeSet<_> = replicas.intersection(holders).filter(is_same_process).copied().collect();
-        let holder_count = self.count_quorum_members(&holders);
+        let (holder_count, majority_size) = self.count_votes(&holders, replicas);
+        let required_count = majority_size.max(min_count);
         if holder_count < required_count {
             return Err(Refusal::TooFewHolders { stage_index, holder_count, required_count });
         }
@@ -167,15 +168,14 @@ impl Ledger {
         if position != self.get_saved_position() {
             return Err(Refusal::WrongPosition { expected: self.get_saved_position(), received: position });
         }
-        let majority_size = self.count_quorum_members(replicas) / 2 + 1;
-        let holders = self.check_holders(stage_index, replicas, holders, ledger_index, majority_size)?;
+        let holders = self.check_holders(stage_index, replicas, holders, ledger_index, 1)?;
         if stage_index == 0 && !self.authorize_voters(replicas) {
             return Ok(());
         }
         if let Some(saved) = &mut self.saved {
             saved.stages[stage_index].holders = holders;
         }
-        let previous = std::mem::replace(&mut self.replicas[stage_index], replicas.clone());
+        let previous = self.replace_replicas(stage_index, replicas.clone());
         for evicted in previous.difference(replicas) {
             self.set_availability(*evicted, false);
             self.deactivate_member(*evicted, AdmissionStatus::Inactive);

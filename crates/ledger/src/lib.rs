@@ -132,7 +132,7 @@ pub struct Ledger {
     #[serde(skip)]
     member_ids: BTreeMap<PublicKey, MemberId>,
     next_member_id: u32,
-    /// Each stage's replica set. Stage 0's is the consensus membership.
+    /// Each stage's replica set. Stage 0's voting machines are the consensus membership.
     pub replicas: Vec<BTreeSet<MemberId>>,
     pub saved: Option<SavedVersion>,
     /// Rises with every abort, which invalidates all unsaved work.

@@ -109,7 +109,8 @@ impl Ledger {
             replica_count > 0 && holder_count + old_disk_count >= get_size(replica_count).min(replica_count)
         };
         (0..self.get_stage_count()).any(|stage_index| has_quorum(stage_index, |count| count.div_ceil(2) + 1))
-            || (1..self.get_stage_count()).all(|stage_index| has_quorum(stage_index, |count| count / 2 + 1))
+            || (1..self.get_stage_count())
+                .all(|stage_index| has_quorum(stage_index, crate::admission::get_majority_size))
     }
 
     /// Also covers a ledger that is older than this one's lineage.

@@ -2,15 +2,20 @@
 //!
 //! Open identities cost nothing, so they compute but decide nothing: they are in neither the numerator nor the
 //! denominator of any majority, and never lead a stage.
+//!
+//! An operator counts once, through its *voting machine*. If any of its machines could answer for it, two majorities
+//! would no longer share a disk. The vote therefore moves only with a change of the replica set.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Ledger, MemberId};
+use crate::admission::get_majority_size;
 use crate::feature::Feature;
 
 /// The number of durable copies that a save needs: a majority of `replica_count`, and at least two.
 pub fn get_quorum_size(replica_count: usize) -> usize {
-    (replica_count / 2 + 1).max(2)
+    get_majority_size(replica_count).max(2)
 }
 
 impl Ledger {
@@ -19,24 +24,61 @@ impl Ledger {
         self.is_active(Feature::VettedQuorums) && !self.get_config().placement.disable_defenses
     }
 
-    /// Whether `member_id` may lead its stage, and counts toward its quorums once it is a replica.
+    /// Whether `member_id` may lead its stage, and counts toward its quorums while it is a voting machine.
     pub fn is_quorum_member(&self, member_id: MemberId) -> bool {
         self.admission.is_vetted(member_id)
             || self.admission.provisional_members.contains(&member_id)
             || !self.restricts_open_members()
     }
 
+    /// Counts the operators for which one of `member_ids` votes, or could vote as their first replica.
     pub fn count_quorum_members<'a>(&self, member_ids: impl IntoIterator<Item = &'a MemberId>) -> usize {
-        member_ids.into_iter().filter(|member_id| self.is_quorum_member(**member_id)).count()
+        let member_ids = member_ids.into_iter().copied().filter(|member_id| self.has_vote(*member_id));
+        BTreeSet::from_iter(member_ids.map(|member_id| self.get_operator(member_id))).len()
+    }
+
+    fn has_vote(&self, member_id: MemberId) -> bool {
+        self.is_quorum_member(member_id) && !self.admission.secondary_replicas.contains(&member_id)
+    }
+
+    /// Returns one of `replicas` for each operator: its present voting machine, or else its oldest available one.
+    pub(crate) fn select_voting_machines(&self, replicas: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+        let mut replicas = Vec::from_iter(replicas.iter().copied());
+        replicas.sort_by_cached_key(|id| (self.is_quorum_replica(*id), self.is_available(*id), Reverse(*id)));
+        BTreeMap::from_iter(replicas.into_iter().map(|id| (self.get_operator(id), id))).into_values().collect()
+    }
+
+    /// Returns how many votes `member_ids` would have if `replicas` were their stage's set, and the size of its majority.
+    pub fn count_votes(&self, member_ids: &BTreeSet<MemberId>, replicas: &BTreeSet<MemberId>) -> (usize, usize) {
+        let mut voting_machines = self.select_voting_machines(replicas);
+        voting_machines.retain(|member_id| self.is_quorum_member(*member_id));
+        (voting_machines.intersection(member_ids).count(), get_majority_size(voting_machines.len()))
+    }
+
+    /// Sets a stage's replicas and their voting machines, and returns the previous replicas.
+    pub(crate) fn replace_replicas(&mut self, stage_index: usize, replicas: BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+        let secondary_replicas = &replicas - &self.select_voting_machines(&replicas);
+        self.admission.secondary_replicas.retain(|member_id| !self.replicas[stage_index].contains(member_id));
+        self.admission.secondary_replicas.extend(secondary_replicas);
+        std::mem::replace(&mut self.replicas[stage_index], replicas)
+    }
+
+    /// The consensus membership: the voting machines of stage 0.
+    pub fn get_voter_ids(&self) -> impl Iterator<Item = MemberId> + Clone + '_ {
+        self.replicas[0].difference(&self.admission.secondary_replicas).copied()
+    }
+
+    pub fn is_consensus_member(&self, member_id: MemberId) -> bool {
+        self.replicas[0].contains(&member_id) && !self.admission.secondary_replicas.contains(&member_id)
     }
 
     /// The replicas over which the majorities of `stage_index` are counted.
     pub fn get_quorum_replicas(&self, stage_index: usize) -> impl Iterator<Item = MemberId> + Clone + '_ {
-        self.replicas[stage_index].iter().copied().filter(|member_id| self.is_quorum_member(*member_id))
+        self.replicas[stage_index].iter().copied().filter(|member_id| self.has_vote(*member_id))
     }
 
     pub fn is_quorum_replica(&self, member_id: MemberId) -> bool {
-        self.is_replica(member_id) && self.is_quorum_member(member_id)
+        self.is_replica(member_id) && self.has_vote(member_id)
     }
 
     pub fn get_quorum_size(&self, stage_index: usize) -> usize {
@@ -79,11 +121,11 @@ impl Ledger {
         self.admission.provisional_members = members;
     }
 
-    /// Whether `member_id` may endorse entries and name the coordinator: it is a replica of stage 0 or in the last set
+    /// Whether `member_id` may endorse entries and name the coordinator: it is a consensus member or in the last set
     /// of the voter chain, and the founders have not removed it.
     pub fn is_voter(&self, member_id: MemberId) -> bool {
         self.members.get(&member_id).is_some_and(|member| {
-            (self.replicas[0].contains(&member_id) || self.admission.voter_set.contains(&member.public_key))
+            (self.is_consensus_member(member_id) || self.admission.voter_set.contains(&member.public_key))
                 && !self.admission.is_removed(member_id)
         })
     }

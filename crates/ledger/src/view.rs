@@ -2,18 +2,26 @@
 
 use std::collections::BTreeMap;
 
+use crate::admission::AdmissionState;
 use crate::feature::Feature;
+use crate::identity::PublicKey;
 use crate::{Genesis, Member, MemberId, SavedVersion};
 
 #[derive(Clone, Copy)]
 pub(crate) struct RunView<'a> {
     pub genesis: &'a Genesis,
     pub members: &'a BTreeMap<MemberId, Member>,
+    pub admission: &'a AdmissionState,
     pub saved: Option<&'a SavedVersion>,
     pub protocol_version: u32,
 }
 
 impl RunView<'_> {
+    pub fn get_operator(&self, member_id: MemberId) -> Option<PublicKey> {
+        let identity = self.members.get(&member_id)?.public_key;
+        Some(self.admission.get_invitation(member_id).map_or(identity, |terms| terms.get_operator(identity)))
+    }
+
     pub fn is_active(&self, feature: Feature) -> bool {
         feature.get_protocol_version() <= self.protocol_version
     }
@@ -25,6 +33,7 @@ macro_rules! borrow_run_view {
         $crate::view::RunView {
             genesis: &$ledger.genesis,
             members: &$ledger.members,
+            admission: &$ledger.admission,
             saved: $ledger.saved.as_ref(),
             protocol_version: $ledger.protocol_version,
         }

@@ -164,7 +164,7 @@ impl Event {
         match command {
             Command::Save(save) => {
                 let stage = &save.stages[stage_index];
-                let open_holders = stage.holders.iter().filter(|holder| !ledger.is_quorum_member(**holder));
+                let open_holders = stage.holders.iter().filter(|holder| !ledger.is_quorum_replica(**holder));
                 Some(Self::Saved {
                     ledger_index: ledger.index,
                     position: save.position,

@@ -1,5 +1,7 @@
 //! `shapeshift invite`.
 
+mod signer;
+
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -10,7 +12,8 @@ use shapeshift_network::is_relay_url;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 
-use crate::founder::{DEFAULT_VALIDITY, FounderOptions, fetch_ledger, parse_contact};
+use self::signer::InvitationSigner;
+use crate::founder::{DEFAULT_VALIDITY, FounderOptions, fetch_ledger, parse_contact, read_key};
 
 /// Enough that one is likely to be up, and few enough that a token stays short.
 const CONTACT_COUNT: usize = 4;
@@ -19,7 +22,7 @@ const CONTACT_COUNT: usize = 4;
 pub struct Arguments {
     #[command(flatten)]
     founder: FounderOptions,
-    /// The number of open invitations.
+    /// The number of open invitations, or with --operator-key, of machines.
     #[arg(long, value_name = "N", default_value = "1", conflicts_with_all = ["vetted", "vetted_file"])]
     count: NonZeroUsize,
     /// Issue a vetted invitation for this identity. It needs a majority of founders; see `sign`. May be repeated.
@@ -28,6 +31,15 @@ pub struct Arguments {
     /// Issue a vetted invitation for each public key in this file, one a line.
     #[arg(long, value_name = "FILE")]
     vetted_file: Option<PathBuf>,
+    /// Invite machines of the operator with this key. They join the operator's stage, and need no founder.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["vetted", "vetted_file", "vetter_key", "keys"])]
+    operator_key: Option<PathBuf>,
+    /// The operator's vetted invitation. [default: that of the operator's machine in --data-dir]
+    #[arg(long, value_name = "TOKEN", requires = "operator_key")]
+    vetting: Option<String>,
+    /// Sign the vetted invitations with this vetter's key, in place of the founders.
+    #[arg(long, value_name = "FILE", conflicts_with = "keys")]
+    vetter_key: Option<PathBuf>,
     /// How long the invitations can be used.
     #[arg(long, value_name = "DURATION", default_value = DEFAULT_VALIDITY, value_parser = humantime::parse_duration)]
     expires_in: Duration,
@@ -37,7 +49,12 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let (genesis, founders) = arguments.founder.load()?;
+    let (genesis, directory) = (arguments.founder.load_genesis()?, arguments.founder.data_dir.as_deref());
+    let signer = match (&arguments.operator_key, &arguments.vetter_key) {
+        (Some(path), _) => InvitationSigner::load_operator(&genesis, path, arguments.vetting.as_deref(), directory)?,
+        (_, Some(path)) => InvitationSigner::Vetter(read_key(path)?),
+        _ => InvitationSigner::Founders(arguments.founder.load()?.1),
+    };
     let contacts = choose_contacts(&arguments, &genesis);
     let mut invitees: Vec<_> = arguments.vetted.iter().copied().map(Some).collect();
     if let Some(path) = &arguments.vetted_file {
@@ -49,7 +66,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let open_count = if invitees.is_empty() && arguments.vetted_file.is_none() { arguments.count.get() } else { 0 };
     let mut last_token = None;
     for invitee in invitees.into_iter().chain(std::iter::repeat_n(None, open_count)) {
-        let token = founders.invite_for(&genesis, invitee, contacts.clone(), arguments.expires_in)?;
+        let token = signer.issue_invitation(&genesis, invitee, contacts.clone(), arguments.expires_in)?;
         writeln!(std::io::stdout(), "{token}")?;
         last_token = Some(token);
     }

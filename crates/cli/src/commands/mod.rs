@@ -18,6 +18,7 @@ mod probe;
 mod propose;
 mod reference;
 mod relay;
+mod revoke_machine;
 mod sign;
 mod statement;
 mod status;
@@ -57,8 +58,10 @@ pub enum Command {
     Keygen(keygen::Arguments),
     /// Write a run's genesis.
     Init(init::Arguments),
-    /// Issue open or vetted invitations.
+    /// Issue invitations, as a founder, a vetter or an operator.
     Invite(invite::Arguments),
+    /// Remove one of an operator's own machines for good.
+    RevokeMachine(revoke_machine::Arguments),
     /// Create a founders' proposal, such as to pause or extend the run.
     Propose(propose::Arguments),
     /// Add a founder's signature to invitations or proposals.
@@ -95,6 +98,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Keygen(arguments) => keygen::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Invite(arguments) => invite::run_command(arguments),
+        Command::RevokeMachine(arguments) => revoke_machine::run_command(arguments),
         Command::Propose(arguments) => propose::run_command(arguments),
         Command::Sign(arguments) => sign::run_command(arguments),
         Command::Submit(arguments) => submit::run_command(arguments),

@@ -7,10 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
-use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken};
+use shapeshift_protocol::ledger::admission::{Appointment, FounderAction};
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 
-use crate::founder::{DEFAULT_VALIDITY, FounderOptions, Founders, fetch_or_read_ledger, get_unix_time, submit_action};
+use crate::founder::{
+    DEFAULT_VALIDITY, FounderOptions, Founders, fetch_or_read_ledger, get_unix_time, parse_invitation_id, submit_action,
+};
 use crate::inference::ensure_api_key;
 
 /// Keeps a proposal well below the size limit of a ledger entry.
@@ -56,10 +58,21 @@ enum Action {
         #[arg(value_parser = parse_invitation_id)]
         invitation: PublicKey,
     },
-    /// Remove an identity permanently. It receives nothing further.
+    /// Remove an identity permanently. It receives nothing further. An operator's key removes all its machines.
     Remove {
         #[arg(value_name = "PUBLIC_KEY")]
         identity: PublicKey,
+    },
+    /// Let a key vet operators for a fixed set of stages, or change its quota.
+    Vetter {
+        #[arg(value_name = "PUBLIC_KEY")]
+        vetter: PublicKey,
+        /// The most operators that it can ever admit. 0 ends its appointment.
+        #[arg(long, value_name = "N")]
+        quota: usize,
+        /// The stages that its operators can draw. [default: an eighth of all, without the first and the last]
+        #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+        stages: Vec<usize>,
     },
     /// Create or change a member's account for metered inference.
     Account(AccountOptions),
@@ -155,8 +168,21 @@ fn create_payout_command(payouts: Vec<(PublicKey, u64)>) -> anyhow::Result<Meter
     Ok(MeteringCommand::RecordPayouts(amounts))
 }
 
-fn parse_invitation_id(text: &str) -> anyhow::Result<PublicKey> {
-    text.parse().or_else(|_| Ok(text.parse::<InvitationToken>()?.get_terms().key))
+/// Without `stages`, the ledger in `directory` gives the vetter's present stages or the default for a new vetter.
+fn create_appointment(
+    vetter: PublicKey,
+    quota: usize,
+    stages: Vec<usize>,
+    directory: Option<&Path>,
+) -> anyhow::Result<Appointment> {
+    let stage_indices = if stages.is_empty() {
+        let directory = directory.context("pass --stages, or --data-dir to choose stages that few vetters have")?;
+        fetch_or_read_ledger(directory)?.choose_vetter_stages(vetter)
+    } else {
+        stages.into_iter().collect()
+    };
+    ensure!(!stage_indices.is_empty(), "the run has no stage between its first and its last; pass --stages");
+    Ok(Appointment { vetter, quota, stage_indices })
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -175,6 +201,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::RotationInterval { interval } => FounderAction::SetRotationInterval(interval),
         Action::Revoke { invitation } => FounderAction::RevokeInvitation(invitation),
         Action::Remove { identity } => FounderAction::RemoveIdentity(identity),
+        Action::Vetter { vetter, quota, stages } => FounderAction::AppointVetter(create_appointment(
+            vetter,
+            quota,
+            stages,
+            arguments.founder.data_dir.as_deref(),
+        )?),
         Action::Account(options) => options
             .create_action(&genesis, &founders, arguments.founder.data_dir.as_deref())
             .inspect_err(remove_new_key)?,

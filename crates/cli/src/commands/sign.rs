@@ -30,7 +30,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                     founders.sign_invitation(&genesis, &mut token)?;
                 }
                 let terms = token.get_terms();
-                let kind = if terms.is_vetted { "vetted invitation for identity" } else { "open invitation" };
+                let kind = match terms.is_vetted {
+                    true if terms.get_operator(terms.key) != terms.key => "machine invitation",
+                    true => "vetted invitation for identity",
+                    false => "open invitation",
+                };
                 print_description(
                     &format!("{kind} {}", terms.key),
                     terms.expires_at,

@@ -20,7 +20,7 @@ use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Pro
 pub use self::accounts::seal_proposal;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, request_ledger, wait_for_accounting};
-pub use self::options::{FounderOptions, parse_contact, read_lines};
+pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
 pub use self::submission::{Execution, describe_replay, submit_action, submit_proposal};
 
 /// How long an invitation or a proposal stays valid unless `--expires-in` is given.

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use shapeshift_protocol::genesis::{Contact, Genesis};
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::ledger::admission::InvitationToken;
 
 use super::{Founders, fetch_ledger, read_genesis};
 
@@ -23,16 +25,20 @@ pub struct FounderOptions {
 }
 
 impl FounderOptions {
-    /// Returns the genesis and the keys that the options name.
-    pub fn load(&self) -> anyhow::Result<(Genesis, Founders)> {
-        let genesis = match (&self.genesis, &self.data_dir) {
+    pub fn load_genesis(&self) -> anyhow::Result<Genesis> {
+        Ok(match (&self.genesis, &self.data_dir) {
             (Some(path), _) => read_genesis(path)?,
             (None, Some(directory)) if directory.join("genesis.json").exists() => {
                 read_genesis(&directory.join("genesis.json"))?
             }
             (None, Some(directory)) => Genesis::clone(&fetch_ledger(directory)?.genesis),
             (None, None) => bail!("pass --genesis FILE or --data-dir DIR to name the run"),
-        };
+        })
+    }
+
+    /// Returns the genesis and the keys that the options name.
+    pub fn load(&self) -> anyhow::Result<(Genesis, Founders)> {
+        let genesis = self.load_genesis()?;
         let founders = match &self.data_dir {
             _ if !self.keys.is_empty() => Founders::read(&self.keys)?,
             Some(directory) => Founders::open(directory)?,
@@ -40,6 +46,11 @@ impl FounderOptions {
         };
         Ok((genesis, founders))
     }
+}
+
+/// Parses a public key, or an invitation token into its ID.
+pub fn parse_invitation_id(text: &str) -> anyhow::Result<PublicKey> {
+    text.parse().or_else(|_| Ok(text.parse::<InvitationToken>()?.get_terms().key))
 }
 
 /// Parses `PUBLIC_KEY@ADDRESS[,ADDRESS...]`.

@@ -12,6 +12,7 @@ mod founders;
 mod harness;
 mod large_tensors;
 mod lifecycle;
+mod operators;
 mod options;
 mod outages;
 mod overlap;

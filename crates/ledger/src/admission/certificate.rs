@@ -54,6 +54,8 @@ pub enum CertificateError {
     Invitation(#[from] InvitationError),
     #[error("stage {0} is guarded, but the certificate has an open invitation")]
     Unvetted(usize),
+    #[error("the founders have not appointed vetter {vetter} for stage {stage_index}")]
+    UnappointedVetter { vetter: PublicKey, stage_index: usize },
     #[error("voter set {0} does not follow from the genesis in this node's ledger")]
     UnknownVoterSet(usize),
     #[error("the assignment lacks a majority of voters: {0}")]
@@ -66,7 +68,8 @@ impl Assignment {
     }
 }
 
-/// Verifies certificates against the genesis. From the ledger it takes only the voter chain, which it verifies too.
+/// Verifies certificates against the genesis. From the ledger it takes only the voter chain and the vetters'
+/// appointments, which it verifies too.
 pub struct CertificateVerifier {
     run_id: [u8; 32],
     pub chain: VerifiedVoterChain,
@@ -91,7 +94,15 @@ impl CertificateVerifier {
         certificate: &Certificate,
     ) -> Result<(), CertificateError> {
         let Certificate { stage_index, ref redemption, ref attestation } = *certificate;
-        redemption.verify(&ledger.genesis.founders, self.run_id, identity)?;
+        redemption.verify(&ledger.genesis, identity)?;
+        if let Some(vetter) = redemption.terms.get_vetter() {
+            let appointment = ledger.admission.get_appointment(vetter);
+            if appointment.is_none_or(|appointment| !appointment.stage_indices.contains(&stage_index))
+                || ledger.admission.vetters[&vetter].verify_signatures(&ledger.genesis).is_err()
+            {
+                return Err(CertificateError::UnappointedVetter { vetter, stage_index });
+            }
+        }
         if ledger.get_config().placement.is_guarded(stage_index, ledger.get_stage_count())
             && !redemption.terms.is_vetted
         {

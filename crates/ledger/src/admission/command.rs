@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::draw::{Candidate, Contribution};
 use super::proposal::Proposal;
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
-use super::state::{AdmissionStatus, MemberRecord};
+use super::state::AdmissionStatus;
 use super::voter_chain::VOTER_SET_DOMAIN;
+use crate::feature::Feature;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::{Command, Ledger, MemberId, Refusal};
 
@@ -67,6 +68,10 @@ pub enum AdmissionRefusal {
     InvalidValue { name: &'static str, value: String, requirement: String },
     #[error("identity {0} is not a member of the run")]
     UnknownIdentity(PublicKey),
+    #[error("no vetted machine of operator {0} has joined the run")]
+    UnknownOperator(PublicKey),
+    #[error("machine {machine} does not belong to operator {operator}")]
+    ForeignMachine { machine: PublicKey, operator: PublicKey },
     #[error("invitation {invitation} was already used by identity {identity}; remove that identity instead")]
     SpentInvitation { invitation: PublicKey, identity: PublicKey },
 }
@@ -92,7 +97,9 @@ impl AdmissionCommand {
             }
             Self::ExpireLearner(_) => false,
             Self::Execute { proposal, .. } => {
-                unix_time <= proposal.terms.expires_at && proposal.verify_signatures(&ledger.genesis).is_ok()
+                (!proposal.terms.action.concerns_operators() || ledger.is_active(Feature::Operators))
+                    && unix_time <= proposal.terms.expires_at
+                    && proposal.verify_signatures(&ledger.genesis).is_ok()
             }
             _ => ledger.get_member_stage(proposer) == Some(0),
         }
@@ -102,7 +109,7 @@ impl AdmissionCommand {
 impl Ledger {
     pub(crate) fn apply_admission_command(&mut self, command: &AdmissionCommand) -> Result<(), Refusal> {
         match *command {
-            AdmissionCommand::Enqueue(ref candidates) => self.admission.enqueue_candidates(candidates),
+            AdmissionCommand::Enqueue(ref candidates) => self.enqueue_candidates(candidates),
             AdmissionCommand::Vote { round, vote, voter, signature } => {
                 let voter_set = &self.admission.voter_set;
                 if !voter_set.contains(&voter)
@@ -157,9 +164,10 @@ impl Ledger {
         Ok(())
     }
 
-    /// Returns the identities by which `replicas` differs from the last set of the voter chain.
+    /// Returns the identities by which the voters among `replicas` differ from the last set of the voter chain.
     pub fn get_toggled_voters(&self, replicas: &BTreeSet<MemberId>) -> Vec<PublicKey> {
-        let replicas: BTreeSet<_> = replicas.iter().map(|member_id| self.members[member_id].public_key).collect();
+        let replicas: BTreeSet<_> =
+            self.select_voting_machines(replicas).iter().map(|member_id| self.members[member_id].public_key).collect();
         replicas.symmetric_difference(&self.admission.get_voters().iter().copied().collect()).copied().collect()
     }
 
@@ -221,24 +229,6 @@ impl Ledger {
         Ok(())
     }
 
-    pub fn reveal_secret(&mut self, round: u64, secret: [u8; 32]) -> Result<(), AdmissionRefusal> {
-        let Some(draw) = self.admission.reveal_secret(round, secret)? else { return Ok(()) };
-        let is_restricted = self.restricts_open_members();
-        let assignments = self.admission.assign_candidates(draw, &self.genesis.config, &self.member_ids, is_restricted);
-        for (Candidate { contact, terms, claim }, stage_index) in assignments {
-            let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
-            let record = MemberRecord {
-                invitation: Some(terms),
-                status: AdmissionStatus::Inactive,
-                exposure: Vec::new(),
-                claim,
-            };
-            self.admission.records.insert(member_id, record);
-            self.enqueue_member(member_id);
-        }
-        Ok(())
-    }
-
     /// `ledger_index` is the reporter's, so that the reports of one incident count once.
     pub fn record_invalid_tensor(&mut self, reporter: MemberId, sender: MemberId, ledger_index: u64) {
         let (Some(stage_index), Some(saved)) = (self.get_member_stage(sender), self.get_saved_position()) else {
@@ -262,8 +252,10 @@ impl Ledger {
         }
         let remaining_count =
             self.get_quorum_replicas(stage_index).filter(|id| *id != sender && self.is_available(*id)).count();
-        let keeps_quorum = !self.is_quorum_member(sender) || remaining_count >= self.get_quorum_size(stage_index);
+        let keeps_quorum = !self.is_quorum_replica(sender) || remaining_count >= self.get_quorum_size(stage_index);
         let is_available = self.is_available(sender);
+        // All machines of an operator are one reporter.
+        let reporter = self.list_sibling_machines(reporter).next().unwrap_or(reporter);
         let containment = &mut self.admission.containment;
         if !containment.add_reporter(sender, reporter, saved.step, ledger_index) || !is_available {
             return;

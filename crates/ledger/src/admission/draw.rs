@@ -16,7 +16,6 @@ use super::stage_capacities::StageCapacities;
 use super::state::AdmissionState;
 use crate::genesis::Contact;
 use crate::identity::{PublicKey, compute_digest};
-use crate::{MemberId, RunConfig};
 
 /// Bounds the identities that have spent an invitation and wait for the draw.
 pub const MAX_CANDIDATE_COUNT: usize = 4096;
@@ -75,6 +74,16 @@ impl Draw {
         self.inputs.is_some()
     }
 
+    /// Returns the inputs of a completed draw, its randomness, and the time against which invitations expire.
+    pub(super) fn into_outcome(self) -> Option<(DrawInputs, [u8; 32], u64)> {
+        let secrets: Vec<_> = self.contributions.values().map(|contribution| contribution.secret).collect();
+        // One voter's clock cannot lower the upper median below every other voter's.
+        let mut unix_times: Vec<u64> = self.contributions.values().map(|contribution| contribution.unix_time).collect();
+        unix_times.sort_unstable();
+        let unix_time = unix_times.get(unix_times.len() / 2).copied().unwrap_or(0);
+        Some((self.inputs?, compute_digest("shapeshift draw v1", &secrets), unix_time))
+    }
+
     /// Forgets the exclusions, and the commitments of an unsealed draw, which counted toward another majority.
     pub fn handle_voter_set_change(&mut self) {
         self.excluded.clear();
@@ -85,19 +94,6 @@ impl Draw {
 }
 
 impl AdmissionState {
-    pub(super) fn enqueue_candidates(&mut self, candidates: &[Candidate]) {
-        for candidate in candidates {
-            let identity = candidate.contact.public_key;
-            if self.candidates.len() < MAX_CANDIDATE_COUNT
-                && candidate.contact.has_bounded_addresses()
-                && self.candidates.iter().all(|queued| queued.contact.public_key != identity)
-                && self.check_unspent(candidate.terms.key).is_ok()
-            {
-                self.candidates.push(candidate.clone());
-            }
-        }
-    }
-
     fn check_draw(&self, round: u64, is_expected: bool) -> Result<(), AdmissionRefusal> {
         let current_round = self.draw.round;
         if round == current_round && is_expected {
@@ -158,42 +154,5 @@ impl AdmissionState {
         self.check_draw(round, !self.draw.excluded.contains(&voter))?;
         self.draw.excluded.clear();
         Ok(())
-    }
-
-    /// Draws the stages of the candidates of `draw`, and returns the new members. `member_ids` names the present ones.
-    pub(super) fn assign_candidates(
-        &mut self,
-        draw: Draw,
-        config: &RunConfig,
-        member_ids: &BTreeMap<PublicKey, MemberId>,
-        is_restricted: bool,
-    ) -> Vec<(Candidate, usize)> {
-        let Some(inputs) = draw.inputs else { return Vec::new() };
-        let secrets: Vec<_> = draw.contributions.values().map(|contribution| contribution.secret).collect();
-        let randomness = compute_digest("shapeshift draw v1", &secrets);
-        // One voter's clock cannot lower the upper median below every other voter's.
-        let mut unix_times: Vec<u64> = draw.contributions.values().map(|contribution| contribution.unix_time).collect();
-        unix_times.sort_unstable();
-        let unix_time = unix_times.get(unix_times.len() / 2).copied().unwrap_or(0);
-        let mut joiners = Vec::new();
-
-        let candidate_count = inputs.candidate_count.min(self.candidates.len());
-        for Candidate { contact, terms, claim } in self.candidates.drain(..candidate_count).collect::<Vec<_>>() {
-            if terms.check_expiry(unix_time).is_err() || self.revoked_invitations.contains(&terms.key) {
-                continue;
-            }
-            if let Some(member_id) = member_ids.get(&contact.public_key) {
-                // The identity has lost its first invitation. It keeps its stage.
-                let record = self.records.get_mut(member_id);
-                if let Some(current) = record.and_then(|record| record.invitation.as_mut())
-                    && (terms.is_vetted || !current.is_vetted)
-                {
-                    self.revoked_invitations.insert(std::mem::replace(current, terms).key);
-                }
-                continue;
-            }
-            joiners.push(Candidate { contact, terms, claim });
-        }
-        inputs.assign_stages(config, is_restricted, joiners, randomness)
     }
 }

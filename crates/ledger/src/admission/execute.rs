@@ -2,7 +2,7 @@
 
 use super::command::AdmissionRefusal;
 use super::proposal::{FounderAction, Proposal};
-use super::state::AdmissionStatus;
+use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::view::borrow_run_view;
 use crate::{Ledger, Refusal};
@@ -44,6 +44,14 @@ impl Ledger {
             FounderAction::SetRotationInterval(interval) => self.rotation_interval = *interval,
             FounderAction::RevokeInvitation(key) => self.revoke_invitation(*key)?,
             FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
+            action if action.concerns_operators() && !self.is_active(Feature::Operators) => {
+                let requirement = format!("at least {}", Feature::Operators.get_protocol_version());
+                return Err(
+                    invalid_value("protocol_version", self.get_protocol_version().to_string(), requirement).into()
+                );
+            }
+            FounderAction::AppointVetter(appointment) => self.appoint_vetter(appointment, proposal)?,
+            FounderAction::RevokeMachine { operator, machine } => self.revoke_machine(*operator, *machine, proposal)?,
             FounderAction::Metering(command) => self.metering.apply_command(borrow_run_view!(self), command)?,
             FounderAction::Recover { generation, voters } => self.begin_generation(proposal, *generation, voters)?,
         }
@@ -59,20 +67,12 @@ impl Ledger {
     }
 
     fn revoke_invitation(&mut self, invitation: PublicKey) -> Result<(), AdmissionRefusal> {
-        if let Some(member) = self.admission.find_invitee(invitation).and_then(|member_id| self.members.get(&member_id))
-        {
+        let is_delegated = |id: &_| self.admission.get_invitation(*id).is_some_and(|terms| terms.delegation.is_some());
+        let invitee = self.admission.find_invitee(invitation).or(self.list_machines(invitation).find(is_delegated));
+        if let Some(member) = invitee.and_then(|member_id| self.members.get(&member_id)) {
             return Err(AdmissionRefusal::SpentInvitation { invitation, identity: member.public_key });
         }
         self.admission.revoked_invitations.insert(invitation);
-        Ok(())
-    }
-
-    /// A removed replica stays in its replica set, unavailable, until the coordinator can evict it safely.
-    fn remove_identity(&mut self, identity: PublicKey, proposal: &Proposal) -> Result<(), AdmissionRefusal> {
-        let member_id = self.find_member_id(&identity).ok_or(AdmissionRefusal::UnknownIdentity(identity))?;
-        self.deactivate_member(member_id, AdmissionStatus::Removed);
-        self.set_availability(member_id, false);
-        self.admission.removals.insert(member_id, proposal.clone());
         Ok(())
     }
 }

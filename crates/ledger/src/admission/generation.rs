@@ -73,8 +73,9 @@ impl Ledger {
             member_id.filter(|id| self.get_member_stage(*id) == Some(0) && !self.admission.is_removed(*id))
         };
         let survivors: Option<BTreeSet<MemberId>> = voters.iter().map(find_survivor).collect();
-        let Some(survivors) = survivors.filter(|survivors| !survivors.is_empty()) else {
-            let requirement = "one or more members of stage 0".to_owned();
+        let Some(survivors) = survivors.filter(|ids| !ids.is_empty() && self.select_voting_machines(ids) == *ids)
+        else {
+            let requirement = "one or more members of stage 0, each of another operator".to_owned();
             return Err(AdmissionRefusal::InvalidValue { name: "voters", value: format!("{voters:?}"), requirement });
         };
 
@@ -85,7 +86,7 @@ impl Ledger {
         if let Some(saved) = &mut self.saved {
             saved.stages[0].holders.retain(|holder| survivors.contains(holder));
         }
-        for lost in std::mem::replace(&mut self.replicas[0], survivors.clone()).difference(&survivors) {
+        for lost in self.replace_replicas(0, survivors.clone()).difference(&survivors) {
             self.deactivate_lost_replica(*lost);
         }
         // The entry that activated a survivor may have been lost too.

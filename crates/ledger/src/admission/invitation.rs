@@ -3,6 +3,8 @@
 //! Founders sign an invitation for a public key. A vetted invitation names the invitee's identity. An open one names
 //! a fresh key whose secret is in the token; the bearer signs its identity with that secret, so a peer that sees the
 //! [`Redemption`] cannot spend the invitation for another identity.
+//!
+//! A vetter can sign a vetted invitation in place of the founders. An operator signs bearer invitations for its machines.
 
 use std::fmt;
 use std::str::FromStr;
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
 use super::text::{TextError, decode_text, encode_text};
+use super::vetting::{Delegation, DelegationProof, Vetting, VettingAuthority};
 use crate::genesis::{Contact, Genesis};
 use crate::identity::{PublicKey, SecretKey, Signature};
 
@@ -18,15 +21,18 @@ const INVITATION_DOMAIN: &str = "shapeshift invitation v1";
 const REDEMPTION_DOMAIN: &str = "shapeshift redemption v1";
 const TOKEN_PREFIX: &str = "invite1_";
 
-/// What the founders sign, together with the run ID.
+/// What the issuer signs, together with the run ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InvitationTerms {
-    /// The invitation's ID: the invitee's identity if vetted, otherwise the bearer key.
+    /// The invitation's ID: the invitee's identity if it names one, otherwise the bearer key.
     pub key: PublicKey,
     /// Whether the invitee may receive a guarded stage.
     pub is_vetted: bool,
     /// Unix time in seconds after which the invitation cannot be spent.
     pub expires_at: u64,
+    /// `None` if the founders have signed the invitation.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub delegation: Option<Delegation>,
 }
 
 /// An invitation as it is given to a volunteer. Its text form is one line.
@@ -43,8 +49,17 @@ pub struct InvitationToken {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Holder {
-    Bearer { secret_key: [u8; 32] },
-    Invitee { identity: PublicKey },
+    Bearer {
+        secret_key: [u8; 32],
+    },
+    Invitee {
+        identity: PublicKey,
+    },
+    /// The operator's own key, or with `secret_key`, any one machine of the operator.
+    Delegate {
+        secret_key: Option<[u8; 32]>,
+        proof: Box<DelegationProof>,
+    },
 }
 
 /// Proof that one identity holds an invitation. It contains no secret.
@@ -54,6 +69,8 @@ pub struct Redemption {
     pub terms: InvitationTerms,
     founder_signatures: SignatureSet,
     bearer_signature: Option<Signature>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    delegation_proof: Option<Box<DelegationProof>>,
 }
 
 /// Why an invitation does not admit an identity.
@@ -87,6 +104,18 @@ pub enum InvitationError {
     /// It is open, and the run has no unguarded stage or the identity was admitted as a vetted one.
     #[error("this identity needs a vetted invitation: every stage is guarded, or it was first admitted with one")]
     VettingRequired,
+    #[error("the run's protocol version has no operators or vetters yet; its nodes must upgrade first")]
+    OperatorsInactive,
+    #[error("key {identity} belongs to operator {operator} for life; join with a new key")]
+    OperatorMismatch { identity: PublicKey, operator: PublicKey },
+    #[error("the founders have removed operator {0} or revoked its vetting")]
+    OperatorRemoved(PublicKey),
+    #[error("operator {operator} has reached the limit of {limit} machine identities and revocations")]
+    MachineLimitReached { operator: PublicKey, limit: usize },
+    #[error("the founders have not appointed {0} as a vetter, or not for this operator's stage")]
+    UnknownVetter(PublicKey),
+    #[error("vetter {vetter} has reached its quota of {quota} operators")]
+    VetterQuotaReached { vetter: PublicKey, quota: usize },
 }
 
 /// A key that is not a founder's key in the run of the value to sign.
@@ -124,18 +153,58 @@ impl InvitationToken {
         Self::new(genesis, Holder::Invitee { identity }, expires_at)
     }
 
+    /// Creates a vetted invitation for `operator`, which is valid if the founders have appointed `vetter`.
+    pub fn from_vetter(genesis: &Genesis, vetter: &SecretKey, operator: PublicKey, expires_at: u64) -> Self {
+        let vetting = Vetting::from_vetter(genesis, vetter, operator, expires_at);
+        let proof = Box::new(DelegationProof { vetting, operator_signature: None });
+        Self::new(genesis, Holder::Delegate { secret_key: None, proof }, expires_at)
+    }
+
+    /// Creates an invitation for one machine of `operator`. `entropy` must be fresh secret randomness.
+    pub fn for_machine(genesis: &Genesis, operator: (&SecretKey, Vetting), entropy: [u8; 32], expires_at: u64) -> Self {
+        let bearer_key = SecretKey::from_bytes(entropy).get_public_key();
+        let proof = Box::new(DelegationProof::for_machine(genesis, operator, bearer_key, expires_at));
+        Self::new(genesis, Holder::Delegate { secret_key: Some(entropy), proof }, expires_at)
+    }
+
     fn new(genesis: &Genesis, holder: Holder, expires_at: u64) -> Self {
         let contacts = genesis.voters.clone();
         Self { run_id: genesis.get_run_id(), contacts, holder, expires_at, signatures: SignatureSet::default() }
     }
 
-    /// Returns what the founders sign.
+    fn get_delegation_proof(&self) -> Option<&DelegationProof> {
+        if let Holder::Delegate { proof, .. } = &self.holder { Some(proof) } else { None }
+    }
+
+    fn get_bearer_key(&self) -> Option<SecretKey> {
+        match self.holder {
+            Holder::Bearer { secret_key } => Some(SecretKey::from_bytes(secret_key)),
+            Holder::Delegate { secret_key, .. } => secret_key.map(SecretKey::from_bytes),
+            Holder::Invitee { .. } => None,
+        }
+    }
+
+    /// Returns what the issuer signs.
     pub fn get_terms(&self) -> InvitationTerms {
-        let (key, is_vetted) = match self.holder {
-            Holder::Bearer { secret_key } => (SecretKey::from_bytes(secret_key).get_public_key(), false),
-            Holder::Invitee { identity } => (identity, true),
+        let key = match &self.holder {
+            Holder::Bearer { secret_key } | Holder::Delegate { secret_key: Some(secret_key), .. } => {
+                SecretKey::from_bytes(*secret_key).get_public_key()
+            }
+            Holder::Invitee { identity } => *identity,
+            Holder::Delegate { proof, .. } => proof.vetting.operator,
         };
-        InvitationTerms { key, is_vetted, expires_at: self.expires_at }
+        let delegation = self.get_delegation_proof().map(|proof| proof.vetting.get_delegation());
+        let is_vetted = !matches!(self.holder, Holder::Bearer { .. });
+        InvitationTerms { key, is_vetted, expires_at: self.expires_at, delegation }
+    }
+
+    /// Returns the vetting of the invitee's operator, or `None` if the invitation is open.
+    pub fn get_vetting(&self) -> Option<Vetting> {
+        let Holder::Invitee { identity: operator } = self.holder else {
+            return self.get_delegation_proof().map(|proof| proof.vetting.clone());
+        };
+        let authority = VettingAuthority::Founders(self.signatures.clone());
+        Some(Vetting { operator, expires_at: self.expires_at, authority })
     }
 
     /// Adds one founder's signature.
@@ -144,33 +213,54 @@ impl InvitationToken {
         add_founder_signature(&mut self.signatures, genesis, founder, INVITATION_DOMAIN, (self.run_id, &terms))
     }
 
-    /// Checks that enough founders have signed.
+    /// Checks that enough founders have signed, or else the vetter or operator.
     pub fn verify_signatures(&self, genesis: &Genesis) -> Result<(), QuorumError> {
-        self.get_terms().verify_signatures(&genesis.founders, genesis.get_run_id(), &self.signatures)
+        self.get_terms().verify_signatures(genesis, &self.signatures, self.get_delegation_proof())
     }
 
     /// Binds the invitation to `identity`.
     pub fn redeem(&self, identity: PublicKey) -> Result<Redemption, InvitationError> {
-        let bearer_signature = match self.holder {
-            Holder::Bearer { secret_key } => Some(SecretKey::from_bytes(secret_key).sign(REDEMPTION_DOMAIN, &identity)),
-            Holder::Invitee { identity: invitee } if invitee == identity => None,
-            Holder::Invitee { identity: invitation } => {
-                return Err(InvitationError::IdentityMismatch { invitation, identity });
-            }
-        };
-        Ok(Redemption { terms: self.get_terms(), founder_signatures: self.signatures.clone(), bearer_signature })
+        let bearer_signature = self.get_bearer_key().map(|key| key.sign(REDEMPTION_DOMAIN, &identity));
+        let (terms, delegation_proof) = (self.get_terms(), self.get_delegation_proof().cloned().map(Box::new));
+        if bearer_signature.is_none() && terms.key != identity {
+            return Err(InvitationError::IdentityMismatch { invitation: terms.key, identity });
+        }
+        Ok(Redemption { terms, founder_signatures: self.signatures.clone(), bearer_signature, delegation_proof })
     }
 }
 
 impl InvitationTerms {
+    /// Returns the terms of an invitation that founders sign.
+    pub fn new(key: PublicKey, is_vetted: bool, expires_at: u64) -> Self {
+        Self { key, is_vetted, expires_at, delegation: None }
+    }
+
+    /// Returns the operator of the `identity` that spends the invitation.
+    pub fn get_operator(&self, identity: PublicKey) -> PublicKey {
+        self.delegation.map_or(identity, |delegation| delegation.operator)
+    }
+
+    pub fn get_vetter(&self) -> Option<PublicKey> {
+        self.delegation?.vetter
+    }
+
+    pub(super) fn verify_founder_signatures(&self, genesis: &Genesis, set: &SignatureSet) -> Result<(), QuorumError> {
+        let required_count = if self.is_vetted { get_majority_size(genesis.founders.len()) } else { 1 };
+        set.verify(&genesis.founders, required_count, INVITATION_DOMAIN, &(genesis.get_run_id(), self))
+    }
+
     fn verify_signatures(
         &self,
-        founders: &[PublicKey],
-        run_id: [u8; 32],
-        set: &SignatureSet,
+        genesis: &Genesis,
+        founder_signatures: &SignatureSet,
+        delegation_proof: Option<&DelegationProof>,
     ) -> Result<(), QuorumError> {
-        let required_count = if self.is_vetted { get_majority_size(founders.len()) } else { 1 };
-        set.verify(founders, required_count, INVITATION_DOMAIN, &(run_id, self))
+        match (delegation_proof, self.delegation) {
+            (Some(proof), _) => proof.verify_signatures(genesis, self),
+            (None, None) => self.verify_founder_signatures(genesis, founder_signatures),
+            // Founders cannot sign in an operator's name.
+            (None, Some(_)) => self.verify_founder_signatures(genesis, &SignatureSet::default()),
+        }
     }
 
     /// Checks that the invitation has not expired at `unix_time`.
@@ -184,9 +274,10 @@ impl InvitationTerms {
 
 impl Redemption {
     /// Checks the signatures. Expiry, revocation and single use are checked against the ledger.
-    pub fn verify(&self, founders: &[PublicKey], run_id: [u8; 32], identity: PublicKey) -> Result<(), InvitationError> {
+    pub fn verify(&self, genesis: &Genesis, identity: PublicKey) -> Result<(), InvitationError> {
         let invitation = self.terms.key;
-        let is_holder = if self.terms.is_vetted {
+        let is_machine = self.delegation_proof.as_ref().is_some_and(|proof| proof.operator_signature.is_some());
+        let is_holder = if self.terms.is_vetted && !is_machine {
             invitation == identity
         } else {
             self.bearer_signature.is_some_and(|signature| invitation.verify(REDEMPTION_DOMAIN, &identity, &signature))
@@ -195,7 +286,7 @@ impl Redemption {
             return Err(InvitationError::IdentityMismatch { invitation, identity });
         }
         self.terms
-            .verify_signatures(founders, run_id, &self.founder_signatures)
+            .verify_signatures(genesis, &self.founder_signatures, self.delegation_proof.as_deref())
             .map_err(InvitationError::MissingSignatures)
     }
 }

@@ -1,6 +1,7 @@
 //! The replicated state of admission, and the signed values that change it: invitations, the draw, pacing,
 //! certificates, the voter chain and founders' proposals. `docs/security.md` gives the threat model.
 
+mod candidates;
 mod certificate;
 mod claim;
 mod command;
@@ -10,6 +11,7 @@ mod draw;
 mod execute;
 mod generation;
 mod invitation;
+mod operators;
 mod placement;
 mod proposal;
 mod signatures;
@@ -18,6 +20,8 @@ mod stage_capacities;
 mod stage_sizes;
 mod state;
 mod text;
+mod vetters;
+mod vetting;
 mod voter_chain;
 
 pub use self::certificate::{
@@ -34,5 +38,7 @@ pub use self::signatures::{QuorumError, SignatureSet, get_majority_size};
 pub use self::stage_sizes::describe_vacancy_wait;
 pub use self::state::{AdmissionState, AdmissionStatus, Exposure, ExposureInterval};
 pub use self::text::{TextError, encode_text};
+pub use self::vetters::Appointment;
+pub use self::vetting::{Delegation, Vetting};
 pub use self::voter_chain::{ChangeAuthority, VOTER_SET_DOMAIN, VerifiedVoterChain, VoterSet, VoterSetChange};
 pub use shapeshift_model::compute::ContainmentConfig;

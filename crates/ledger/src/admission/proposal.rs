@@ -7,11 +7,12 @@ use std::time::Duration;
 use humantime_serde::re::humantime::format_duration;
 use serde::{Deserialize, Serialize};
 
-use super::invitation::{NotFounderError, add_founder_signature};
+use super::invitation::{InvitationTerms, NotFounderError, add_founder_signature};
 use super::signatures::{QuorumError, SignatureSet};
 use super::text::{TextError, decode_text, encode_text};
+use super::vetters::Appointment;
 use crate::genesis::Genesis;
-use crate::identity::{PublicKey, SecretKey};
+use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::metering::MeteringCommand;
 
 const PROPOSAL_DOMAIN: &str = "shapeshift proposal v1";
@@ -46,9 +47,18 @@ pub enum FounderAction {
         /// The surviving replicas of stage 0, which become the voters.
         voters: Vec<PublicKey>,
     },
+    /// Lets a key vet operators, or changes its quota.
+    AppointVetter(Appointment),
+    /// Revokes a machine's identity or invitation ID. Its operator signs this action in place of the founders.
+    RevokeMachine { operator: PublicKey, machine: PublicKey },
 }
 
 impl FounderAction {
+    /// Whether only builds with `Feature::Operators` can decode the action.
+    pub(super) fn concerns_operators(&self) -> bool {
+        matches!(self, Self::AppointVetter(_) | Self::RevokeMachine { .. })
+    }
+
     /// Whether executing the action twice has twice the effect.
     pub fn is_cumulative(&self) -> bool {
         matches!(self, Self::Metering(command) if command.is_cumulative())
@@ -84,7 +94,25 @@ pub struct ProposalTerms {
     pub action: FounderAction,
 }
 
+impl ProposalTerms {
+    /// The ID is derived, so that an operator cannot use up an ID that the founders are going to choose.
+    fn for_machine_revocation(operator: PublicKey, machine: PublicKey) -> Self {
+        let digest = compute_digest("shapeshift machine revocation v1", &(operator, machine));
+        let action = FounderAction::RevokeMachine { operator, machine };
+        Self { id: std::array::from_fn(|index| digest[index]), expires_at: u64::MAX, action }
+    }
+}
+
 impl Proposal {
+    /// Creates the fully signed proposal to revoke `machine`, which is an identity or an invitation ID.
+    pub fn create_machine_revocation(genesis: &Genesis, operator: &SecretKey, machine: PublicKey) -> Self {
+        let signer = operator.get_public_key();
+        let mut proposal = Self::new(genesis, ProposalTerms::for_machine_revocation(signer, machine));
+        let signature = operator.sign(PROPOSAL_DOMAIN, &(proposal.run_id, &proposal.terms));
+        proposal.signatures.insert(&[signer], signer, signature);
+        proposal
+    }
+
     /// Creates a proposal without signatures.
     pub fn new(genesis: &Genesis, terms: ProposalTerms) -> Self {
         Self { run_id: genesis.get_run_id(), terms, signatures: SignatureSet::default() }
@@ -95,14 +123,31 @@ impl Proposal {
         add_founder_signature(&mut self.signatures, genesis, founder, PROPOSAL_DOMAIN, (self.run_id, &self.terms))
     }
 
-    /// Checks that a majority of the founders of `genesis` has signed for that run.
+    /// Checks that a majority of the founders of `genesis` has signed for that run, or the revoking operator.
     pub fn verify_signatures(&self, genesis: &Genesis) -> Result<(), QuorumError> {
-        self.signatures.verify_majority(&genesis.founders, PROPOSAL_DOMAIN, &(genesis.get_run_id(), &self.terms))
+        let signers = match &self.terms.action {
+            FounderAction::RevokeMachine { operator, machine }
+                if self.terms == ProposalTerms::for_machine_revocation(*operator, *machine) =>
+            {
+                std::slice::from_ref(operator)
+            }
+            _ => &genesis.founders,
+        };
+        self.signatures.verify_majority(signers, PROPOSAL_DOMAIN, &(genesis.get_run_id(), &self.terms))
     }
 
-    /// Whether this is the founders' decision to remove `identity` from the run of `genesis`.
-    pub fn proves_removal(&self, genesis: &Genesis, identity: PublicKey) -> bool {
-        self.terms.action == FounderAction::RemoveIdentity(identity) && self.verify_signatures(genesis).is_ok()
+    /// Whether this removes `identity`, which `invitation` has admitted, from the run of `genesis`.
+    pub fn proves_removal(&self, genesis: &Genesis, identity: PublicKey, invitation: Option<InvitationTerms>) -> bool {
+        let own_operator = invitation.map_or(identity, |terms| terms.get_operator(identity));
+        let is_named = match self.terms.action {
+            FounderAction::RemoveIdentity(key) => key == identity || key == own_operator,
+            FounderAction::RevokeMachine { operator, machine } => {
+                operator == own_operator
+                    && (machine == identity || invitation.is_some_and(|terms| terms.key == machine))
+            }
+            _ => false,
+        };
+        is_named && self.verify_signatures(genesis).is_ok()
     }
 }
 
@@ -119,6 +164,12 @@ impl fmt::Display for FounderAction {
             }
             Self::RevokeInvitation(key) => write!(formatter, "revoke invitation {key}"),
             Self::RemoveIdentity(identity) => write!(formatter, "remove identity {identity}"),
+            Self::AppointVetter(Appointment { vetter, quota, stage_indices }) => {
+                write!(formatter, "appoint vetter {vetter} for {quota} operators in the stages {stage_indices:?}")
+            }
+            Self::RevokeMachine { operator, machine } => {
+                write!(formatter, "revoke machine {machine} of operator {operator}")
+            }
             Self::Metering(command) => formatter.write_str(&command.describe_command(None)),
             Self::Recover { generation, voters } => {
                 let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();

@@ -3,6 +3,7 @@
 use super::draw::{Candidate, DrawInputs};
 use super::placement::{Eligibility, compute_weights, draw_stage};
 use super::stage_capacities::Joiner;
+use super::state::AdmissionState;
 use crate::RunConfig;
 use crate::identity::compute_digest;
 
@@ -11,10 +12,17 @@ fn read_random_value(digest: [u8; 32]) -> u64 {
 }
 
 /// The stages that the joiner's invitation permits and that it claims to hold, or only the one that it may request.
-fn list_possible_stages(config: &RunConfig, Candidate { terms, claim, .. }: &Candidate) -> Vec<usize> {
+fn list_possible_stages(
+    config: &RunConfig,
+    admission: &AdmissionState,
+    Candidate { terms, claim, .. }: &Candidate,
+) -> Vec<usize> {
     let (placement, stage_count) = (&config.placement, config.model.stage_count);
     let permitted_stages =
         (0..stage_count).filter(|index| terms.is_vetted || !placement.is_guarded(*index, stage_count));
+    let appointment = terms.get_vetter().and_then(|vetter| admission.get_appointment(vetter));
+    let permitted_stages = permitted_stages
+        .filter(|index| appointment.is_none_or(|appointment| appointment.stage_indices.contains(index)));
     let stages = claim.list_holdable_stages(config, permitted_stages.collect());
     let request = claim.requested_stage.filter(|index| placement.allow_stage_requests && stages.contains(index));
     request.map_or(stages, |stage_index| vec![stage_index])
@@ -26,6 +34,7 @@ impl DrawInputs {
     pub(super) fn assign_stages(
         mut self,
         config: &RunConfig,
+        admission: &AdmissionState,
         is_restricted: bool,
         mut joiners: Vec<Candidate>,
         randomness: [u8; 32],
@@ -37,7 +46,7 @@ impl DrawInputs {
         let mut assignments = Vec::new();
         for joiner in joiners {
             let digest = compute_digest("shapeshift stage v1", &(randomness, joiner.contact.public_key));
-            let stages = list_possible_stages(config, &joiner);
+            let stages = list_possible_stages(config, admission, &joiner);
             let Some(stage_index) = self.draw_stage(config, is_restricted, &joiner, &stages, read_random_value(digest))
             else {
                 continue;

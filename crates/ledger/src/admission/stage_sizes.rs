@@ -1,5 +1,7 @@
 //! Counts each stage's vetted members, which it needs, and its open members, which are bounded.
 
+use std::collections::BTreeSet;
+
 use super::draw::DrawInputs;
 use super::stage_capacities::StageCapacities;
 use super::state::AdmissionStatus;
@@ -12,10 +14,11 @@ pub fn describe_vacancy_wait(open_limit: usize) -> String {
 }
 
 impl Ledger {
+    /// Counts all machines of an operator as one member.
     pub(super) fn count_stage_members(&self, is_counted: impl Fn(MemberId) -> bool) -> Vec<usize> {
-        let mut sizes = vec![0; self.get_stage_count()];
-        for (member_id, member) in &self.members {
-            sizes[member.stage_index] += usize::from(is_counted(*member_id));
+        let (mut sizes, mut operators) = (vec![0; self.get_stage_count()], BTreeSet::new());
+        for (member_id, member) in self.members.iter().filter(|(member_id, _)| is_counted(**member_id)) {
+            sizes[member.stage_index] += usize::from(operators.insert(self.get_operator(*member_id)));
         }
         sizes
     }

@@ -29,7 +29,7 @@ pub enum AdmissionStatus {
     Active,
     /// Evicted or absent. It may ask to return to its stage.
     Inactive,
-    /// Removed permanently by the founders.
+    /// Removed permanently by the founders or by its operator.
     Removed,
 }
 
@@ -59,6 +59,10 @@ pub struct MemberRecord {
 pub struct Exposure {
     /// The member's identity.
     pub identity: PublicKey,
+    /// The key that votes and earns for it.
+    pub operator: PublicKey,
+    /// Who vetted the operator, unless the founders did.
+    pub vetter: Option<PublicKey>,
     /// The only stage that it has ever been assigned.
     pub stage_index: usize,
     /// Whether it is a genesis voter or has a vetted invitation.
@@ -97,6 +101,15 @@ pub struct AdmissionState {
     /// Open members of an upgraded run that count toward quorums until their stage has enough vetted replicas.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub(crate) provisional_members: BTreeSet<MemberId>,
+    /// The replicas for whose operator another replica votes.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(crate) secondary_replicas: BTreeSet<MemberId>,
+    /// The identities and invitation IDs that each operator has revoked.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(super) revoked_machines: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
+    /// The proposal that appointed each vetter, which proves its stages to a node that checks a certificate.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub vetters: BTreeMap<PublicKey, Proposal>,
 }
 
 impl AdmissionState {
@@ -129,6 +142,9 @@ impl AdmissionState {
             proposed_voters: None,
             pending_change: Default::default(),
             provisional_members: BTreeSet::new(),
+            secondary_replicas: BTreeSet::new(),
+            revoked_machines: BTreeMap::new(),
+            vetters: BTreeMap::new(),
         }
     }
 
@@ -167,7 +183,7 @@ impl AdmissionState {
     }
 
     /// Returns the member that spent `invitation`.
-    pub(super) fn find_invitee(&self, invitation: PublicKey) -> Option<MemberId> {
+    pub fn find_invitee(&self, invitation: PublicKey) -> Option<MemberId> {
         let has_spent = |record: &MemberRecord| record.invitation.is_some_and(|terms| terms.key == invitation);
         self.records.iter().find(|(_, record)| has_spent(record)).map(|(member_id, _)| *member_id)
     }
@@ -192,6 +208,8 @@ impl Ledger {
             let member = self.members.get(member_id)?;
             Some(Exposure {
                 identity: member.public_key,
+                operator: self.get_operator(*member_id)?,
+                vetter: record.invitation.and_then(|terms| terms.get_vetter()),
                 stage_index: member.stage_index,
                 is_vetted: self.admission.is_vetted(*member_id),
                 status: record.status,
@@ -208,9 +226,9 @@ impl Ledger {
         assigned.map(|member| (member.public_key, Some(member.stage_index))).chain(candidates).collect()
     }
 
-    /// Returns the replicas of stage 0 with their addresses, available ones first.
+    /// Returns the voters with their addresses, available ones first.
     pub fn get_voter_contacts(&self) -> Vec<Contact> {
-        let mut voters: Vec<MemberId> = self.replicas[0].iter().copied().collect();
+        let mut voters: Vec<MemberId> = self.get_voter_ids().collect();
         voters.sort_by_key(|member_id| !self.is_available(*member_id));
         voters.into_iter().filter_map(|member_id| self.get_contact(member_id)).collect()
     }
@@ -266,9 +284,15 @@ impl Ledger {
             self.admission.newcomer_stages.clear();
         }
         let stage_limit = self.get_config().placement.get_newcomer_stage_limit(self.get_stage_count());
+        if self.admission.queue.is_empty() {
+            return;
+        }
+        // A further machine exposes nothing to an operator that already receives its stage.
+        let active_members = self.members.keys().filter(|member_id| self.admission.is_active(**member_id));
+        let active_operators: BTreeSet<_> = active_members.map(|member_id| self.get_operator(*member_id)).collect();
         for member_id in std::mem::take(&mut self.admission.queue) {
             let Some(stage_index) = self.get_member_stage(member_id) else { continue };
-            if !self.is_exempt_from_pacing(stage_index) {
+            if !self.is_exempt_from_pacing(stage_index) && !active_operators.contains(&self.get_operator(member_id)) {
                 let stages = &mut self.admission.newcomer_stages;
                 if stages.len() >= stage_limit && !stages.contains(&stage_index) {
                     self.admission.queue.push(member_id);

@@ -34,7 +34,7 @@ impl Credit {
     }
 }
 
-/// Credit by identity. An entry outlives its identity's eviction.
+/// Credit by operator. An entry outlives the eviction of its machines.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Credits(pub BTreeMap<PublicKey, Credit>);
 
@@ -107,9 +107,9 @@ impl Metering {
             for owners in owners.chunk_by(|a, b| a == b) {
                 let last_index = first_index + owners.len() as u32 - 1;
                 let [first, last] = [first_index, last_index].map(|index| config.get_microbatch_sequences(step, index));
-                if let Some(member) = run.members.get(&owners[0]) {
+                if let Some(operator) = run.get_operator(owners[0]) {
                     let token_count = (last.end - first.start) * config.model.sequence_length as u64;
-                    self.add_training_tokens(member.public_key, token_count);
+                    self.add_training_tokens(operator, token_count);
                 }
                 first_index = last_index + 1;
             }

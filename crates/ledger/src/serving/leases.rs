@@ -203,8 +203,10 @@ impl ServingLedger {
             let route_count = if run.is_active(Feature::VerifiedAnswers) { 2 } else { 1 };
             let stage_indices = std::iter::repeat_n(0..run.genesis.config.model.stage_count, route_count).flatten();
             for (stage_index, member_id) in stage_indices.zip(route) {
-                if let Some(member) = run.members.get(member_id).filter(|member| member.stage_index == stage_index) {
-                    metering.add_served_tokens(member.public_key, token_count);
+                if let Some(operator) = run.get_operator(*member_id)
+                    && run.members[member_id].stage_index == stage_index
+                {
+                    metering.add_served_tokens(operator, token_count);
                 }
             }
         }

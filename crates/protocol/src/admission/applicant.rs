@@ -184,8 +184,8 @@ impl Applicant {
                 }
             }
             AdmissionMessage::Removed(proposal) => {
-                let identity = environment.public_key;
-                if self.genesis.as_ref().is_some_and(|genesis| proposal.proves_removal(genesis, identity)) {
+                let (identity, terms) = (environment.public_key, Some(self.redemption.terms));
+                if self.genesis.as_ref().is_some_and(|genesis| proposal.proves_removal(genesis, identity, terms)) {
                     self.request_exit(environment, ExitReason::Removed);
                 }
             }

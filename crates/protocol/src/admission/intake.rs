@@ -78,9 +78,11 @@ impl Intake {
         if let Some(index) = candidates.iter().position(|candidate| candidate.contact.public_key == identity) {
             return Ok(self.queue_applicant(identity, Some(index + 1)));
         }
-        redemption.verify(&ledger.genesis.founders, ledger.admission.voter_set.run_id, identity)?;
+        redemption.verify(&ledger.genesis, identity)?;
         ledger.admission.check_unspent(terms.key)?;
-        terms.check_expiry(context.environment.get_unix_time().as_secs())?;
+        let unix_time = context.environment.get_unix_time().as_secs();
+        terms.check_expiry(unix_time)?;
+        ledger.check_operator(identity, &terms, unix_time)?;
         let stage_count = ledger.get_stage_count();
         let is_fully_guarded =
             (0..stage_count).all(|index| ledger.get_config().placement.is_guarded(index, stage_count));

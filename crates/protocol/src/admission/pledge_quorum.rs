@@ -93,7 +93,8 @@ impl PledgeQuorum {
         }
         let cached = self.available_witness_count.filter(|(index, _)| *index == ledger.index);
         let is_present = |id: &MemberId| ledger.is_available(*id) || !ledger.is_replica(*id);
-        let count_available = || (ledger.index, list_witnesses(ledger).filter(is_present).count());
+        let count_available =
+            || (ledger.index, ledger.count_quorum_members(&Vec::from_iter(list_witnesses(ledger).filter(is_present))));
         let (_, witness_count) = *self.available_witness_count.insert(cached.unwrap_or_else(count_available));
         self.voter_count.observe_size(now, voter_set.voters.len());
         self.witnessed_quorum_size =
@@ -144,9 +145,7 @@ impl PledgeQuorum {
     }
 
     pub fn accept_vetting(&mut self, ledger: &Ledger, identity: PublicKey, redemption: &Redemption) {
-        if redemption.terms.is_vetted
-            && redemption.verify(&ledger.genesis.founders, ledger.get_run_id(), identity).is_ok()
-        {
+        if redemption.terms.is_vetted && redemption.verify(&ledger.genesis, identity).is_ok() {
             self.vetted_identities.insert(identity);
         }
     }
@@ -157,9 +156,9 @@ impl PledgeQuorum {
         let is_counted = |witness: &&PublicKey| {
             let certified_stage = gate.get_certified_stage(ledger, witness);
             certified_stage.map_or_else(|| self.vetted_identities.contains(witness), |stage_index| stage_index > 0)
-                && ledger.find_member_id(witness).is_some_and(|member_id| ledger.is_quorum_member(member_id))
         };
-        witnesses.filter(is_counted).count()
+        let member_ids = witnesses.filter(is_counted).filter_map(|witness| ledger.find_member_id(witness));
+        ledger.count_quorum_members(&Vec::from_iter(member_ids))
     }
 }
 

@@ -21,15 +21,21 @@ pub(crate) fn read_stored_pledges(contents: &StoredContents) -> Result<Vec<Vec<A
     contents.read_records::<Vec<version1::Assignment>, _>(LOG_NAME)
 }
 
-/// The first stage seen for each identity, and the first identity seen for each invitation.
+/// The first stage and operator seen for each identity and operator, and the first identity seen for each invitation.
 #[derive(Default)]
 pub(super) struct PledgeRecords {
-    stages: BTreeMap<PublicKey, usize>,
+    placements: BTreeMap<PublicKey, (usize, PublicKey)>,
     invitations: BTreeMap<PublicKey, Assignment>,
     /// Recorded assignments, by invitation, whose write has not succeeded, with the ID of that write.
     unsynced_writes: BTreeMap<PublicKey, u64>,
     /// Each voter's newest pledge, with the ID of the write that its reply waits for.
     pending_replies: BTreeMap<MemberId, (u64, VoterMessage)>,
+}
+
+/// Returns the stage and the operator that `assignment` fixes for its identity, and for that operator's own key.
+fn list_placements(assignment: &Assignment) -> [(PublicKey, (usize, PublicKey)); 2] {
+    let operator = assignment.terms.get_operator(assignment.identity);
+    [assignment.identity, operator].map(|key| (key, (assignment.stage_index, operator)))
 }
 
 impl PledgeRecords {
@@ -45,8 +51,13 @@ impl PledgeRecords {
         self.invitations.values().copied().collect()
     }
 
+    pub fn get_operator(&self, identity: &PublicKey) -> Option<PublicKey> {
+        self.placements.get(identity).map(|(_, operator)| *operator)
+    }
+
     pub fn contradicts_assignment(&self, assignment: &Assignment) -> bool {
-        self.stages.get(&assignment.identity).is_some_and(|stage_index| *stage_index != assignment.stage_index)
+        let differs = |(key, placement): &(_, _)| self.placements.get(key).is_some_and(|first| first != placement);
+        list_placements(assignment).iter().any(differs)
             || self.invitations.get(&assignment.terms.key).is_some_and(|first| first.identity != assignment.identity)
     }
 
@@ -55,7 +66,7 @@ impl PledgeRecords {
         if self.contradicts_assignment(assignment) || self.invitations.contains_key(&assignment.terms.key) {
             return false;
         }
-        self.stages.insert(assignment.identity, assignment.stage_index);
+        self.placements.extend(list_placements(assignment));
         self.invitations.insert(assignment.terms.key, *assignment);
         true
     }

@@ -20,7 +20,7 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::admission::{
     AdmissionCommand, AdmissionStatus, Attestation, Certificate, CertificateError, MINIMUM_VOTER_COUNT, Proposal,
-    Redemption, VOTER_SET_DOMAIN, describe_vacancy_wait,
+    Redemption, VOTER_SET_DOMAIN, describe_vacancy_wait, get_majority_size,
 };
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
@@ -156,7 +156,9 @@ impl AdmissionRole {
     ) -> Option<AdmissionOutcome> {
         match (message, context.ledger.find_member_id(&peer)) {
             (AdmissionMessage::Removed(proposal), _) => {
-                let is_removed = proposal.proves_removal(&context.ledger.genesis, context.environment.public_key);
+                let terms = self.redemption.as_ref().map(|redemption| redemption.terms);
+                let is_removed =
+                    proposal.proves_removal(&context.ledger.genesis, context.environment.public_key, terms);
                 return is_removed.then_some(AdmissionOutcome::Removed);
             }
             (AdmissionMessage::IntroductionRequest, _) => Intake::send_introduction(context, peer),
@@ -472,7 +474,7 @@ impl Voter {
         let is_signed =
             |(signed, time): &(Vec<PublicKey>, Instant)| *signed == toggled && context.now - *time < RETRY_INTERVAL;
         let (collected, signatures) = &ledger.admission.pending_change;
-        let is_complete = *collected == toggled && signatures.get_count() > voter_set.voters.len() / 2;
+        let is_complete = *collected == toggled && signatures.get_count() >= get_majority_size(voter_set.voters.len());
         if toggled.is_empty()
             || is_complete
             || self.signed_change.as_ref().is_some_and(is_signed)
@@ -486,8 +488,18 @@ impl Voter {
         };
         let uncertified: Vec<_> =
             toggled.iter().filter(is_uncertified).filter_map(|key| ledger.find_member_id(key)).collect();
+        // A forged ledger could give the machines of one operator a vote each, so it is the last source.
+        let get_operator = |voter: &PublicKey| {
+            (context.environment.gate.get_certified_operator(ledger, voter))
+                .or_else(|| self.signer.records.get_operator(voter))
+                .or_else(|| ledger.get_operator(ledger.find_member_id(voter)?))
+        };
+        let operators: BTreeSet<_> = next_set.voters.iter().map(get_operator).collect();
         // Only the founders' recovery makes a set smaller than the minimum.
-        if uncertified.is_empty() && next_set.voters.len() >= voter_set.voters.len().clamp(2, MINIMUM_VOTER_COUNT) {
+        if uncertified.is_empty()
+            && operators.len() == next_set.voters.len()
+            && next_set.voters.len() >= voter_set.voters.len().clamp(2, MINIMUM_VOTER_COUNT)
+        {
             let signature = context.environment.signer.sign(VOTER_SET_DOMAIN, &next_set);
             context.propose(AdmissionCommand::SignVoterSet { voter: context.environment.public_key, signature }.into());
             self.signed_change = Some((toggled, context.now));

@@ -46,8 +46,8 @@ struct CertificateRequest {
 #[derive(Default)]
 pub(crate) struct Gate {
     verifier: Option<CertificateVerifier>,
-    /// The certified stage of each verified identity, this node's own included.
-    stages: BTreeMap<PublicKey, usize>,
+    /// The certified stage and operator of each verified identity, this node's own included.
+    assignments: BTreeMap<PublicKey, (usize, PublicKey)>,
     own_certificate: Option<Certificate>,
     requests: BTreeMap<MemberId, CertificateRequest>,
     held_messages: VecDeque<HeldMessage>,
@@ -57,8 +57,16 @@ pub(crate) struct Gate {
 impl Gate {
     /// Returns the stage that a certificate, or the genesis, assigns to `identity`.
     pub fn get_certified_stage(&self, ledger: &Ledger, identity: &PublicKey) -> Option<usize> {
+        self.get_assignment(ledger, identity).map(|(stage_index, _)| stage_index)
+    }
+
+    pub fn get_certified_operator(&self, ledger: &Ledger, identity: &PublicKey) -> Option<PublicKey> {
+        self.get_assignment(ledger, identity).map(|(_, operator)| operator)
+    }
+
+    fn get_assignment(&self, ledger: &Ledger, identity: &PublicKey) -> Option<(usize, PublicKey)> {
         let is_genesis_voter = ledger.genesis.voters.iter().any(|voter| voter.public_key == *identity);
-        if is_genesis_voter { Some(0) } else { self.stages.get(identity).copied() }
+        if is_genesis_voter { Some((0, *identity)) } else { self.assignments.get(identity).copied() }
     }
 
     pub fn get_own_certificate(&self) -> Option<&Certificate> {
@@ -167,7 +175,8 @@ impl Context<'_> {
         if is_own {
             gate.own_certificate = Some(certificate.clone());
         }
-        gate.stages.entry(identity).or_insert(certificate.stage_index);
+        let operator = certificate.redemption.terms.get_operator(identity);
+        gate.assignments.entry(identity).or_insert((certificate.stage_index, operator));
         gate.requests.remove(&member_id);
         if gate.get_certified_stage(ledger, &self.environment.outbox.public_key).is_none() {
             return Ok(());

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::context::{Confirmation, Context};
 use crate::feed::LedgerFeed;
+use crate::ledger::admission::get_majority_size;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{FeedMessage, LedgerStateId, Message};
 use crate::version::Position;
@@ -92,7 +93,7 @@ impl LedgerConfirmer {
         round.holders.insert(sender);
         let is_holder = |member_id| round.holders.contains(&member_id);
         if self.stages.iter().enumerate().any(|(stage_index, sets)| sets.has_strict_quorum(stage_index, is_holder))
-            || self.stages[1..].iter().all(|sets| sets.has_quorum(is_holder, |count| count / 2 + 1))
+            || self.stages[1..].iter().all(|sets| sets.has_quorum(is_holder, get_majority_size))
         {
             let confirmation = &mut context.environment.confirmation;
             (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);

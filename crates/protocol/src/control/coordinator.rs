@@ -173,7 +173,7 @@ impl Coordinator {
     /// Keeps the consensus membership equal to the replica set of stage 0.
     fn request_voters(&mut self, context: &mut Context) {
         let ledger = context.ledger;
-        let voters: BTreeSet<_> = ledger.replicas[0].iter().map(|voter| ledger.members[voter].public_key).collect();
+        let voters: BTreeSet<_> = ledger.get_voter_ids().map(|voter| ledger.members[&voter].public_key).collect();
         if voters != self.requested_voters {
             self.requested_voters.clone_from(&voters);
             context.environment.outbox.request_consensus(ConsensusRequest::SetVoters(voters));

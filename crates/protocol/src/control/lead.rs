@@ -122,14 +122,16 @@ impl Lead {
         let coordinator_id = coordinator.map(|(_, member_id)| member_id);
         let mut recipients = Vec::from_iter(coordinator_id);
         if !self.has_coordinator_contact(now) {
-            let others = context.ledger.replicas[0].iter().copied().filter(|voter| Some(*voter) != coordinator_id);
+            let others = context.ledger.get_voter_ids().filter(|voter| Some(*voter) != coordinator_id);
             recipients.extend(others.choose_multiple(&mut context.environment.rng, 2));
         }
         // Every voter of an old ledger may be gone, and another member of stage 0 may have become one since.
         if now - self.contact_time.unwrap_or(self.start_time) > VOTER_SEARCH_TIMEOUT + self.timeout_margin {
             let ledger = context.ledger;
-            let learners =
-                ledger.members.iter().filter(|(id, member)| member.stage_index == 0 && !ledger.is_replica(**id));
+            let learners = ledger
+                .members
+                .iter()
+                .filter(|(id, member)| member.stage_index == 0 && !ledger.is_consensus_member(**id));
             recipients.extend(learners.map(|(member_id, _)| *member_id).choose(&mut context.environment.rng));
         }
         for recipient in recipients {

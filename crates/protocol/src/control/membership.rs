@@ -254,7 +254,7 @@ impl Membership {
         // A smaller set could not save either, and would only forget who holds the stage.
         let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
         let reduced = Some(retain_replicas(&stays)).filter(|reduced| {
-            ledger.count_quorum_members(reduced) >= min_size && contains_majority(ledger, &successors, reduced)
+            ledger.count_votes(reduced, reduced).0 >= min_size && contains_majority(ledger, &successors, reduced)
         });
         let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(stage_index, replicas).is_ok();
         let replicas = reduced
@@ -322,7 +322,8 @@ impl Membership {
 
 /// Whether `member_ids` contains a majority of the quorum members in `replicas`.
 fn contains_majority(ledger: &Ledger, member_ids: &BTreeSet<MemberId>, replicas: &BTreeSet<MemberId>) -> bool {
-    ledger.count_quorum_members(replicas.intersection(member_ids)) > ledger.count_quorum_members(replicas) / 2
+    let (vote_count, majority_size) = ledger.count_votes(member_ids, replicas);
+    vote_count >= majority_size
 }
 
 fn set_availability(ledger: &Ledger, member_id: MemberId, is_available: bool) -> Command {

@@ -373,10 +373,11 @@ impl StageGroup {
     }
 }
 
-/// The stage's quorum replicas, or before it has any, its first members that may lead.
+/// The stage's vetted replicas, or before it has any, its first members that may lead.
 fn find_lead_candidates(context: &Context) -> BTreeSet<MemberId> {
     let ledger = context.ledger;
-    let replicas: BTreeSet<_> = ledger.get_quorum_replicas(context.stage_index).collect();
+    let mut replicas = ledger.replicas[context.stage_index].clone();
+    replicas.retain(|member_id| ledger.is_quorum_member(*member_id));
     if !replicas.is_empty() {
         return replicas;
     }

@@ -28,7 +28,10 @@ impl Succession {
         let members = received.report.members.iter();
         let mut uplinks = members.map(|member| (member.member_id, member.performance.uplink_bytes_per_second));
         let candidates = uplinks.clone().filter(|(id, _)| {
-            *id != own_id && ledger.is_available(*id) && !membership.slow_members.is_suspected(*id, now)
+            *id != own_id
+                && ledger.is_consensus_member(*id)
+                && ledger.is_available(*id)
+                && !membership.slow_members.is_suspected(*id, now)
         });
         let candidates = candidates.map(|(member_id, uplink)| (member_id, uplink.unwrap_or(0.0)));
         let (successor, best_uplink) = candidates.max_by(|left, right| left.1.total_cmp(&right.1))?;

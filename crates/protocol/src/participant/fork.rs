@@ -69,7 +69,7 @@ impl Fork {
             return;
         }
         self.notice_time = Some(context.now);
-        let voters = context.ledger.replicas[0].iter().copied().filter(|voter| *voter != context.member_id);
+        let voters = context.ledger.get_voter_ids().filter(|voter| *voter != context.member_id);
         let Some(ForkRecord { generation_number, .. }) = self.record else {
             // The survey needs the other history's present ledger.
             let voter = voters.choose(&mut context.environment.rng);

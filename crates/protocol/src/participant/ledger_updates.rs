@@ -146,7 +146,7 @@ impl Participant {
         let mut recipients = self.group.get_followers(&self.process.get_context(environment));
         recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
         // Consensus delivers the entry to voters. One that it misses pulls the entry after the lead's next heartbeat.
-        recipients.retain(|recipient| !self.get_ledger().replicas[0].contains(recipient));
+        recipients.retain(|recipient| !self.get_ledger().is_consensus_member(*recipient));
         if !recipients.is_empty()
             && let Some(endorsement) = self.process.feed.get_endorsement(environment)
         {

@@ -21,7 +21,7 @@ pub(super) fn verifies_answers(ledger: &Ledger) -> bool {
 
 /// Returns the operator that vouches for `member_id`. All open members share `None`, since one person may run them.
 pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Option<PublicKey> {
-    ledger.members.get(&member_id).filter(|_| ledger.is_quorum_member(member_id)).map(|member| member.public_key)
+    ledger.get_operator(member_id).filter(|_| ledger.is_quorum_member(member_id))
 }
 
 /// Returns the number of an attempt's first lane, and the index of the lane with `stream_number`.

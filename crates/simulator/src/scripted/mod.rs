@@ -358,6 +358,7 @@ impl TestCluster {
             (self.term, self.ledger, self.leader) = (recovered.index, recovered.clone(), None);
         }
         let mut voters = self.list_replicas(0);
+        voters.retain(|index| self.get_member_id(*index).is_some_and(|id| self.ledger.is_consensus_member(id)));
         let voter_count = voters.len();
         voters.retain(|index| {
             self.get_process(*index).is_some_and(|node| node.get_ledger().is_some()) && !self.partition.contains(index)

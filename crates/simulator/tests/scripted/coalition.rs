@@ -148,7 +148,7 @@ fn churn_leaves_no_stage_depleted() {
 fn one_voter_with_a_false_clock_cannot_admit_an_expired_invitation() {
     let mut driver = LedgerDriver::form(create_config(4, 3), 4);
     let key = PublicKey(driver.run.rng.random());
-    let terms = InvitationTerms { key, is_vetted: false, expires_at: 100 };
+    let terms = InvitationTerms::new(key, false, 100);
     driver.draw_candidates(
         vec![Candidate {
             contact: Contact { public_key: key, addresses: Vec::new() },

@@ -7,8 +7,8 @@ use shapeshift_protocol::encoding::encode_versioned;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::ledger::admission::{
-    AdmissionCommand, AdmissionStatus, Candidate, DrawVote, InvitationTerms, MachineClaim, SignatureSet,
-    compute_commitment,
+    AdmissionCommand, AdmissionStatus, Candidate, DrawVote, InvitationTerms, InvitationToken, MachineClaim,
+    SignatureSet, compute_commitment,
 };
 use shapeshift_protocol::ledger::{Command, MemberId, Save, StageSave};
 use shapeshift_protocol::version::{Digest, Position};
@@ -63,12 +63,23 @@ impl LedgerDriver {
         let candidates = identities.iter().zip(machines).map(|(&key, &(is_vetted, claim))| Candidate {
             claim,
             contact: Contact { public_key: key, addresses: Vec::new() },
-            terms: InvitationTerms { key, is_vetted, expires_at: DEFAULT_EXPIRY },
+            terms: InvitationTerms::new(key, is_vetted, DEFAULT_EXPIRY),
         });
         if !identities.is_empty() {
             self.draw_candidates(candidates.collect(), [0, 0]);
         }
         identities.iter().filter_map(|identity| self.ledger.find_member_id(identity)).collect()
+    }
+
+    /// Enqueues one new identity for each of `tokens`, and returns those that receive a stage.
+    pub fn admit_bearers(&mut self, tokens: &[InvitationToken]) -> Vec<MemberId> {
+        let candidates = Vec::from_iter(tokens.iter().map(|token| Candidate {
+            contact: Contact { public_key: PublicKey(self.run.rng.random()), addresses: Vec::new() },
+            terms: token.get_terms(),
+            claim: Default::default(),
+        }));
+        self.draw_candidates(candidates.clone(), [0, 0]);
+        candidates.iter().filter_map(|candidate| self.ledger.find_member_id(&candidate.contact.public_key)).collect()
     }
 
     /// Runs a draw in which two voters contribute, with clocks that show `unix_times`.

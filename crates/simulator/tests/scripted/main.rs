@@ -12,6 +12,7 @@ mod founders;
 mod joining;
 mod ledger_driver;
 mod open_members;
+mod operators;
 mod placement;
 mod recovery;
 mod relaying;

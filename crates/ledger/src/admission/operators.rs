@@ -1,0 +1,128 @@
+//! Operators: vetted keys with one stage for life, which all their machines inherit.
+//!
+//! An operator has no record of its own. A member's invitation names its operator, or else the member is its own.
+
+use std::collections::BTreeSet;
+
+use super::command::AdmissionRefusal;
+use super::invitation::{InvitationError, InvitationTerms};
+use super::proposal::{FounderAction, Proposal};
+use super::state::{AdmissionState, AdmissionStatus};
+use super::vetting::Delegation;
+use crate::feature::Feature;
+use crate::identity::PublicKey;
+use crate::view::borrow_run_view;
+use crate::{Ledger, MemberId};
+
+/// Bounds an operator's part of the ledger: the sum of its machine identities and revocations.
+const MAX_MACHINE_COUNT: usize = 1024;
+
+impl AdmissionState {
+    pub(super) fn list_delegations(&self) -> impl Iterator<Item = Delegation> {
+        let terms = self.records.values().filter_map(|record| record.invitation.as_ref());
+        terms.chain(self.candidates.iter().map(|candidate| &candidate.terms)).filter_map(|terms| terms.delegation)
+    }
+}
+
+impl Ledger {
+    /// Returns the key that votes and earns for `member_id`. An open member's is its own.
+    pub fn get_operator(&self, member_id: MemberId) -> Option<PublicKey> {
+        borrow_run_view!(self).get_operator(member_id)
+    }
+
+    /// Returns every member that `operator` has ever had, oldest first.
+    pub fn list_machines(&self, operator: PublicKey) -> impl Iterator<Item = MemberId> + '_ {
+        self.members.keys().copied().filter(move |member_id| self.get_operator(*member_id) == Some(operator))
+    }
+
+    /// Returns the machines of the operator of `member_id`, which include it.
+    pub(super) fn list_sibling_machines(&self, member_id: MemberId) -> impl Iterator<Item = MemberId> + '_ {
+        self.get_operator(member_id).into_iter().flat_map(|operator| self.list_machines(operator))
+    }
+
+    pub fn find_operator_stage(&self, operator: PublicKey) -> Option<usize> {
+        self.get_member_stage(self.list_machines(operator).next()?)
+    }
+
+    /// Checks the rules for operators and vetters on an invitation with `terms` that `identity` spends at `unix_time`.
+    pub fn check_operator(
+        &self,
+        identity: PublicKey,
+        terms: &InvitationTerms,
+        unix_time: u64,
+    ) -> Result<(), InvitationError> {
+        let (admission, operator) = (&self.admission, terms.get_operator(identity));
+        if !self.is_active(Feature::Operators) {
+            return terms.delegation.map_or(Ok(()), |_| Err(InvitationError::OperatorsInactive));
+        }
+        let get_recorded_operator = |key| {
+            let member_id = self.find_member_id(&key).or_else(|| self.list_machines(key).next());
+            member_id.and_then(|member_id| self.get_operator(member_id))
+        };
+        for identity in [identity, operator] {
+            if let Some(operator) = get_recorded_operator(identity).filter(|recorded| *recorded != operator) {
+                return Err(InvitationError::OperatorMismatch { identity, operator });
+            }
+        }
+        let is_removal = |proposal: &Proposal| proposal.terms.action == FounderAction::RemoveIdentity(operator);
+        if admission.revoked_invitations.contains(&operator) || admission.removals.values().any(is_removal) {
+            return Err(InvitationError::OperatorRemoved(operator));
+        }
+        let is_revoked = |keys: &BTreeSet<PublicKey>| keys.contains(&terms.key) || keys.contains(&identity);
+        if admission.revoked_machines.get(&operator).is_some_and(is_revoked) {
+            return Err(InvitationError::Revoked(terms.key));
+        }
+        let Some(delegation) = terms.delegation else { return Ok(()) };
+        let machine_count = admission.list_delegations().filter(|other| other.operator == operator).count();
+        if machine_count + admission.revoked_machines.get(&operator).map_or(0, BTreeSet::len) >= MAX_MACHINE_COUNT {
+            return Err(InvitationError::MachineLimitReached { operator, limit: MAX_MACHINE_COUNT });
+        }
+        let stage_index = self.find_operator_stage(operator);
+        if stage_index.is_none() {
+            delegation.check_expiry(unix_time)?;
+        }
+        delegation.vetter.map_or(Ok(()), |vetter| admission.check_vetter(vetter, operator, stage_index))
+    }
+
+    /// Removes the member with `identity` and, if that key is an operator's, all its machines.
+    pub(super) fn remove_identity(&mut self, identity: PublicKey, proposal: &Proposal) -> Result<(), AdmissionRefusal> {
+        let member_ids: BTreeSet<_> = self.list_machines(identity).chain(self.find_member_id(&identity)).collect();
+        member_ids.first().ok_or(AdmissionRefusal::UnknownIdentity(identity))?;
+        member_ids.into_iter().for_each(|member_id| self.remove_member(member_id, proposal));
+        Ok(())
+    }
+
+    /// Revokes `machine`, which is the identity or the invitation ID of a machine of `operator`.
+    pub(super) fn revoke_machine(
+        &mut self,
+        operator: PublicKey,
+        machine: PublicKey,
+        proposal: &Proposal,
+    ) -> Result<(), AdmissionRefusal> {
+        if !self.list_machines(operator).any(|member_id| self.admission.is_vetted(member_id)) {
+            return Err(AdmissionRefusal::UnknownOperator(operator));
+        }
+        let member_id = self.find_member_id(&machine).or_else(|| self.admission.find_invitee(machine));
+        if member_id.is_some_and(|member_id| self.get_operator(member_id) != Some(operator)) {
+            return Err(AdmissionRefusal::ForeignMachine { machine, operator });
+        }
+        let revoked_machines = self.admission.revoked_machines.entry(operator).or_default();
+        if member_id.is_none() && revoked_machines.len() >= MAX_MACHINE_COUNT {
+            let requirement = format!("a member, because the operator has made {MAX_MACHINE_COUNT} revocations");
+            return Err(AdmissionRefusal::InvalidValue { name: "machine", value: machine.to_string(), requirement });
+        }
+        revoked_machines.insert(machine);
+        // An earlier removal stays on record, because the founders' removal of the operator bars its later machines.
+        if let Some(member_id) = member_id.filter(|member_id| !self.admission.is_removed(*member_id)) {
+            self.remove_member(member_id, proposal);
+        }
+        Ok(())
+    }
+
+    /// A removed replica stays in its replica set, unavailable, until the coordinator can evict it safely.
+    fn remove_member(&mut self, member_id: MemberId, proposal: &Proposal) {
+        self.deactivate_member(member_id, AdmissionStatus::Removed);
+        self.set_availability(member_id, false);
+        self.admission.removals.insert(member_id, proposal.clone());
+    }
+}

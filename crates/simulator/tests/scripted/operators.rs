@@ -1,0 +1,233 @@
+//! Operators with several machines, and vetters.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::Rng;
+use shapeshift_protocol::io::ExitReason;
+use shapeshift_protocol::ledger::MemberId;
+use shapeshift_protocol::ledger::admission::{
+    Appointment, FounderAction, InvitationError, InvitationToken, Proposal, Vetting,
+};
+use shapeshift_protocol::{Input, PublicKey, SecretKey};
+use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
+
+use super::ledger_driver::LedgerDriver;
+
+fn invite_machine(run: &mut TestRun, operator: &SecretKey, vetting: Vetting) -> InvitationToken {
+    InvitationToken::for_machine(&run.genesis, (operator, vetting), run.rng.random(), DEFAULT_EXPIRY)
+}
+
+/// Returns an invitation for a machine of the operator whose own key runs node `operator_index`.
+fn invite_sibling(cluster: &mut TestCluster, operator_index: usize) -> InvitationToken {
+    let node = &cluster.nodes[operator_index];
+    let vetting = Vetting::from_genesis(&cluster.run.genesis, node.identity);
+    let vetting = vetting.or_else(|| node.invitation.as_ref()?.get_vetting()).unwrap();
+    invite_machine(&mut cluster.run, &node.key, vetting)
+}
+
+fn start_machine(cluster: &mut TestCluster, mut invitation: InvitationToken) -> usize {
+    invitation.contacts = cluster.ledger.get_voter_contacts();
+    let key = cluster.run.create_key();
+    cluster.add_node(key, Some(invitation))
+}
+
+fn add_siblings<const COUNT: usize>(cluster: &mut TestCluster, operator_index: usize) -> [usize; COUNT] {
+    let invitations = [(); COUNT].map(|()| invite_sibling(cluster, operator_index));
+    let indices = invitations.map(|invitation| start_machine(cluster, invitation));
+    cluster.wait_until(|cluster| indices.iter().all(|index| cluster.is_serving(*index)));
+    indices
+}
+
+fn get_refusal(cluster: &mut TestCluster, invitation: InvitationToken) -> InvitationError {
+    let index = start_machine(cluster, invitation);
+    let ExitReason::Refused(error) = cluster.wait_for_exit(index) else { panic!("node {index} was not refused") };
+    error
+}
+
+fn revoke_machine(cluster: &mut TestCluster, operator_index: usize, machine: PublicKey) {
+    let proposal =
+        Proposal::create_machine_revocation(&cluster.run.genesis, &cluster.nodes[operator_index].key, machine);
+    cluster.handle_input(cluster.leader.unwrap(), Input::SubmitProposal(Box::new(proposal.clone())));
+    cluster.wait_until(|cluster| cluster.ledger.has_executed_proposal(&proposal));
+}
+
+fn create_appointment(vetter: &SecretKey, quota: usize, stage_indices: BTreeSet<usize>) -> FounderAction {
+    FounderAction::AppointVetter(Appointment { vetter: vetter.get_public_key(), quota, stage_indices })
+}
+
+/// Returns an invitation for a machine of a new operator that `vetter` has vetted.
+fn invite_vetted_machine(run: &mut TestRun, vetter: &SecretKey) -> InvitationToken {
+    let operator = run.create_key();
+    let token = InvitationToken::from_vetter(&run.genesis, vetter, operator.get_public_key(), DEFAULT_EXPIRY);
+    invite_machine(run, &operator, token.get_vetting().unwrap())
+}
+
+#[test]
+fn give_200_machines_of_one_operator_one_stage_and_one_vote() {
+    let mut driver = LedgerDriver::form(create_config(32, 3), 0);
+    let operator = driver.run.create_key();
+    let vetting = driver.run.invite_identity(operator.get_public_key(), true).get_vetting().unwrap();
+    let mut machines = Vec::new();
+    for _ in 0..4 {
+        let tokens = Vec::from_iter((0..50).map(|_| invite_machine(&mut driver.run, &operator, vetting.clone())));
+        machines.extend(driver.admit_bearers(&tokens));
+        driver.update_replicas(&BTreeSet::new());
+    }
+    assert_eq!(machines.iter().filter(|member_id| driver.ledger.is_available(**member_id)).count(), 200);
+    let [stage_index] = Vec::from_iter(driver.get_stages(machines))[..] else { panic!("several stages were drawn") };
+    assert_eq!(driver.ledger.get_quorum_replicas(stage_index).count(), 4);
+    assert_eq!(driver.ledger.get_quorum_size(stage_index), 3);
+}
+
+#[test]
+fn confine_operators_of_corrupt_vetter_to_its_stages_and_quota() {
+    let mut driver = LedgerDriver::form(create_config(32, 3), 0);
+    let vetter = driver.run.create_key();
+    let stages = driver.ledger.choose_vetter_stages(vetter.get_public_key());
+    assert_eq!(stages, BTreeSet::from([1, 2, 3, 4]));
+    let proposal = driver.run.create_proposal(create_appointment(&vetter, 50, stages.clone()), 2);
+    driver.ledger.execute_proposal(&proposal, 0).unwrap();
+    assert_eq!(driver.ledger.choose_vetter_stages(PublicKey([0; 32])), BTreeSet::from([5, 6, 7, 8]));
+    let proposal = driver.run.create_proposal(create_appointment(&vetter, 50, [5].into()), 2);
+    assert!(driver.ledger.execute_proposal(&proposal, 0).unwrap_err().to_string().contains("first appointment"));
+
+    // A depleted stage receives the next operator that the founders vet, but none of this vetter's.
+    driver.update_replicas(&driver.ledger.replicas[20].iter().copied().take(1).collect());
+    let mut members: Vec<MemberId> = Vec::new();
+    for _ in 0..3 {
+        let tokens = Vec::from_iter((0..20).map(|_| invite_vetted_machine(&mut driver.run, &vetter)));
+        members.extend(driver.admit_bearers(&tokens));
+    }
+    assert_eq!((members.len(), driver.get_stages(members)), (50, stages));
+    let record = driver.ledger.get_exposure_record();
+    assert_eq!(record.iter().filter(|row| row.vetter == Some(vetter.get_public_key())).count(), 50);
+}
+
+#[test]
+fn save_nothing_on_machines_of_one_operator() {
+    for stage_index in [0, 2] {
+        let mut cluster = TestCluster::form(create_config(3, 3));
+        let replicas = cluster.list_replicas(stage_index);
+        let siblings = add_siblings::<3>(&mut cluster, replicas[0]);
+        cluster.wait_for_steps(20);
+        let volunteers = cluster.ledger.metering.create_report().volunteers;
+        let is_credited =
+            |index: &usize| volunteers.iter().any(|row| row.identity == cluster.nodes[*index].identity.to_string());
+        assert!(is_credited(&replicas[0]) && !siblings.iter().any(is_credited));
+
+        replicas[1..].iter().for_each(|index| cluster.stop_node(*index));
+        cluster.run_for(Duration::from_secs(2));
+        let saved_step = cluster.ledger.get_saved_step();
+        cluster.run_for(Duration::from_secs(15));
+        assert_eq!(cluster.ledger.get_saved_step(), saved_step);
+
+        // Two of the stage's six machines are a majority of its operators.
+        siblings.iter().for_each(|index| cluster.stop_node(*index));
+        cluster.restart_node(replicas[1]);
+        cluster.wait_for_steps(3);
+    }
+}
+
+#[test]
+fn replace_and_revoke_machines_without_founders() {
+    for stage_index in [0, 2] {
+        let mut cluster = TestCluster::form(create_config(3, 3));
+        let [other_index, operator_index, _] = cluster.list_replicas(stage_index)[..] else { unreachable!() };
+        let [first, second] = add_siblings(&mut cluster, operator_index);
+        let operator = cluster.nodes[operator_index].identity;
+        let foreign =
+            Proposal::create_machine_revocation(&cluster.run.genesis, &cluster.nodes[other_index].key, operator);
+        assert!(cluster.ledger.check_proposal(&foreign, 0).unwrap_err().to_string().contains("does not belong"));
+        assert!(!foreign.proves_removal(&cluster.run.genesis, operator, None));
+
+        revoke_machine(&mut cluster, operator_index, operator);
+        assert_eq!(cluster.wait_for_exit(operator_index), ExitReason::Removed);
+        let has_vote =
+            |cluster: &TestCluster, index| cluster.ledger.is_quorum_replica(cluster.get_member_id(index).unwrap());
+        cluster.wait_until(|cluster| has_vote(cluster, first) != has_vote(cluster, second));
+        let (voting, secondary) = if has_vote(&cluster, first) { (first, second) } else { (second, first) };
+        cluster.stop_node(voting);
+        cluster.wait_until(|cluster| has_vote(cluster, secondary));
+        cluster.stop_node(other_index);
+        cluster.wait_for_steps(5);
+
+        let unused = invite_sibling(&mut cluster, operator_index);
+        revoke_machine(&mut cluster, operator_index, unused.get_terms().key);
+        assert!(matches!(get_refusal(&mut cluster, unused), InvitationError::Revoked(_)));
+        add_siblings::<1>(&mut cluster, operator_index);
+    }
+}
+
+#[test]
+fn remove_all_machines_of_removed_operator() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let operator_index = cluster.list_replicas(2)[0];
+    let ([sibling], operator) = (add_siblings(&mut cluster, operator_index), cluster.nodes[operator_index].identity);
+    cluster.execute_action(0, FounderAction::RemoveIdentity(operator));
+    for index in [operator_index, sibling] {
+        assert_eq!(cluster.wait_for_exit(index), ExitReason::Removed);
+        let identity = cluster.nodes[index].identity;
+        revoke_machine(&mut cluster, operator_index, identity);
+    }
+    let invitation = invite_sibling(&mut cluster, operator_index);
+    assert_eq!(get_refusal(&mut cluster, invitation), InvitationError::OperatorRemoved(operator));
+}
+
+#[test]
+fn refuse_machines_without_valid_vetting() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let (key, victim_index) = (cluster.run.create_key(), cluster.list_replicas(2)[0]);
+    let half_signed = cluster.run.create_invitation(Some(key.get_public_key()), DEFAULT_EXPIRY, 1);
+    for token in [half_signed, cluster.nodes[victim_index].invitation.clone().unwrap()] {
+        let invitation = invite_machine(&mut cluster.run, &key, token.get_vetting().unwrap());
+        assert!(matches!(get_refusal(&mut cluster, invitation), InvitationError::MissingSignatures(_)));
+    }
+    let expired = cluster.run.create_invitation(Some(key.get_public_key()), 0, 2);
+    let invitation = invite_machine(&mut cluster.run, &key, expired.get_vetting().unwrap());
+    assert!(matches!(get_refusal(&mut cluster, invitation), InvitationError::Expired { .. }));
+    let invitation = invite_vetted_machine(&mut cluster.run, &key);
+    assert_eq!(get_refusal(&mut cluster, invitation), InvitationError::UnknownVetter(key.get_public_key()));
+
+    let (identity, terms) = (cluster.nodes[victim_index].identity, invite_sibling(&mut cluster, 0).get_terms());
+    let expected_error = InvitationError::OperatorMismatch { identity, operator: identity };
+    assert_eq!(cluster.ledger.check_operator(identity, &terms, 0), Err(expected_error));
+}
+
+/// A Byzantine coordinator moves a machine out of its operator's stage, and another out of its vetter's stages.
+#[test]
+fn send_no_second_stage_under_forged_ledger() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let vetter = cluster.run.create_key();
+    cluster.execute_action(0, create_appointment(&vetter, 1, [1].into()));
+    let forged_appointment = cluster.run.create_proposal(create_appointment(&vetter, 1, [2].into()), 1);
+    let operator_index = cluster.list_replicas(1)[0];
+    for invitation in [invite_sibling(&mut cluster, operator_index), invite_vetted_machine(&mut cluster.run, &vetter)] {
+        let key = cluster.run.create_key();
+        cluster.forge_ledger(|ledger| {
+            let member_id = ledger.add_member(key.get_public_key(), 2, Vec::new());
+            let mut record = ledger.admission.records[&MemberId(0)].clone();
+            record.invitation = Some(invitation.get_terms());
+            ledger.admission.records.insert(member_id, record);
+            ledger.admission.vetters.insert(vetter.get_public_key(), forged_appointment.clone());
+        });
+        let index = cluster.add_node(key, Some(invitation));
+        cluster.run_for(Duration::from_secs(20));
+        assert_eq!(cluster.nodes[index].stage_index, Some(2));
+        assert!(cluster.nodes[index].restricted_counts.is_empty() && !cluster.is_serving(index));
+    }
+}
+
+/// A Byzantine coordinator lists its operator's machines as operators of their own.
+#[test]
+fn sign_no_voter_set_with_two_machines_of_one_operator() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let [sibling] = add_siblings(&mut cluster, 0);
+    let member_id = cluster.get_member_id(sibling).unwrap();
+    cluster.forge_ledger(|ledger| {
+        ledger.admission.records.get_mut(&member_id).unwrap().invitation.as_mut().unwrap().delegation = None;
+    });
+    assert_eq!(cluster.ledger.get_voter_set_difference(), [cluster.nodes[sibling].identity]);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.ledger.admission.get_voters(), cluster.run.genesis.get_voter_keys());
+}
