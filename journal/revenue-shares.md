@@ -27,3 +27,11 @@ that version 1 last showed.
 The ledger has no clock, and its size must not grow with time. Founders close a period by a proposal, the ledger stores the
 running totals, and a statement is the difference of two. It keeps 25 sets of totals or 8,192 rows, which is about eleven
 periods for 640 volunteers, and at least two sets. Payouts are one running total per identity.
+
+## Operations instead of tokens
+
+In the 8B configuration, last-stage nodes did nine times the arithmetic of middle ones for equal revenue. Counting raw
+operations would overflow the pool's 64-bit work: 500 billion tokens of an 8B model are 1.2e22 multiply-adds. It would
+also need every stored credit converted. The unit is therefore a token of the average stage, which leaves a step's total
+work and all earlier credit as they were. Each credit is rounded to the nearest unit, so in a stage far below the average,
+an answer of a few tokens can earn nothing.

@@ -41,6 +41,8 @@ pub enum Feature {
     EpochStart,
     /// Operators invite and revoke their own machines, and the founders appoint vetters.
     Operators,
+    /// A token's credit is proportional to the operations of its stage.
+    OperationCredit,
 }
 
 impl Feature {

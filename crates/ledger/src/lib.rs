@@ -198,6 +198,9 @@ impl Ledger {
             let member_id = ledger.add_member(voter.public_key, 0, voter.addresses.clone());
             ledger.replicas[0].insert(member_id);
         }
+        if ledger.is_active(feature::Feature::OperationCredit) {
+            ledger.metering.weight_credit_by_operations(&genesis.config.model);
+        }
         ledger
     }
 

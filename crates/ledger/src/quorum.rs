@@ -43,6 +43,9 @@ impl Ledger {
 
     /// Returns one of `replicas` for each operator: its present voting machine, or else its oldest available one.
     pub(crate) fn select_voting_machines(&self, replicas: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
+        if replicas.iter().all(|id| self.admission.get_invitation(*id).is_none_or(|terms| terms.delegation.is_none())) {
+            return replicas.clone();
+        }
         let mut replicas = Vec::from_iter(replicas.iter().copied());
         replicas.sort_by_cached_key(|id| (self.is_quorum_replica(*id), self.is_available(*id), Reverse(*id)));
         BTreeMap::from_iter(replicas.into_iter().map(|id| (self.get_operator(id), id))).into_values().collect()

@@ -116,8 +116,8 @@ fn conversion_keeps_accounts_and_earnings_and_removes_names() {
         ledger.metering.update_account(&create_update(name, Some(name))).unwrap();
     }
     ledger.metering.accounts.get_mut("alice").unwrap().charged_amount = 100;
-    ledger.metering.add_training_tokens(VOLUNTEERS[0], 7);
-    ledger.metering.add_served_tokens(VOLUNTEERS[1], 7);
+    ledger.metering.add_training_tokens(VOLUNTEERS[0], 0, 7);
+    ledger.metering.add_served_tokens(VOLUNTEERS[1], 0, 7);
     ledger.metering.convert_accounts(&ledger.genesis, Digest([9; 32]), ledger.serving.get_reservations_mut());
     assert!(!contains_text(&ledger, "lice"));
     assert_eq!(list_earnings(&ledger.metering), [75, 25]);
@@ -140,7 +140,7 @@ fn conversion_keeps_accounts_and_earnings_and_removes_names() {
 #[test]
 fn statements_cover_one_period_and_their_number_is_bounded() {
     let mut metering = Metering::default();
-    VOLUNTEERS.into_iter().for_each(|identity| metering.add_served_tokens(identity, 7));
+    VOLUNTEERS.into_iter().for_each(|identity| metering.add_served_tokens(identity, 0, 7));
     for period in 1..=30 {
         accrue_revenue(&mut metering, 30);
         let excessive_payouts = [(VOLUNTEERS[0], 4), (VOLUNTEERS[1], 10 * period + 1)].into();
@@ -161,7 +161,7 @@ fn statements_cover_one_period_and_their_number_is_bounded() {
     }
     assert_eq!(metering.close_period(29), Err(MeteringError::OutdatedClosing { unix_time: 29, previous_time: 30 }));
 
-    (0..5000).for_each(|index| metering.add_served_tokens(PublicKey(compute_digest("test", &index)), 1));
+    (0..5000).for_each(|index| metering.add_served_tokens(PublicKey(compute_digest("test", &index)), 0, 1));
     (31..34).for_each(|unix_time| metering.close_period(unix_time).unwrap());
     assert_eq!(metering.closings.len(), 2);
     assert_eq!(metering.create_statement(33).unwrap().volunteers.len(), 5003);
@@ -175,10 +175,10 @@ proptest! {
         amount_scale in prop::sample::select(vec![1, 1 << 20, 1 << 47]),
     ) {
         let mut metering = Metering::default();
-        VOLUNTEERS.into_iter().for_each(|identity| metering.add_served_tokens(identity, 1));
+        VOLUNTEERS.into_iter().for_each(|identity| metering.add_served_tokens(identity, 0, 1));
         let (mut previous_earnings, mut expected_earnings) = (vec![0; 3], [0.0; 3]);
         for (index, token_count, amount) in operations {
-            metering.add_training_tokens(VOLUNTEERS[index], token_count * work_scale);
+            metering.add_training_tokens(VOLUNTEERS[index], 0, token_count * work_scale);
             prop_assert_eq!(&list_earnings(&metering), &previous_earnings);
             accrue_revenue(&mut metering, amount * amount_scale);
             let report = metering.create_report();
@@ -193,4 +193,26 @@ proptest! {
             prop_assert!(report.unallocated_revenue < 3);
         }
     }
+}
+
+#[test]
+fn weight_later_credit_by_stage_operations() {
+    let model = shapeshift_model::ModelConfig { stage_count: 3, vocabulary_size: 16_384, ..Default::default() };
+    let mut metering = Metering::default();
+    let add_tokens = |metering: &mut Metering| {
+        VOLUNTEERS
+            .into_iter()
+            .zip(0..)
+            .for_each(|(identity, index)| metering.add_training_tokens(identity, index, 1000));
+        VOLUNTEERS.map(|identity| metering.credits.0[&identity].get_work())
+    };
+    assert_eq!(add_tokens(&mut metering), [3000; 3]);
+    metering.weight_credit_by_operations(&model);
+    let [first, middle, last] = add_tokens(&mut metering).map(|work| work - 3000);
+    // The head has 2,097,152 weights, a block 200,704, and the embedding is not multiplied.
+    assert!(
+        (9 * middle..10 * middle).contains(&last) && first.abs_diff(middle) < middle / 10,
+        "{first} {middle} {last}"
+    );
+    assert!((first + middle + last).abs_diff(9000) <= 1);
 }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shapeshift_model::ModelConfig;
 
 use super::revenue::{RevenueOffset, RevenuePool};
+use super::stage_costs::StageCosts;
 use super::{Metering, MeteringError};
 use crate::identity::PublicKey;
 use crate::view::RunView;
@@ -25,11 +27,18 @@ pub struct Credit {
     pub paid_amount: u64,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     revenue_offset: RevenueOffset,
+    /// `None` as long as it equals `get_unweighted_work`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    weighted_work: Option<u64>,
 }
 
 impl Credit {
-    /// Returns the work in units of one served token.
+    /// Returns the work in units of one served token in the average stage.
     pub fn get_work(&self) -> u64 {
+        self.weighted_work.unwrap_or(self.get_unweighted_work())
+    }
+
+    fn get_unweighted_work(&self) -> u64 {
         self.training_tokens.saturating_mul(TRAINING_TOKEN_WEIGHT).saturating_add(self.served_tokens)
     }
 }
@@ -39,25 +48,35 @@ impl Credit {
 pub(super) struct Credits(pub BTreeMap<PublicKey, Credit>);
 
 impl Metering {
+    /// Applies to later work. Earlier credit keeps its value.
+    pub(crate) fn weight_credit_by_operations(&mut self, model: &ModelConfig) {
+        self.stage_costs = StageCosts::new(model);
+    }
+
     /// Credits `identity` with its share of a saved step.
-    pub fn add_training_tokens(&mut self, identity: PublicKey, token_count: u64) {
-        self.update_credit(identity, |credit| {
+    pub fn add_training_tokens(&mut self, identity: PublicKey, stage_index: usize, token_count: u64) {
+        self.update_credit(identity, stage_index, |credit| {
             credit.training_tokens = credit.training_tokens.saturating_add(token_count)
         });
     }
 
     /// Credits `identity` with tokens of answers whose route it was on.
-    pub fn add_served_tokens(&mut self, identity: PublicKey, token_count: u64) {
-        self.update_credit(identity, |credit| credit.served_tokens = credit.served_tokens.saturating_add(token_count));
+    pub fn add_served_tokens(&mut self, identity: PublicKey, stage_index: usize, token_count: u64) {
+        self.update_credit(identity, stage_index, |credit| {
+            credit.served_tokens = credit.served_tokens.saturating_add(token_count)
+        });
     }
 
-    fn update_credit(&mut self, identity: PublicKey, add_tokens: impl FnOnce(&mut Credit)) {
+    fn update_credit(&mut self, identity: PublicKey, stage_index: usize, add_tokens: impl FnOnce(&mut Credit)) {
         let credit = self.credits.0.entry(identity).or_default();
-        let previous_work = credit.get_work();
+        let previous = *credit;
         add_tokens(credit);
-        let added_work = credit.get_work() - previous_work;
+        let added_work =
+            self.stage_costs.convert_tokens(stage_index, credit.get_unweighted_work() - previous.get_unweighted_work());
+        let work = previous.get_work().saturating_add(added_work);
+        credit.weighted_work = (work != credit.get_unweighted_work()).then_some(work);
         if let Some(pool) = &mut self.revenue_pool {
-            pool.add_work(&mut credit.revenue_offset, added_work);
+            pool.add_work(&mut credit.revenue_offset, work - previous.get_work());
         }
     }
 
@@ -102,14 +121,14 @@ impl Metering {
     /// majority of each stage has signed the digest of an update that needs every one of them.
     pub(crate) fn credit_training_step(&mut self, run: RunView, plan: &Plan, step: u64) {
         let config = &run.genesis.config;
-        for owners in plan.stages.iter().map(StagePlan::get_microbatch_owners) {
+        for (stage_index, owners) in plan.stages.iter().map(StagePlan::get_microbatch_owners).enumerate() {
             let mut first_index = 0;
             for owners in owners.chunk_by(|a, b| a == b) {
                 let last_index = first_index + owners.len() as u32 - 1;
                 let [first, last] = [first_index, last_index].map(|index| config.get_microbatch_sequences(step, index));
                 if let Some(operator) = run.get_operator(owners[0]) {
                     let token_count = (last.end - first.start) * config.model.sequence_length as u64;
-                    self.add_training_tokens(operator, token_count);
+                    self.add_training_tokens(operator, stage_index, token_count);
                 }
                 first_index = last_index + 1;
             }

@@ -13,6 +13,7 @@ mod name;
 mod registry;
 mod report;
 mod revenue;
+mod stage_costs;
 mod statement;
 #[cfg(test)]
 mod tests;
@@ -106,6 +107,8 @@ pub enum MeteringError {
 pub struct Metering {
     /// Volunteers' attested work.
     credits: Credits,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    stage_costs: stage_costs::StageCosts,
     prices: Prices,
     /// By account ID, which reveals nothing about the name.
     accounts: BTreeMap<String, Account>,

@@ -153,8 +153,8 @@ fn revoke_keys_and_reject_invalid_updates() {
 fn divide_revenue_by_weighted_work() {
     let mut metering = create_metering(1000, None);
     charge_request(&mut metering, &create_request("alice", 20, 20, None), Some(20));
-    metering.add_training_tokens(PublicKey([1; 32]), 10);
-    metering.add_served_tokens(PublicKey([2; 32]), 10);
+    metering.add_training_tokens(PublicKey([1; 32]), 0, 10);
+    metering.add_served_tokens(PublicKey([2; 32]), 0, 10);
     metering.allocate_revenue();
     let shares: Vec<_> = metering.create_report().volunteers.iter().map(|row| (row.share, row.revenue)).collect();
     assert_eq!(shares, [(0.75, 75), (0.25, 25)]);

@@ -206,7 +206,7 @@ impl ServingLedger {
                 if let Some(operator) = run.get_operator(*member_id)
                     && run.members[member_id].stage_index == stage_index
                 {
-                    metering.add_served_tokens(operator, token_count);
+                    metering.add_served_tokens(operator, stage_index, token_count);
                 }
             }
         }
