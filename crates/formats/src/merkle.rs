@@ -31,6 +31,10 @@ impl MerkleTree {
         self.0.last().and_then(|level| level.first()).copied().unwrap_or_default()
     }
 
+    pub fn get_leaf(&self, leaf_index: usize) -> Option<Digest> {
+        self.0[0].get(leaf_index).copied()
+    }
+
     pub fn get_proof(&self, leaf_index: usize) -> Vec<Digest> {
         let levels = self.0[..self.0.len() - 1].iter().enumerate();
         levels.map(|(height, level)| level[((leaf_index >> height) ^ 1).min(level.len() - 1)]).collect()

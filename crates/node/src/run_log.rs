@@ -117,6 +117,7 @@ pub(crate) fn log_event(event: &Event) {
             tracing::warn!(?saved, ?other_saved, "set unconfirmed ledger entries aside in superseded-ledger.log")
         }
         Event::BecameCoordinator { term } => tracing::info!(term, "became coordinator"),
+        Event::CorruptionDetected { reason } => tracing::warn!(reason, "a local file is corrupt"),
         Event::Quarantined { member, cause } => tracing::warn!(replica = %member, ?cause, "replica quarantined"),
         _ => {}
     }

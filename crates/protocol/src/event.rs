@@ -117,6 +117,10 @@ pub enum Event {
     StorageFailed {
         reason: String,
     },
+    /// A local file has failed its check when it was used. The node rebuilds it or fetches it again.
+    CorruptionDetected {
+        reason: String,
+    },
     /// This node has seen a committed ledger that conflicts with its own, and has stopped.
     ForkDetected {
         saved: Option<Position>,

@@ -95,6 +95,7 @@ impl World {
             return self.advance_liveness_phase();
         }
         self.advance_upgrade();
+        self.send_false_offer();
         if self.now >= self.faults.next_fault_time {
             let index = self.rng.random_range(0..self.machines.len());
             if !self.faults.next_fault_time.is_zero() {

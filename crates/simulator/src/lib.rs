@@ -14,6 +14,7 @@ mod byzantine_member;
 mod checkers;
 mod consensus;
 mod decoders;
+mod false_offers;
 mod faults;
 mod faulty_device;
 mod forks;
@@ -42,6 +43,7 @@ use rayon::prelude::*;
 pub use self::byzantine_member::simulate_byzantine_member;
 pub use self::checkers::{Promise, Violation};
 pub use self::decoders::{draw_mutated_sample, run_decoders};
+pub use self::false_offers::{FalseOffer, Forgery, forge_offer};
 pub use self::invalid_input::{broadcast_message, simulate_invalid_input};
 pub use self::planted_bug::PlantedBug;
 pub use self::samples::{GOLDEN_FILE_PATH, Sample, SampleKind, collect_samples};
@@ -67,6 +69,9 @@ pub struct Statistics {
     pub abort_count: u64,
     pub fault_count: u64,
     pub catch_up_count: u64,
+    pub false_offer_count: u64,
+    /// Transfer files that failed their check at the source.
+    pub corruption_count: u64,
     /// Restarts of a voter that needed a quorum of witnesses.
     pub witnessed_restart_count: u64,
     pub rejected_message_count: u64,
@@ -96,6 +101,8 @@ impl Statistics {
         self.abort_count += other.abort_count;
         self.fault_count += other.fault_count;
         self.catch_up_count += other.catch_up_count;
+        self.false_offer_count += other.false_offer_count;
+        self.corruption_count += other.corruption_count;
         self.witnessed_restart_count += other.witnessed_restart_count;
         self.rejected_message_count += other.rejected_message_count;
         self.wrong_result_count += other.wrong_result_count;

@@ -14,6 +14,7 @@ fn keep_every_promise_on_a_thousand_seeds() {
         totals.rotation_count,
         totals.fault_count,
         totals.catch_up_count,
+        totals.false_offer_count,
         totals.saved_step_count,
         totals.answer_count,
     ];
@@ -22,6 +23,7 @@ fn keep_every_promise_on_a_thousand_seeds() {
     assert!((5..100).contains(&totals.unreported_loss_count), "unexpected count of lost entries: {totals:?}");
     assert!(totals.wrong_result_count > 300, "too few wrong replicas were identified: {totals:?}");
     assert!(totals.resolved_fork_count >= 5, "too few forks resolved themselves: {totals:?}");
+    assert!(totals.corruption_count > 30, "too few corrupt transfer files were read: {totals:?}");
     assert!(totals.activation_count > 50, "too few upgrades finished: {totals:?}");
     assert!(totals.open_majority_count > 20 && totals.recovery_count > 100, "too few lost quorums: {totals:?}");
 }

@@ -4,6 +4,7 @@ mod addresses;
 mod audit;
 mod billing;
 mod boundaries;
+mod corrupt_files;
 mod devices;
 mod disks;
 mod epoch_mismatch;

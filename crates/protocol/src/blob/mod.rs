@@ -100,7 +100,12 @@ impl Blob {
         Some(Self { content: Content::Disk(spool.store_bytes(parts).ok()?.into()), ..self })
     }
 
-    /// Reads and compresses a chunk. Returns `None` if `chunk_index` is out of range or the disk fails. It blocks.
+    pub(crate) fn count_chunks(&self) -> usize {
+        self.byte_count.div_ceil(CHUNK_SIZE)
+    }
+
+    /// Reads, verifies and compresses a chunk. Returns `None` if `chunk_index` is out of range, or the content is
+    /// unreadable or corrupt. It blocks.
     pub fn read_chunk(&self, chunk_index: usize) -> Option<ProvenChunk> {
         let start = chunk_index.checked_mul(CHUNK_SIZE).filter(|start| *start < self.byte_count)?;
         let range = start..self.byte_count.min(start + CHUNK_SIZE);
@@ -108,6 +113,9 @@ impl Blob {
             Content::Memory(parts) => slice_parts(parts, range),
             Content::Disk(file) => file.read_range(range).ok()?,
         };
+        if self.tree.get_leaf(chunk_index)? != compute_leaf(chunk_index, Digest::from_content(&bytes)) {
+            return None;
+        }
         let proof = self.tree.get_proof(chunk_index).into_iter().map(Digest).collect();
         Some(ProvenChunk { planes: CompressedChunk::compress(&bytes), proof })
     }

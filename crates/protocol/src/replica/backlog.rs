@@ -6,10 +6,11 @@ use shapeshift_model::Layout;
 use shapeshift_model::compute::{DeriveJob, UpdateId, UpdateInputs};
 
 use super::chain::{Chain, Derivation};
+use super::offer_checks::{OfferError, Readiness, check_operation, may_offer_saved_state};
 use crate::blob::BlobId;
 use crate::context::Context;
 use crate::download::Downloader;
-use crate::ledger::{MemberId, Transition};
+use crate::ledger::MemberId;
 use crate::message::{MAX_OFFER_COUNT, OperationOffer};
 use crate::version::{Version, VersionRecord};
 
@@ -100,22 +101,30 @@ impl Backlog {
         let mut frontier = self.get_frontier(chain);
         for (record, offer) in offers.into_iter().take(MAX_OFFER_COUNT) {
             let is_speculative = Some(record.version.position) > saved_position;
+            let is_trusted = match is_speculative {
+                true => context.ledger.is_quorum_replica(sender),
+                false => may_offer_saved_state(context, sender),
+            };
             let is_known = self.operations.iter().any(|known| known.record == record && known.offer == offer);
             let (version, follows_frontier) = (record.version, record.parent.is_some() && record.parent == frontier);
             let operation = PendingOperation { record, offer, is_speculative };
             let blob_id = operation.get_blob_id();
             if !is_known {
                 let length = self.operations.partition_point(|known| Some(known.record.version) <= frontier);
-                if !follows_frontier || length >= MAX_OPERATION_COUNT {
+                if !is_trusted || !follows_frontier || length >= MAX_OPERATION_COUNT {
                     continue;
                 }
-                if !is_plausible(context, &operation, max_byte_count) || !context.ledger.is_replica(sender) {
+                if let OperationOffer::Update { byte_count, .. } = operation.offer
+                    && byte_count > max_byte_count
+                {
+                    let reason = format!("an update of {byte_count} bytes exceeds {max_byte_count}");
+                    return context.reject_message(sender, reason);
+                }
+                match check_operation(context, &operation.record, &operation.offer) {
+                    Ok(_) => {}
                     // An unsaved operation may belong to a ledger entry that this node has not seen yet.
-                    if frontier.map(|parent| parent.position) < saved_position {
-                        let reason = format!("state at {:?} does not fit saved {saved_position:?}", version.position);
-                        context.reject_message(sender, reason);
-                    }
-                    return;
+                    Err(OfferError::Position { .. }) if frontier.map(|it| it.position) >= saved_position => return,
+                    Err(error) => return context.reject_message(sender, error),
                 }
                 self.truncate_operations(context, length);
                 if let (Some(blob_id), OperationOffer::Update { byte_count, .. }) = (blob_id, &operation.offer) {
@@ -128,7 +137,7 @@ impl Backlog {
             }
             let Some(blob_id) = blob_id else { continue };
             self.downloader.add_source(blob_id, sender, context.now);
-            if is_pushed {
+            if is_pushed && is_trusted {
                 self.downloader.expect_blob(blob_id, sender, context.now);
             }
         }
@@ -136,8 +145,8 @@ impl Backlog {
 
     /// Drops the operations that the chain or the ledger has made obsolete, and applies the next one if it is here.
     pub fn apply_next_operation(&mut self, context: &mut Context, chain: &mut Chain) {
-        let is_aborted = |operation: &_| !is_plausible(context, operation, usize::MAX);
-        if let Some(index) = self.operations.iter().position(|it| it.is_speculative && is_aborted(it)) {
+        let is_invalid = |it: &PendingOperation| check_operation(context, &it.record, &it.offer).is_err();
+        if let Some(index) = self.operations.iter().position(|it| it.is_speculative && is_invalid(it)) {
             self.truncate_operations(context, index);
         }
         if chain.is_deriving() {
@@ -147,6 +156,11 @@ impl Backlog {
         let tip = chain.get_tip_version();
         while let Some(obsolete) = self.operations.pop_front_if(|operation| operation.record.parent != tip) {
             self.release_operation(context, &obsolete);
+        }
+        match self.operations.front().map(|next| check_operation(context, &next.record, &next.offer)) {
+            Some(Ok(Readiness::Ready)) => {}
+            Some(Ok(Readiness::AwaitsLedger)) | None => return,
+            Some(Err(_)) => return self.truncate_operations(context, 0),
         }
         let is_ready =
             |operation: &mut PendingOperation| operation.get_blob_id().is_none_or(|id| self.downloader.is_complete(id));
@@ -166,27 +180,4 @@ impl Backlog {
             OperationOffer::Fold { seeds, is_frozen } => chain.apply_fold(context, derivation, &seeds, is_frozen),
         }
     }
-}
-
-/// Whether `operation` can lie on a path through the saved version, as far as the ledger can tell. In particular, an
-/// update never changes the epoch.
-fn is_plausible(context: &Context, operation: &PendingOperation, max_byte_count: usize) -> bool {
-    let (ledger, record) = (context.ledger, &operation.record);
-    let Some((parent, saved)) = record.parent.zip(ledger.get_saved_version(context.stage_index)) else { return false };
-    let (from, to) = (parent.position, record.version.position);
-    let is_well_formed = match &operation.offer {
-        OperationOffer::Update { byte_count, .. } => {
-            (to.step, to.epoch) == (from.step + 1, from.epoch) && *byte_count <= max_byte_count
-        }
-        OperationOffer::Fold { seeds, .. } => {
-            let seed_count = ledger.get_seed_boundaries(context.stage_index).len();
-            to.step == from.step && to.epoch > from.epoch && seeds.len() == seed_count
-        }
-    };
-    let is_on_path = if from < saved.position {
-        record.version == saved || (to < saved.position && to.epoch <= saved.position.epoch)
-    } else {
-        record.attempt == ledger.attempt && ledger.get_transition(Some(from)).map(Transition::get_position) == Some(to)
-    };
-    is_well_formed && is_on_path
 }

@@ -15,6 +15,7 @@ use shapeshift_model::compute::StoredState;
 use super::ReplicaJobResult;
 use super::backlog::{Backlog, get_max_blob_byte_count};
 use super::chain::Chain;
+use super::offer_checks::may_offer_saved_state;
 use crate::blob::{BlobId, CHUNK_SIZE, ProvenChunk, build_tree};
 use crate::context::Context;
 use crate::encoding::encode_versioned;
@@ -192,7 +193,7 @@ impl CatchUp {
         }
     }
 
-    /// Tells the sources how far this replica has come. Near the saved version, it subscribes to the first of them.
+    /// Tells the sources how far this replica has come. Near the saved version, it subscribes to a vetted one.
     fn renew_pins(&mut self, context: &mut Context, chain: &Chain) {
         let is_due = self.renewal_time.is_none_or(|time| context.now - time >= PIN_RENEWAL_INTERVAL);
         if let Some(Version { position, .. }) = chain.get_base_version().or(self.backlog.deriving_version)
@@ -201,8 +202,9 @@ impl CatchUp {
         {
             self.renewal_time = Some(context.now);
             let has_capacity = self.backlog.downloader.count_bytes() < PUSH_CREDIT_BYTES;
-            for (index, source) in self.sources.iter().enumerate() {
-                let is_subscription = has_capacity && index == 0;
+            let publisher = self.sources.iter().find(|source| context.ledger.is_quorum_replica(**source));
+            for source in &self.sources {
+                let is_subscription = has_capacity && publisher == Some(source);
                 context.send(*source, Message::Transfer(TransferMessage::RenewPin { position, is_subscription }));
             }
         }
@@ -225,7 +227,8 @@ impl CatchUp {
                 return;
             }
             // Only a peer that follows the ledger can say that the operation is gone.
-            if round.refusals.iter().any(|source| context.ledger.is_available(*source)) && !chain.is_deriving() {
+            let is_trusted = |id: &MemberId| context.ledger.is_available(*id) && may_offer_saved_state(context, *id);
+            if round.refusals.iter().any(is_trusted) && !chain.is_deriving() {
                 self.round = None;
                 if !self.backlog.discard_speculative_operations(context) {
                     self.backlog.truncate_operations(context, 0);
@@ -261,6 +264,9 @@ impl CatchUp {
     fn send_requests(&mut self, context: &mut Context, version: Version, request: TransferMessage) {
         let ledger = context.ledger;
         self.sources.retain(|source| ledger.is_available(*source));
+        if !self.sources.iter().any(|source| may_offer_saved_state(context, *source)) {
+            self.sources.truncate(MAX_SOURCE_COUNT - 1);
+        }
         let others = ledger.replicas[context.stage_index].iter().copied();
         let mut others: Vec<_> = others.filter(|id| *id != context.member_id && !self.sources.contains(id)).collect();
         others.shuffle(&mut context.environment.rng);
@@ -318,7 +324,7 @@ impl CatchUp {
         if self.snapshot.is_none()
             && chain.get_tip_version().is_none()
             && !chain.is_deriving()
-            && context.ledger.is_replica(sender)
+            && may_offer_saved_state(context, sender)
         {
             context.environment.store_record(DOWNLOAD_LOG_NAME, &DownloadRecord::Snapshot { blob_id, byte_count });
             context.emit_event(Event::DownloadStarted { version, byte_count: byte_count as u64 });

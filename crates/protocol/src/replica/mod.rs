@@ -12,6 +12,7 @@ mod chain;
 mod checked_message;
 mod corpus;
 mod disk_format;
+mod offer_checks;
 mod partners;
 mod persistence;
 mod pipeline;
@@ -26,6 +27,7 @@ mod trainer;
 mod transfer;
 mod transfer_store;
 mod turnaround;
+mod unadopted_update;
 mod warm_up;
 
 use std::sync::Arc;
@@ -47,6 +49,7 @@ use self::seeds::SeedExchange;
 use self::step::StepJobResult;
 use self::trainer::Trainer;
 use self::transfer::{SourceJobResult, TransferSource};
+use self::unadopted_update::UnadoptedUpdate;
 use crate::context::Context;
 use crate::io::{InitialWeights, RoleOutput, StoredContents, TransferSpool};
 use crate::ledger::{Ledger, MemberId};
@@ -77,6 +80,7 @@ pub(crate) struct Replica {
     seeds: SeedExchange,
     source: TransferSource,
     catch_up: CatchUp,
+    unadopted_update: UnadoptedUpdate,
     link_survey: LinkSurvey,
     partners: ReductionPartners,
     is_current: bool,
@@ -96,6 +100,7 @@ impl Replica {
             seeds: SeedExchange::default(),
             source: TransferSource::default(),
             catch_up: CatchUp::new(&contents),
+            unadopted_update: UnadoptedUpdate::default(),
             link_survey: LinkSurvey::default(),
             partners: ReductionPartners::default(),
             is_current: false,
@@ -253,11 +258,13 @@ impl Replica {
             self.persistence.persist_versions(context, &mut self.chain);
             for (waiter, parent) in self.trainer.take_successor_waiters() {
                 self.source.offer_successors(context, &self.chain, waiter, parent);
+                self.unadopted_update.record_request(context, &self.chain, waiter, parent);
             }
             self.catch_up.fetch_missing_versions(context, &mut self.chain, self.trainer.get_last_shard_time());
         }
         self.chain.release_stale_inputs(context);
-        let has_data = self.trainer.has_step_inputs(context, &self.chain);
+        let has_data = !self.unadopted_update.blocks_step(context, &self.chain)
+            && self.trainer.has_step_inputs(context, &self.chain);
         let follows_ledger =
             self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context.now));
         self.has_urgent_change |= self.is_current != (has_data && follows_ledger);

@@ -381,6 +381,14 @@ impl Reduction {
                 }
             }
         }
+        // An open replica may have finished, and its update is adopted only from a vetted one.
+        let Context { ledger, member_id, .. } = *context;
+        if requests.keys().any(|peer| !ledger.is_quorum_member(*peer)) {
+            let peers = ledger.get_quorum_replicas(context.stage_index);
+            let peer =
+                peers.filter(|id| *id != member_id && ledger.is_available(*id)).choose(&mut context.environment.rng);
+            peer.into_iter().for_each(|peer| _ = requests.entry(peer).or_default());
+        }
         for (peer, (contribution_indices, shard_indices)) in requests {
             scope.send(
                 context,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use super::ReplicaJobResult;
 use super::chain::{Chain, Operation};
 use super::transfer_store::TransferStore;
-use crate::blob::{Blob, BlobId, CHUNK_SIZE};
+use crate::blob::{Blob, BlobId};
 use crate::context::Context;
 use crate::download::MAX_REQUEST_COUNT;
 use crate::event::Event;
@@ -28,7 +28,7 @@ pub(crate) enum SourceJobResult {
     /// The snapshot of a version, unless the job has failed.
     Encoded(Version, Option<Blob>),
     Spooled(Option<Blob>),
-    /// A `TransferMessage::Chunk` and its recipient.
+    /// A `TransferMessage::Chunk` and its recipient. It has no bytes if this node's copy is corrupt.
     Chunk(MemberId, TransferMessage),
 }
 
@@ -122,7 +122,7 @@ impl TransferSource {
                 send_offer(context, *learner, pin.offered, TransferMessage::Successors { operations, is_pushed: true });
                 if let Some(blob) = operation.get_gradient() {
                     *credit -= blob.byte_count;
-                    chunks.extend((0..blob.byte_count.div_ceil(CHUNK_SIZE)).map(|index| (*learner, blob.id, index)));
+                    chunks.extend((0..blob.count_chunks()).map(|index| (*learner, blob.id, index)));
                 }
             }
         }
@@ -172,7 +172,8 @@ impl TransferSource {
         chunk_index: usize,
     ) {
         let create_message = move |bytes| TransferMessage::Chunk { blob_id, chunk_index, bytes };
-        let Some(blob) = self.store.find_blob(chain, blob_id).cloned() else {
+        let Some(blob) = self.store.find_blob(chain, blob_id).filter(|blob| chunk_index < blob.count_chunks()).cloned()
+        else {
             return context.send(recipient, Message::Transfer(create_message(None)));
         };
         if let Some(pin) = self.pins.get_mut(&recipient) {
@@ -203,6 +204,14 @@ impl TransferSource {
             SourceJobResult::Chunk(recipient, message) => {
                 self.chunk_job_counts.entry(recipient).and_modify(|count| *count -= 1);
                 self.chunk_job_counts.retain(|_, count| *count > 0);
+                if let TransferMessage::Chunk { blob_id, chunk_index, bytes: None } = message
+                    && self.store.discard_blob(context, blob_id)
+                {
+                    let position = blob_id.version.position;
+                    let reason =
+                        format!("chunk {chunk_index} of the transfer file for {position:?} is unreadable or corrupt");
+                    context.emit_event(Event::CorruptionDetected { reason });
+                }
                 context.send(recipient, Message::Transfer(message));
             }
         }

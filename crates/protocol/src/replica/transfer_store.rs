@@ -67,6 +67,18 @@ impl TransferStore {
         gradients.chain(self.snapshots.values().flatten()).find(|blob| blob.id == id)
     }
 
+    /// Drops a corrupt blob, and returns whether it was stored. A snapshot is encoded again when a learner requests it;
+    /// a learner that needs the update gets it from another source, or else a newer snapshot.
+    pub fn discard_blob(&mut self, context: &mut Context, id: BlobId) -> bool {
+        let is_corrupt = |blob: Option<&Blob>| blob.is_some_and(|blob| blob.id == id);
+        let index = self.history.iter().position(|(_, operation)| is_corrupt(operation.get_gradient()));
+        let update = index.and_then(|index| self.history.remove(index));
+        let snapshot = self.snapshots.extract_if(.., |_, blob| is_corrupt(blob.as_ref())).next();
+        let was_stored = update.is_some() || snapshot.is_some();
+        context.free_buffers((update, snapshot));
+        was_stored
+    }
+
     /// Drops the operations beyond the limits, and the seeds of rotations up to `pinned_position`. Returns the newest
     /// position that was dropped although it is pinned.
     pub fn trim_history(&mut self, context: &mut Context, pinned_position: Option<Position>) -> Option<Position> {

@@ -70,6 +70,12 @@ pub(crate) struct Checkers {
     liveness_goal: Option<LivenessGoal>,
 }
 
+impl Checkers {
+    pub fn find_saved_state(&self, position: Position, stage_index: usize) -> Option<&StageState> {
+        Some(&self.saved_models.get(&position)?[stage_index])
+    }
+}
+
 impl World {
     pub(crate) fn report_violation(&mut self, promise: Promise, description: String) {
         self.checkers.violation.get_or_insert(Violation { promise, seconds: self.now.as_secs_f64(), description });
@@ -121,6 +127,7 @@ impl World {
         match event {
             Event::CaughtUp { .. } => self.statistics.catch_up_count += 1,
             Event::WrongResult { member } => self.check_wrong_result(*member),
+            Event::CorruptionDetected { .. } => self.statistics.corruption_count += 1,
             Event::Rejected { .. } => self.statistics.rejected_message_count += 1,
             Event::Saved { position, digest, .. } => self.check_reported_save(index, *position, *digest),
             Event::BecameLead if !self.is_vetted(index) => {

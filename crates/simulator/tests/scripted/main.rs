@@ -7,6 +7,7 @@ mod containment;
 mod control_bytes;
 mod durability;
 mod equivocation;
+mod false_offers;
 mod forgery;
 mod founders;
 mod joining;

@@ -1,0 +1,44 @@
+//! Files that are damaged while a node uses them.
+
+use std::fs::OpenOptions;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use shapeshift_node::HistoryReader;
+use shapeshift_protocol::Event;
+
+use crate::harness::{Workspace, wait_for};
+use crate::quorums::spawn_joiner;
+
+pub fn has_detected_corruption(data_directory: &Path) -> bool {
+    let records = HistoryReader::new(&data_directory.join("events.jsonl")).read_new_records();
+    records.iter().any(|record| matches!(record.event, Event::CorruptionDetected { .. }))
+}
+
+#[test]
+fn sole_source_rebuilds_a_transfer_file_with_a_flipped_bit() {
+    let workspace = Workspace::new();
+    // Only the middle stage has a block, whose snapshot exceeds the 64 MiB that a source keeps in memory.
+    let model = "stage_count = 3\nblock_count = 1\nwidth = 64\nffn_width = 90112\nsequence_length = 16";
+    workspace.write_file("config.toml", &format!("[model]\n{model}\n[membership]\neviction_timeout = \"1h\""));
+    let _local =
+        workspace.spawn_local("--replicas 2 --steps 0 --rotation-interval 1h --link 200mbit,2ms --keep-running");
+    workspace.wait_for_status("cluster", |status| status["is_initialized"] == true);
+    let sources = workspace.read_stage_nodes(1);
+    let _joiner = spawn_joiner(&workspace, "joiner", false);
+    let status = workspace.wait_for_status("joiner", |status| status["download"].is_object());
+    let snapshot_bytes = status["download"]["total_bytes"].as_u64().unwrap();
+    sources[1].kill_process();
+
+    let path = wait_for("the transfer file", || {
+        let mut entries = Path::new(&sources[0].data_dir).join("transfer").read_dir().ok()?.flatten();
+        entries.find(|entry| entry.metadata().is_ok_and(|it| it.len() == snapshot_bytes)).map(|entry| entry.path())
+    });
+    let (file, mut byte) = (OpenOptions::new().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, snapshot_bytes - 1).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], snapshot_bytes - 1).unwrap();
+
+    let received_bytes = workspace.wait_for_available_replica("joiner")["downlink_bytes"].as_u64().unwrap();
+    assert!(received_bytes < snapshot_bytes * 3 / 2, "received {received_bytes} bytes for {snapshot_bytes}");
+    assert!(has_detected_corruption(sources[0].data_dir.as_ref()));
+}
