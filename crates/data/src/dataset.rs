@@ -1,16 +1,21 @@
 //! Reads training and validation sequences from a prepared dataset.
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 
 use crate::error::DataError;
-use crate::manifest::{DatasetManifest, Shard, TOKENIZER_FILE_NAME};
+use crate::file_store::DirectoryStore;
+use crate::manifest::DatasetManifest;
 use crate::permutation::Permutation;
-use crate::shard;
+use crate::prefetch::{Prefetcher, THREAD_COUNT, Window};
+use crate::split::Split;
 use crate::tokenizer::Tokenizer;
+use crate::verified_reader::VerifiedReader;
+
+const PREFETCHED_STEP_COUNT: u64 = 2;
 
 /// Whole sequences, row-major. Each target is the token that follows its input.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,12 +26,13 @@ pub struct Sequences {
     pub targets: Vec<u32>,
 }
 
-/// A verified dataset. Tokens stay on disk and are read on demand.
+/// A dataset whose tokens are read on demand, and verified each time.
 pub struct Dataset {
-    training: Split,
-    validation: Split,
+    training: Arc<Split>,
+    validation: Arc<Split>,
     tokenizer: Arc<Tokenizer>,
-    manifest: Option<DatasetManifest>,
+    manifest: Option<Arc<DatasetManifest>>,
+    prefetcher: Option<Prefetcher>,
 }
 
 impl Dataset {
@@ -34,34 +40,42 @@ impl Dataset {
     pub fn open(directory: &Path) -> Result<Self, DataError> {
         let manifest = DatasetManifest::read(directory)?;
         manifest.list_files().par_iter().try_for_each(|file| file.verify(directory))?;
-        let tokenizer = match &manifest.tokenizer {
-            Some(identity) => {
-                Tokenizer::load_with_config(&directory.join(TOKENIZER_FILE_NAME), identity.config.clone())?
+        let store = Arc::new(DirectoryStore { path: directory.into(), is_writable: false });
+        Self::from_reader(Arc::new(manifest), &Arc::new(VerifiedReader::new(vec![store], Box::new(Vec::new))))
+    }
+
+    /// Creates a dataset whose files come from `reader`. Only the tokenizer is read at once.
+    pub fn from_reader(manifest: Arc<DatasetManifest>, reader: &Arc<VerifiedReader>) -> Result<Self, DataError> {
+        let tokenizer = match manifest.get_tokenizer_file().zip(manifest.tokenizer.as_ref()) {
+            Some((file, identity)) => {
+                Tokenizer::parse_definition(file.name.as_ref(), &reader.read_file(&file)?, identity.config.clone())?
             }
             None => Tokenizer::for_bytes(),
         };
-        let token_width = shard::get_token_width(manifest.vocabulary_size);
-        Ok(Self {
-            training: Split::from_shards(directory, &manifest.training, token_width),
-            validation: Split::from_shards(directory, &manifest.validation, token_width),
-            tokenizer: Arc::new(tokenizer),
-            manifest: Some(manifest),
-        })
+        let [training, validation] = [&manifest.training, &manifest.validation]
+            .map(|shards| Arc::new(Split::from_shards(shards, manifest.vocabulary_size, reader.clone())));
+        Ok(Self { training, validation, tokenizer: Arc::new(tokenizer), manifest: Some(manifest), prefetcher: None })
+    }
+
+    /// Makes each read of training sequences start those of the same microbatch in the next steps.
+    pub fn enable_prefetching(&mut self, sequences_per_step: u64, sequence_length: usize) {
+        self.prefetcher = Prefetcher::start(sequences_per_step, sequence_length);
     }
 
     /// Creates an in-memory dataset with the byte tokenizer.
     pub fn from_tokens(training: Vec<u32>, validation: Vec<u32>) -> Self {
         Self {
-            training: Split::Memory(training),
-            validation: Split::Memory(validation),
+            training: Arc::new(Split::Memory(training)),
+            validation: Arc::new(Split::Memory(validation)),
             tokenizer: Arc::new(Tokenizer::for_bytes()),
             manifest: None,
+            prefetcher: None,
         }
     }
 
     /// Returns the manifest, or `None` for an in-memory dataset.
     pub fn get_manifest(&self) -> Option<&DatasetManifest> {
-        self.manifest.as_ref()
+        self.manifest.as_deref()
     }
 
     /// Returns the tokenizer that produced the tokens.
@@ -81,11 +95,23 @@ impl Dataset {
     ) -> Result<Sequences, DataError> {
         let pass_length = self.training.count_sequences("training", sequence_length)?;
         let stride = sequence_length as u64;
-        let starts = sequences.map(|sequence_index| {
+        let locate_sequence = |sequence_index: u64| {
             let permutation = Permutation::new(data_seed, sequence_index / pass_length, pass_length);
-            permutation.permute_index(sequence_index % pass_length) * stride + permutation.get_offset(stride)
-        });
-        self.training.read_sequences(starts, sequence_length)
+            let start =
+                permutation.permute_index(sequence_index % pass_length) * stride + permutation.get_offset(stride);
+            Window { split: self.training.clone(), start, token_count: sequence_length + 1 }
+        };
+        let windows = Vec::from_iter(sequences.clone().map(locate_sequence));
+        if let Some(prefetcher) = &self.prefetcher {
+            // A miss means that the plan has given this replica a new share, whose microbatches are consecutive.
+            let following_count = if self.prefetch_windows(&windows) { 0 } else { THREAD_COUNT as u64 };
+            let later_steps = (1..=PREFETCHED_STEP_COUNT)
+                .flat_map(|count| sequences.clone().map(move |index| index + count * prefetcher.sequences_per_step));
+            for index in (sequences.end..sequences.end + following_count).chain(later_steps) {
+                prefetcher.prefetch_window(locate_sequence(index));
+            }
+        }
+        self.read_sequences(&windows)
     }
 
     /// Reads at most `max_sequence_count` disjoint sequences, spread evenly over the validation split.
@@ -97,76 +123,25 @@ impl Dataset {
         let available_count = self.validation.count_sequences("validation", sequence_length)?;
         let sequence_count = available_count.min(max_sequence_count as u64);
         let starts = (0..sequence_count).map(|index| index * available_count / sequence_count * sequence_length as u64);
-        self.validation.read_sequences(starts, sequence_length)
-    }
-}
-
-/// A circular sequence of tokens.
-enum Split {
-    Memory(Vec<u32>),
-    Disk { shards: Vec<(Range<u64>, PathBuf)>, token_width: usize },
-}
-
-impl Split {
-    fn from_shards(directory: &Path, shards: &[Shard], token_width: usize) -> Self {
-        let mut end = 0;
-        let shards = shards.iter().map(|shard| {
-            end += shard.token_count;
-            (end - shard.token_count..end, directory.join(shard.get_file_name()))
-        });
-        Self::Disk { shards: shards.collect(), token_width }
+        let create_window = |start| Window { split: self.validation.clone(), start, token_count: sequence_length + 1 };
+        let windows = Vec::from_iter(starts.map(create_window));
+        self.prefetch_windows(&windows);
+        self.read_sequences(&windows)
     }
 
-    fn get_token_count(&self) -> u64 {
-        match self {
-            Self::Memory(tokens) => tokens.len() as u64,
-            Self::Disk { shards, .. } => shards.last().map_or(0, |(range, _)| range.end),
-        }
+    /// Returns whether all `windows` were cached.
+    fn prefetch_windows(&self, windows: &[Window]) -> bool {
+        let Some(prefetcher) = &self.prefetcher else { return false };
+        windows.iter().filter(|window| prefetcher.prefetch_window(Window::clone(window))).count() == windows.len()
     }
 
-    /// Counts the disjoint sequences. A split shorter than one sequence repeats to fill one.
-    fn count_sequences(&self, split: &'static str, sequence_length: usize) -> Result<u64, DataError> {
-        let token_count = self.get_token_count();
-        if token_count < 2 {
-            return Err(DataError::TooFewTokens { split, token_count });
-        }
-        Ok((token_count - 1).checked_div(sequence_length as u64).ok_or(DataError::ZeroSequenceLength)?.max(1))
-    }
-
-    fn read_sequences(
-        &self,
-        starts: impl Iterator<Item = u64>,
-        sequence_length: usize,
-    ) -> Result<Sequences, DataError> {
+    fn read_sequences(&self, windows: &[Window]) -> Result<Sequences, DataError> {
         let mut sequences = Sequences::default();
-        let mut window = vec![0; sequence_length + 1];
-        for start in starts {
-            let mut filled_count = 0;
-            while filled_count < window.len() {
-                let token_index = (start + filled_count as u64) % self.get_token_count();
-                filled_count += self.read_contiguous_tokens(token_index, &mut window[filled_count..])?;
-            }
-            sequences.inputs.extend_from_slice(&window[..sequence_length]);
-            sequences.targets.extend_from_slice(&window[1..]);
+        for window in windows {
+            let tokens = self.prefetcher.as_ref().map_or_else(|| window.read_tokens(), |it| it.read_window(window))?;
+            sequences.inputs.extend_from_slice(&tokens[..tokens.len() - 1]);
+            sequences.targets.extend_from_slice(&tokens[1..]);
         }
         Ok(sequences)
-    }
-
-    /// Reads from `token_index` until `output` is full or the shard ends, and returns the token count.
-    fn read_contiguous_tokens(&self, token_index: u64, output: &mut [u32]) -> Result<usize, DataError> {
-        match self {
-            Self::Memory(tokens) => {
-                let available = &tokens[token_index as usize..];
-                let token_count = available.len().min(output.len());
-                output[..token_count].copy_from_slice(&available[..token_count]);
-                Ok(token_count)
-            }
-            Self::Disk { shards, token_width } => {
-                let (range, path) = &shards[shards.partition_point(|(range, _)| range.end <= token_index)];
-                let token_count = (range.end - token_index).min(output.len() as u64) as usize;
-                shard::read_tokens(path, *token_width, token_index - range.start, &mut output[..token_count])?;
-                Ok(token_count)
-            }
-        }
     }
 }

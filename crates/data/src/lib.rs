@@ -1,15 +1,18 @@
 //! Corpus preparation, token shards, batch sampling and tokenizers.
 //!
-//! [`prepare_dataset`] turns corpus files into a directory of hashed token shards. [`Dataset`] verifies that directory
-//! and reads training sequences from it in an order that depends only on a seed.
+//! [`prepare_dataset`] turns corpus files into a directory of hashed token shards. [`Dataset`] reads training sequences
+//! from it in an order that depends only on a seed, and verifies each one as it reads it.
 
+mod block_hashes;
 mod chat;
 mod dataset;
 mod encoder;
 mod error;
+mod file_store;
 mod manifest;
 mod parquet_reader;
 mod permutation;
+mod prefetch;
 mod prepare;
 mod python_text;
 mod reader;
@@ -17,20 +20,26 @@ mod sample;
 mod selection;
 mod shard;
 mod source;
+mod split;
 mod stream_decoder;
 mod summary;
 mod template_environment;
 mod tokenizer;
 mod tokenizer_files;
+mod verified_reader;
 mod version_1;
 
+pub use block_hashes::get_hash_file_name;
 pub use chat::{ChatMessage, FunctionCall, ToolCall};
 pub use dataset::{Dataset, Sequences};
 pub use error::DataError;
+pub use file_store::{DirectoryStore, FileStore};
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
 pub use prepare::{PrepareOptions, Progress, is_prepared_from, prepare_dataset, prepare_dataset_with_progress};
+pub use shard::encode_shard;
 pub use source::{Format, read_text_file};
 pub use stream_decoder::StreamDecoder;
 pub use summary::{CorpusSummary, SkipReason};
 pub use tokenizer::{Tokenizer, TokenizerConfig};
 pub use tokenizer_files::TOKENIZER_SETTINGS_FILE_NAMES;
+pub use verified_reader::{ReadFailures, RemoteStores, VerifiedReader};

@@ -67,15 +67,27 @@ impl Shard {
     pub(crate) fn get_file_name(&self) -> String {
         format!("{}.tokens", hex::encode(self.hash))
     }
+
+    pub(crate) fn get_file(&self, token_width: usize) -> DatasetFile {
+        let byte_count = shard::get_byte_offset(self.token_count, token_width);
+        DatasetFile { name: self.get_file_name(), hash: self.hash, byte_count }
+    }
 }
 
 impl DatasetManifest {
     /// The manifest's name within a dataset directory.
     pub const FILE_NAME: &str = "manifest.json";
+    /// The largest manifest, which describes about 35 TB of tokens.
+    pub const MAX_BYTE_COUNT: u64 = 512 << 20;
 
     /// Reads the manifest of the dataset in `directory`.
     pub fn read(directory: &Path) -> Result<Self, DataError> {
         let path = directory.join(Self::FILE_NAME);
+        let byte_count = path.metadata().with_path(&path)?.len();
+        if byte_count > Self::MAX_BYTE_COUNT {
+            let reason = format!("the manifest has {byte_count} bytes, expected at most {}", Self::MAX_BYTE_COUNT);
+            return Err(DataError::from_invalid_file(&path, reason));
+        }
         let manifest: Self = serde_json::from_slice(&fs::read(&path).with_path(&path)?)
             .map_err(|error| DataError::from_invalid_file(&path, error))?;
         if manifest.format_version != FORMAT_VERSION {
@@ -87,8 +99,12 @@ impl DatasetManifest {
 
     /// Writes the manifest into `directory` atomically.
     pub fn write(&self, directory: &Path) -> Result<(), DataError> {
-        let contents = serde_json::to_vec_pretty(self).expect("a manifest has only string keys");
-        write_atomically(directory, Self::FILE_NAME, &contents)
+        write_atomically(directory, Self::FILE_NAME, &self.to_json())
+    }
+
+    /// Returns the contents of the manifest's file.
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec_pretty(self).expect("a manifest has only string keys")
     }
 
     /// Returns the digest that a genesis records.
@@ -107,20 +123,27 @@ impl DatasetManifest {
         self.validation.iter().map(|shard| shard.token_count).sum()
     }
 
-    /// Lists the distinct files of the dataset, other than the manifest.
+    /// Returns the size of all shards' tokens.
+    pub fn count_token_bytes(&self) -> u64 {
+        let token_count = self.get_training_token_count() + self.get_validation_token_count();
+        token_count.saturating_mul(shard::get_token_width(self.vocabulary_size) as u64)
+    }
+
+    /// Returns the file that holds `shard`.
+    pub fn get_shard_file(&self, shard: &Shard) -> DatasetFile {
+        shard.get_file(shard::get_token_width(self.vocabulary_size))
+    }
+
+    /// Returns the file of the Hugging Face tokenizer, if there is one.
+    pub fn get_tokenizer_file(&self) -> Option<DatasetFile> {
+        let HuggingFaceTokenizer { hash, byte_count, .. } = *self.tokenizer.as_ref()?;
+        Some(DatasetFile { name: TOKENIZER_FILE_NAME.to_owned(), hash, byte_count })
+    }
+
+    /// Lists the distinct files of the dataset in the order of their names, other than the manifest and block hashes.
     pub fn list_files(&self) -> Vec<DatasetFile> {
-        let token_width = shard::get_token_width(self.vocabulary_size);
-        let shards = self.training.iter().chain(&self.validation).map(|shard| DatasetFile {
-            name: shard.get_file_name(),
-            hash: shard.hash,
-            byte_count: shard::get_byte_offset(shard.token_count, token_width),
-        });
-        let tokenizer = self.tokenizer.iter().map(|tokenizer| DatasetFile {
-            name: TOKENIZER_FILE_NAME.to_owned(),
-            hash: tokenizer.hash,
-            byte_count: tokenizer.byte_count,
-        });
-        shards.chain(tokenizer).collect::<BTreeSet<_>>().into_iter().collect()
+        let shards = self.training.iter().chain(&self.validation).map(|shard| self.get_shard_file(shard));
+        shards.chain(self.get_tokenizer_file()).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// Lists the files that are absent from `directory` or corrupt.

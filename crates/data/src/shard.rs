@@ -1,10 +1,9 @@
 //! The shard file format: a header, then little-endian tokens of 1, 2 or 4 bytes.
 
-use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 
-use crate::error::{DataError, WithPath};
+use crate::block_hashes::{encode_block_hashes, get_hash_file_name};
+use crate::error::DataError;
 use crate::manifest::{FORMAT_VERSION, Shard, write_atomically};
 
 /// The magic number, the format version and the token width take four bytes each.
@@ -34,21 +33,18 @@ pub(crate) fn pack_tokens(tokens: &[u32], token_width: usize, output: &mut Vec<u
     }
 }
 
-/// Fills `output` with the tokens of the shard at `path`, starting at `token_index`.
-pub(crate) fn read_tokens(
-    path: &Path,
-    token_width: usize,
-    token_index: u64,
-    output: &mut [u32],
-) -> Result<(), DataError> {
-    let mut bytes = vec![0; output.len() * token_width];
-    let mut file = File::open(path).with_path(path)?;
-    file.seek(SeekFrom::Start(get_byte_offset(token_index, token_width))).with_path(path)?;
-    file.read_exact(&mut bytes).with_path(path)?;
-    for (token, stored) in output.iter_mut().zip(bytes.chunks_exact(token_width)) {
+/// Inverts [`pack_tokens`].
+pub(crate) fn unpack_tokens(packed: &[u8], token_width: usize, output: &mut [u32]) {
+    for (token, stored) in output.iter_mut().zip(packed.chunks_exact(token_width)) {
         *token = stored.iter().rev().fold(0, |value, &byte| value << 8 | u32::from(byte));
     }
-    Ok(())
+}
+
+/// Returns the manifest entry and the contents of one shard that holds `tokens`.
+pub fn encode_shard(tokens: &[u32], vocabulary_size: usize) -> (Shard, Vec<u8>) {
+    let mut writer = ShardWriter::new(None, get_token_width(vocabulary_size));
+    pack_tokens(tokens, writer.token_width, &mut writer.contents);
+    (writer.describe_contents(), writer.contents)
 }
 
 /// Cuts a stream of packed tokens into shard files.
@@ -86,11 +82,16 @@ impl<'a> ShardWriter<'a> {
         Ok(self.shards)
     }
 
-    fn write_shard(&mut self) -> Result<(), DataError> {
+    fn describe_contents(&self) -> Shard {
         let token_count = ((self.contents.len() - HEADER_BYTES) / self.token_width) as u64;
-        let shard = Shard { hash: blake3::hash(&self.contents).into(), token_count };
+        Shard { hash: blake3::hash(&self.contents).into(), token_count }
+    }
+
+    fn write_shard(&mut self) -> Result<(), DataError> {
+        let shard = self.describe_contents();
         if let Some(directory) = self.directory {
             write_atomically(directory, &shard.get_file_name(), &self.contents)?;
+            write_atomically(directory, &get_hash_file_name(&shard.hash), &encode_block_hashes(&self.contents))?;
         }
         self.shards.push(shard);
         self.contents.truncate(HEADER_BYTES);
@@ -113,7 +114,7 @@ mod tests {
             writer.append_tokens(&packed).unwrap();
             let path = directory.path().join(writer.finish_shards().unwrap()[0].get_file_name());
             let mut tokens = [9; 2];
-            read_tokens(&path, token_width, 1, &mut tokens).unwrap();
+            unpack_tokens(&std::fs::read(path).unwrap()[HEADER_BYTES + token_width..], token_width, &mut tokens);
             assert_eq!(tokens, [vocabulary_size as u32 - 1, 0]);
         }
     }

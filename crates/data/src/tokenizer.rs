@@ -1,7 +1,6 @@
 //! Byte tokens and Hugging Face tokenizers behind one type.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +8,7 @@ use tokenizers::decoders::Decoder;
 use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::chat::{self, ChatMessage};
-use crate::error::{DataError, WithPath};
+use crate::error::DataError;
 use crate::tokenizer_files::{read_tokenizer_files, resolve_tokenizer_path};
 
 /// The settings that Hugging Face stores beside `tokenizer.json`.
@@ -49,10 +48,6 @@ impl Tokenizer {
         let path = resolve_tokenizer_path(path);
         let (definition, config) = read_tokenizer_files(&path)?;
         Self::parse_definition(&path, definition.as_bytes(), config)
-    }
-
-    pub(crate) fn load_with_config(path: &Path, config: TokenizerConfig) -> Result<Self, DataError> {
-        Self::parse_definition(path, &fs::read(path).with_path(path)?, config)
     }
 
     /// Parses the contents of a `tokenizer.json`. Errors name `path`.

@@ -204,8 +204,7 @@ impl Driver {
             Output::Serving { request_id, response } => self.inference.deliver_response(request_id, response),
             Output::Event(event) => {
                 let hit = self.breakpoints.match_event(self.identity, &event);
-                log_event(&event);
-                self.history.append_event(event);
+                self.record_event(event);
                 if let Some(hit) = hit {
                     self.breakpoints.wait_for_supervisor(hit).await;
                 }
@@ -213,6 +212,11 @@ impl Driver {
             Output::Exit(reason) => return Err(reason.into()),
         }
         Ok(())
+    }
+
+    pub fn record_event(&mut self, event: shapeshift_protocol::Event) {
+        log_event(&event);
+        self.history.append_event(event);
     }
 
     fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
@@ -242,7 +246,11 @@ impl Driver {
         }
         let stage_zero = self.state.stage_zero.as_ref();
         status.wait_reasons.extend(stage_zero.and_then(|stage_zero| consensus::get_wait_reason(&stage_zero.consensus)));
-        if let Some(progress) = stage_zero.and_then(StageZero::get_dataset_progress) {
+        let dataset = stage_zero.map(StageZero::get_dataset_status).unwrap_or_default();
+        if let Some(reason) = dataset.wait_reason {
+            status.activity = format!("waiting: {reason}");
+            status.wait_reasons.push(reason);
+        } else if let Some(progress) = dataset.progress {
             status.activity = "downloading the dataset".into();
             status.download = Some(progress);
         }

@@ -20,17 +20,30 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FileMessage {
-    Request { name: String, offset: u64 },
-    Chunk { name: String, offset: u64, bytes: Bytes, file_byte_count: u64 },
+    /// With `byte_count`, a missing file is answered by a `Chunk` whose `file_byte_count` is 0, which names the request.
+    Request {
+        name: String,
+        offset: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        byte_count: Option<u64>,
+    },
+    Chunk {
+        name: String,
+        offset: u64,
+        bytes: Bytes,
+        file_byte_count: u64,
+    },
     Unavailable,
 }
+
+pub(crate) type SendFileMessage = Box<dyn Fn(PublicKey, FileMessage) + Send + Sync>;
 
 /// The messages of one kind of file exchange.
 pub(crate) struct FileChannel {
     /// The possible sources.
     pub peers: watch::Receiver<BTreeSet<PublicKey>>,
     pub incoming: mpsc::Receiver<(PublicKey, FileMessage)>,
-    pub send_message: Box<dyn Fn(PublicKey, FileMessage) + Send + Sync>,
+    pub send_message: SendFileMessage,
 }
 
 impl FileChannel {
@@ -38,7 +51,7 @@ impl FileChannel {
     ///
     /// The caller can verify only the whole file, so one source at a time is used: otherwise a single faulty peer would
     /// corrupt every attempt.
-    pub async fn fetch_file(&mut self, name: &str, max_bytes: u64, report_progress: impl Fn(u64)) -> Vec<u8> {
+    pub async fn fetch_file(&mut self, name: &str, max_bytes: u64) -> Vec<u8> {
         // The blob's ID is its size, so that sources which disagree about it do not share chunks.
         let (mut downloader, mut previous_byte_count) = (Downloader::default(), None);
         loop {
@@ -48,7 +61,7 @@ impl FileChannel {
                     downloader.add_blob(byte_count, byte_count as usize);
                 }
                 downloader.add_source(byte_count, source, Instant::now());
-                self.fetch_chunks(&mut downloader, source, name, byte_count, &report_progress).await;
+                self.fetch_chunks(&mut downloader, source, name, byte_count).await;
                 if downloader.is_complete(byte_count) {
                     let chunks = downloader.remove_blob(byte_count);
                     return crate::dataset::run_blocking(move || chunks.concat()).await;
@@ -61,7 +74,10 @@ impl FileChannel {
     /// Returns a random peer and its size of the file, unless it lacks the file or does not answer.
     async fn find_source(&mut self, name: &str) -> Option<(PublicKey, u64)> {
         let source = self.peers.borrow().iter().copied().choose(&mut rand::rng())?;
-        (self.send_message)(source, FileMessage::Request { name: name.into(), offset: SIZE_REQUEST_OFFSET });
+        (self.send_message)(
+            source,
+            FileMessage::Request { name: name.into(), offset: SIZE_REQUEST_OFFSET, byte_count: None },
+        );
         match self.receive_reply(source, name).await? {
             FileMessage::Chunk { file_byte_count, .. } => Some((source, file_byte_count)),
             _ => None,
@@ -75,12 +91,11 @@ impl FileChannel {
         source: PublicKey,
         name: &str,
         byte_count: u64,
-        report_progress: impl Fn(u64),
     ) {
         while !downloader.is_complete(byte_count) && downloader.has_source(byte_count, source) {
             for (_, _, index) in downloader.schedule_requests(Instant::now()) {
                 let offset = (index * CHUNK_SIZE) as u64;
-                (self.send_message)(source, FileMessage::Request { name: name.into(), offset });
+                (self.send_message)(source, FileMessage::Request { name: name.into(), offset, byte_count: None });
             }
             let Some(FileMessage::Chunk { offset, bytes, .. }) = self.receive_reply(source, name).await else {
                 return downloader.remove_source(source);
@@ -90,7 +105,6 @@ impl FileChannel {
                 downloader.remove_source(source);
             } else if downloader.receive_chunk(source, byte_count, index, now) {
                 downloader.insert_chunk(byte_count, index, bytes);
-                report_progress(downloader.get_progress(now).map_or(byte_count, |progress| progress.received_bytes));
             }
         }
     }

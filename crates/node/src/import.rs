@@ -99,7 +99,7 @@ impl ImportExchange {
         let value_count = Layout::new(&self.genesis.config.model, stage_index).get_value_count() as u64;
         let max_bytes = 2 * value_count * size_of::<f64>() as u64 + MAX_HEADER_BYTES;
         loop {
-            let bytes = self.channel.fetch_file(&get_stage_file_name(stage_index), max_bytes, |_| {}).await;
+            let bytes = self.channel.fetch_file(&get_stage_file_name(stage_index), max_bytes).await;
             let genesis = self.genesis.clone();
             match run_blocking(move || verify_stage(&genesis.config, stage_index, bytes)).await {
                 Ok(bytes) => return Ok(bytes),
@@ -112,7 +112,7 @@ impl ImportExchange {
     async fn serve_stages(&mut self) {
         let mut request_times: BTreeMap<PublicKey, Instant> = BTreeMap::new();
         while let Some((peer, message)) = self.channel.incoming.recv().await {
-            let FileMessage::Request { name, offset } = message else { continue };
+            let FileMessage::Request { name, offset, .. } = message else { continue };
             request_times.retain(|other, time| *other != peer && time.elapsed() < IDLE_DOWNLOAD_TIMEOUT);
             let mut reply = FileMessage::Unavailable;
             if request_times.len() < MAX_DOWNLOAD_COUNT

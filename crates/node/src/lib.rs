@@ -33,6 +33,7 @@ mod stopped;
 mod transport;
 
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
+pub use dataset::parse_dataset_url;
 pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeMetrics, NodeStatus};

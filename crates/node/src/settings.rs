@@ -36,6 +36,9 @@ pub struct NodeSettings {
     pub http: Option<SocketAddr>,
     /// A prepared dataset that the node only reads. `None` makes a replica of stage 0 fetch its own copy.
     pub dataset_directory: Option<PathBuf>,
+    /// The URL of a prepared dataset, from which a replica of stage 0 reads what it lacks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dataset_url: Option<String>,
     /// The output of `shapeshift import`, from which this node sends each member its stage.
     pub import_directory: Option<PathBuf>,
     /// Where the node computes.

@@ -1,33 +1,33 @@
 //! What a member of stage 0 runs beside the event loop: consensus and the dataset exchange.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use shapeshift_consensus::Consensus;
+use shapeshift_protocol::event::Event;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::io::Input;
-use shapeshift_protocol::ledger::{Ledger, MemberId};
-use shapeshift_protocol::status::DownloadProgress;
+use shapeshift_protocol::ledger::Ledger;
 use shapeshift_storage::{OsFileSystem, Store};
 use tokio::sync::{mpsc, watch};
 
+use crate::capacity::estimate_disk_bytes;
 use crate::consensus::start_consensus;
-use crate::dataset::{DatasetExchange, open_dataset, run_blocking};
+use crate::dataset::{DatasetLoader, DatasetLocations, DatasetStatus, PeerClient};
 use crate::driver::Driver;
 use crate::error::NodeError;
-use crate::file_transfer::FileChannel;
 use crate::transport::StageZeroRoutes;
 
-const DATASET_QUEUE_CAPACITY: usize = 256;
+const DATASET_QUEUE_CAPACITY: usize = 1024;
 
 pub(crate) struct StageZero {
     pub consensus: Arc<Consensus>,
     consensus_route: watch::Sender<Weak<Consensus>>,
     generation_number: u64,
     peers: watch::Sender<BTreeSet<PublicKey>>,
-    dataset_peers: watch::Sender<BTreeSet<PublicKey>>,
-    dataset_progress: watch::Receiver<Option<DownloadProgress>>,
+    dataset_peers: watch::Sender<BTreeMap<PublicKey, bool>>,
+    dataset_status: watch::Receiver<DatasetStatus>,
 }
 
 impl StageZero {
@@ -39,39 +39,42 @@ impl StageZero {
         let (dataset_messages, incoming) = mpsc::channel(DATASET_QUEUE_CAPACITY);
         let (peers, peer_receiver) = watch::channel(BTreeSet::new());
         let dataset_peers = watch::Sender::default();
-        let (progress, dataset_progress) = watch::channel(None);
         let consensus_route = watch::Sender::new(Arc::downgrade(&consensus));
         let routes = StageZeroRoutes { peers: peer_receiver, consensus: consensus_route.subscribe(), dataset_messages };
         let _ = driver.transport.stage_zero_routes.set(routes);
 
         let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
-        let (given_directory, digest) = (driver.settings.dataset_directory.clone(), genesis.dataset_digest);
-        let mut exchange = DatasetExchange {
-            directory: given_directory.clone().unwrap_or_else(|| driver.directory.get_dataset_path()),
-            digest,
-            channel: FileChannel {
-                peers: dataset_peers.subscribe(),
-                incoming,
-                send_message: Box::new(move |peer, message| transport.send_dataset_message(peer, &message)),
-            },
-            progress,
+        let settings = &driver.settings;
+        let locations = DatasetLocations {
+            digest: genesis.dataset_digest,
+            own_directory: driver.directory.get_dataset_path(),
+            given_directory: settings.dataset_directory.clone(),
+            url: settings.dataset_url.clone(),
+            disk_byte_limit: settings
+                .limits
+                .disk_bytes
+                .map(|it| it.saturating_sub(estimate_disk_bytes(&genesis.config, 0))),
         };
-        let (inference, config) = (driver.inference.clone(), genesis.config.clone());
+        let send_message = Box::new(move |peer, message| transport.send_dataset_message(peer, &message));
+        let loader =
+            DatasetLoader::start(locations, PeerClient::new(dataset_peers.subscribe(), send_message), incoming)?;
+        let (dataset_status, inference) = (loader.status.subscribe(), driver.inference.clone());
         tokio::spawn(async move {
-            let dataset = match given_directory {
-                Some(directory) => run_blocking(move || open_dataset(&directory, digest)).await,
-                None => Ok(exchange.fetch_dataset().await),
-            };
-            match dataset {
-                Ok(dataset) => {
+            match loader.open_dataset(&genesis.config).await {
+                Ok((dataset, replication)) => {
                     handle.send_input(Input::Dataset(dataset.clone()));
-                    tokio::join!(inference.serve_run(config, dataset.clone()), exchange.serve_dataset(&dataset));
+                    let report_corruption =
+                        |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
+                    tokio::join!(
+                        inference.serve_run(genesis.config.clone(), dataset),
+                        replication.maintain_copy(report_corruption)
+                    );
                 }
                 Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
             }
         });
         let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);
-        let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_peers, dataset_progress };
+        let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_peers, dataset_status };
         driver.node.get_ledger().inspect(|ledger| stage_zero.update_peers(ledger, driver.identity));
         Ok(stage_zero)
     }
@@ -110,19 +113,14 @@ impl StageZero {
     pub fn update_peers(&self, ledger: &Ledger, identity: PublicKey) {
         let members =
             ledger.members.iter().filter(|(_, member)| member.stage_index == 0 && member.public_key != identity);
-        let select_peers = |is_selected: &dyn Fn(MemberId) -> bool| {
-            members
-                .clone()
-                .filter(|(member_id, _)| is_selected(**member_id))
-                .map(|(_, member)| member.public_key)
-                .collect()
-        };
-        self.peers.send_replace(select_peers(&|member_id| !ledger.admission.is_removed(member_id)));
+        let peers = members.clone().filter(|(member_id, _)| !ledger.admission.is_removed(**member_id));
+        self.peers.send_replace(peers.map(|(_, member)| member.public_key).collect());
         // Most members that a long run has had are gone, and asking one for a file costs a timeout.
-        self.dataset_peers.send_replace(select_peers(&|member_id| ledger.admission.is_active(member_id)));
+        let peers = members.filter(|(member_id, _)| ledger.admission.is_active(**member_id));
+        self.dataset_peers.send_replace(peers.map(|(_, member)| (member.public_key, member.is_available)).collect());
     }
 
-    pub fn get_dataset_progress(&self) -> Option<DownloadProgress> {
-        self.dataset_progress.borrow().clone()
+    pub fn get_dataset_status(&self) -> DatasetStatus {
+        self.dataset_status.borrow().clone()
     }
 }

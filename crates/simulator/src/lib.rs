@@ -13,6 +13,7 @@
 mod byzantine_member;
 mod checkers;
 mod consensus;
+mod corrupt_dataset;
 mod decoders;
 mod false_offers;
 mod faults;

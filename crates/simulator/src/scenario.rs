@@ -15,6 +15,8 @@ use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 use shapeshift_protocol::{Genesis, GenesisContents, PublicKey, RunConfig, SecretKey};
 
+use crate::corrupt_dataset::create_corrupt_dataset;
+
 pub(crate) const VOTER_COUNT: usize = 3;
 pub(crate) const SEQUENCE_LENGTH: usize = 8;
 pub(crate) const VOCABULARY_SIZE: u32 = 16;
@@ -28,6 +30,8 @@ pub(crate) fn draw_milliseconds(rng: &mut impl Rng, range: Range<u64>) -> Durati
 pub(crate) struct Scenario {
     pub genesis: Arc<Genesis>,
     pub dataset: Arc<Dataset>,
+    /// What the nodes read instead of `dataset`, which the checkers read.
+    pub corrupt_dataset: Option<Arc<Dataset>>,
     pub founders: Vec<SecretKey>,
     /// The genesis voters come first.
     pub initial_keys: Vec<SecretKey>,
@@ -49,6 +53,7 @@ impl Scenario {
         Self {
             genesis,
             dataset: Arc::new(dataset),
+            corrupt_dataset: None,
             founders: Vec::new(),
             initial_keys: Vec::new(),
             open_identities: BTreeSet::new(),
@@ -122,10 +127,12 @@ impl Scenario {
             nonce: rng.random(),
         };
         let genesis = Genesis::with_protocol_version(contents, version);
-        let mut draw_tokens = |count| (0..count).map(|_| rng.random_range(0..VOCABULARY_SIZE)).collect();
+        let [training, validation] =
+            [2000, 100].map(|count| Vec::from_iter((0..count).map(|_| rng.random_range(0..VOCABULARY_SIZE))));
         Self {
             genesis: Arc::new(genesis),
-            dataset: Arc::new(Dataset::from_tokens(draw_tokens(2000), draw_tokens(100))),
+            corrupt_dataset: Some(Arc::new(create_corrupt_dataset([&training, &validation]))),
+            dataset: Arc::new(Dataset::from_tokens(training, validation)),
             founders,
             open_identities: initial_keys[vetted_count..].iter().map(SecretKey::get_public_key).collect(),
             initial_keys,

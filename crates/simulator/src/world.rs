@@ -400,7 +400,8 @@ impl World {
                     self.machines[index].stage_index = Some(stage_index);
                     if stage_index == 0 {
                         self.start_voter(index);
-                        self.handle_input(index, Input::Dataset(self.scenario.dataset.clone()));
+                        let dataset = self.scenario.corrupt_dataset.as_ref().unwrap_or(&self.scenario.dataset);
+                        self.handle_input(index, Input::Dataset(dataset.clone()));
                     }
                     let spool = TransferSpool { files: self.spool.clone(), memory_byte_limit: 0 };
                     self.handle_input(index, Input::Spool(spool));

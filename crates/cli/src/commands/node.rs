@@ -44,6 +44,10 @@ pub struct Arguments {
     /// The dataset from `prepare`. At least one first voter needs it; the rest of stage 0 fetches it.
     #[arg(long, value_name = "DIR")]
     dataset: Option<PathBuf>,
+    /// An HTTP server or public bucket with the output of `prepare`, instead of --dataset. A member of stage 0 reads
+    /// verified ranges from it on demand.
+    #[arg(long, value_name = "URL")]
+    dataset_url: Option<String>,
     /// The output of `import`. At least one first voter needs it, and sends each member only its own stage.
     #[arg(long, value_name = "DIR")]
     import: Option<PathBuf>,
@@ -116,6 +120,9 @@ impl Arguments {
         if let Some(path) = &self.dataset {
             shapeshift_data::DatasetManifest::read(path).context("invalid --dataset")?;
             settings.dataset_directory = Some(std::path::absolute(path)?);
+        }
+        if let Some(url) = &self.dataset_url {
+            settings.dataset_url = Some(shapeshift_node::parse_dataset_url(url)?.into());
         }
         if let Some(path) = &self.import {
             ensure!(path.is_dir(), "--import {} is not a directory", path.display());

@@ -4,13 +4,14 @@ use std::fs::OpenOptions;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use shapeshift_data::DatasetManifest;
 use shapeshift_node::HistoryReader;
 use shapeshift_protocol::Event;
 
 use crate::harness::{Workspace, wait_for};
 use crate::quorums::spawn_joiner;
 
-pub fn has_detected_corruption(data_directory: &Path) -> bool {
+fn has_detected_corruption(data_directory: &Path) -> bool {
     let records = HistoryReader::new(&data_directory.join("events.jsonl")).read_new_records();
     records.iter().any(|record| matches!(record.event, Event::CorruptionDetected { .. }))
 }
@@ -41,4 +42,33 @@ fn sole_source_rebuilds_a_transfer_file_with_a_flipped_bit() {
     let received_bytes = workspace.wait_for_available_replica("joiner")["downlink_bytes"].as_u64().unwrap();
     assert!(received_bytes < snapshot_bytes * 3 / 2, "received {received_bytes} bytes for {snapshot_bytes}");
     assert!(has_detected_corruption(sources[0].data_dir.as_ref()));
+}
+
+#[test]
+fn training_waits_for_an_intact_copy_of_an_overwritten_token_shard() {
+    let workspace = Workspace::new();
+    workspace.run_successfully("prepare --output intact");
+    let mut local = workspace.spawn_local("--steps 50 --seed 1 --link 100mbit,20ms --keep-running");
+    let voters = workspace.read_stage_nodes(0);
+    local.wait_for_step(2);
+    // All nodes of a local cluster read this one file.
+    let manifest = DatasetManifest::read(&workspace.get_path("intact")).unwrap();
+    let file = manifest.get_shard_file(&manifest.training[0]);
+    let (path, wrong_tokens) =
+        (workspace.get_path("cluster/dataset").join(&file.name), vec![200; file.byte_count as usize]);
+    OpenOptions::new().write(true).open(&path).unwrap().write_all_at(&wrong_tokens, 0).unwrap();
+    wait_for("a node to name the shard", || {
+        let mut statuses = voters.iter().filter_map(|voter| workspace.query_json("status", &voter.data_dir));
+        statuses.find(|status| status["wait_reasons"].to_string().contains(&file.name))
+    });
+
+    voters[0].kill_process();
+    let _voter = workspace.spawn_process(&format!("node --data-dir {} --dataset intact", voters[0].data_dir));
+    let repaired_voter = wait_for("a repair", || {
+        voters.iter().find(|voter| file.verify(&Path::new(&voter.data_dir).join("dataset")).is_ok())
+    });
+    assert!(has_detected_corruption(repaired_voter.data_dir.as_ref()));
+    local.wait_for_output("until SIGINT");
+    workspace.assert_matches_reference(1);
+    assert!(std::fs::read(path).unwrap() == wrong_tokens, "a node has written to its --dataset");
 }

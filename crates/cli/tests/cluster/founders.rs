@@ -1,6 +1,6 @@
 //! The founders' commands, with one key per invocation as on separate machines.
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
@@ -18,7 +18,18 @@ fn sign_by_majority(workspace: &Workspace, command: &str) -> String {
     workspace.run_successfully(&format!("sign --genesis genesis.json --key founder-1.key {token}"))
 }
 
-fn spawn_vetted_node(workspace: &Workspace, name: &str, options: &str) -> Process {
+/// Returns the options of `init` that name three founders and three voters, and the voters' keys and addresses.
+pub fn generate_genesis_keys(workspace: &Workspace) -> (String, [(String, SocketAddr); 3]) {
+    let founders = (0..3).map(|index| format!("--founder {} ", generate_key(workspace, &format!("founder-{index}"))));
+    let voters = [0, 1, 2].map(|index| {
+        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        (generate_key(workspace, &format!("voter-{index}")), address)
+    });
+    let voter_options = voters.iter().map(|(key, address)| format!("--voter {key}@{address} "));
+    (founders.chain(voter_options).collect(), voters)
+}
+
+pub fn spawn_vetted_node(workspace: &Workspace, name: &str, options: &str) -> Process {
     let token = sign_by_majority(workspace, &format!("invite --vetted {} {options}", generate_key(workspace, name)));
     workspace.spawn_process(&format!("node --data-dir {name} --key {name}.key --listen 127.0.0.1:0 --invite {token}"))
 }
@@ -31,13 +42,7 @@ fn get_saved_step(status: &Value) -> u64 {
 fn collective_forms_and_recovers_after_losing_two_of_three_voters() {
     let workspace = Workspace::new();
     workspace.run_successfully("prepare --output dataset");
-    let founders = (0..3).map(|index| format!("--founder {} ", generate_key(&workspace, &format!("founder-{index}"))));
-    let voters = [0, 1, 2].map(|index| {
-        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        (generate_key(&workspace, &format!("voter-{index}")), address)
-    });
-    let voter_options = voters.iter().map(|(key, address)| format!("--voter {key}@{address} "));
-    let options: String = founders.chain(voter_options).collect();
+    let (options, voters) = generate_genesis_keys(&workspace);
     let run_options = "--config config.toml --dataset dataset --replicas 2 --steps 1000000";
     let summary = workspace.run_successfully(&format!("init {run_options} {options}"));
     assert!(summary.contains("3 voters and 4 vetted volunteers"), "{summary}");

@@ -11,6 +11,7 @@ mod epoch_mismatch;
 mod forks;
 mod founders;
 mod harness;
+mod large_datasets;
 mod large_tensors;
 mod lifecycle;
 mod operators;

@@ -25,8 +25,10 @@ use crate::dataset::run_blocking;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 
-/// The length of the corpus excerpts from which the n-gram model is built.
+/// The least length of the corpus excerpts from which the n-gram model is built.
 const EXCERPT_LENGTH: usize = 128;
+/// A larger corpus gives longer excerpts instead of more, because each may cost a remote read.
+const MAX_EXCERPT_COUNT: u64 = 512;
 /// How long a charge delays `wait_for_charges`. The state machine keeps proposing it afterwards.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -159,8 +161,9 @@ impl Run {
         let dataset = self.dataset.clone();
         let build_model = move || {
             let corpus_length = dataset.get_manifest().map_or(0, |manifest| manifest.get_training_token_count());
-            let excerpt_count = corpus_length.min(NgramModel::MAX_TOKEN_COUNT as u64) / EXCERPT_LENGTH as u64;
-            let excerpts = dataset.read_training_sequences(&[0; 32], 0..excerpt_count, EXCERPT_LENGTH);
+            let token_count = corpus_length.min(NgramModel::MAX_TOKEN_COUNT as u64);
+            let length = EXCERPT_LENGTH.max((token_count / MAX_EXCERPT_COUNT) as usize);
+            let excerpts = dataset.read_training_sequences(&[0; 32], 0..token_count / length as u64, length);
             Arc::new(excerpts.map(|excerpts| NgramModel::build(&excerpts.inputs)).unwrap_or_default())
         };
         self.ngrams.get_or_init(|| run_blocking(build_model)).await.clone()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shapeshift_model::StageState;
-use shapeshift_protocol::ledger::{Plan, Share, Transition};
+use shapeshift_protocol::ledger::{Command, Plan, Share, Transition};
 use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage};
 use shapeshift_protocol::version::Version;
 use shapeshift_protocol::{Message, restore_stored_version};
@@ -110,6 +110,11 @@ fn redo_a_step_that_only_an_open_replica_has_finished_without_an_abort() {
             is_active: true,
         });
         ledger.plans.push(plan);
+    });
+    cluster.entry_filter = Box::new(|ledger, bytes| {
+        let mut commands = ledger.decode_entry(&bytes).unwrap();
+        commands.retain(|command| !matches!(command, Command::SetPlan(_)));
+        ledger.encode_entry(&commands).into()
     });
     let (attempt, start_time) = (cluster.ledger.attempt, cluster.elapsed);
     cluster.interceptor = Box::new(move |sender, _, message| {

@@ -1,0 +1,163 @@
+//! A member of stage 0 reads the dataset from its disk, an object store and its peers, and verifies it against the
+//! genesis (`journal/check-at-use.md`).
+
+mod http_source;
+mod peer_client;
+mod remote;
+mod replication;
+mod server;
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use shapeshift_data::{Dataset, DatasetManifest, DirectoryStore, FileStore, VerifiedReader};
+use shapeshift_protocol::config::RunConfig;
+use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::status::DownloadProgress;
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+
+pub use self::http_source::parse_dataset_url;
+pub(crate) use self::peer_client::PeerClient;
+use self::remote::RemoteSources;
+use self::replication::Replication;
+use self::server::ServedFiles;
+use crate::error::NodeError;
+use crate::file_transfer::{FileMessage, RETRY_DELAY};
+
+/// A dataset of up to this size is copied before the replica takes work, which takes about 20 s at 100 Mbit/s.
+const MAX_EAGER_BYTES: u64 = 256 << 20;
+
+/// What `status` shows about the dataset.
+#[derive(Clone, Default)]
+pub(crate) struct DatasetStatus {
+    /// Present while the replica waits for a download.
+    pub progress: Option<DownloadProgress>,
+    pub wait_reason: Option<String>,
+}
+
+/// Where a node finds the dataset.
+#[derive(Clone)]
+pub(crate) struct DatasetLocations {
+    /// The manifest's digest in the genesis.
+    pub digest: [u8; 32],
+    /// Receives the files that the node fetches.
+    pub own_directory: PathBuf,
+    /// The value of `--dataset`, which the node only reads.
+    pub given_directory: Option<PathBuf>,
+    pub url: Option<String>,
+    /// What `--max-disk` leaves for a background copy.
+    pub disk_byte_limit: Option<u64>,
+}
+
+/// Opens the dataset, and then keeps the local copy intact.
+pub(crate) struct DatasetLoader {
+    locations: DatasetLocations,
+    sources: Arc<RemoteSources>,
+    reader: Arc<VerifiedReader>,
+    served_files: Arc<OnceLock<ServedFiles>>,
+    pub status: watch::Sender<DatasetStatus>,
+}
+
+/// Runs a blocking file operation off the network thread.
+pub(crate) async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
+    match spawn_blocking(operation).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and will drop the caller.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+fn report_error(status: &watch::Sender<DatasetStatus>, error: Option<String>) {
+    let reason = error.map(|error| format!("this node cannot obtain intact training data: {error}"));
+    if let Some(reason) = reason.as_ref().filter(|_| status.borrow().wait_reason.is_none()) {
+        tracing::warn!(reason, "waiting for the dataset");
+    }
+    status.send_modify(|status| status.wait_reason = reason);
+}
+
+impl DatasetLocations {
+    fn list_directories(&self) -> impl Iterator<Item = &PathBuf> {
+        std::iter::once(&self.own_directory).chain(&self.given_directory)
+    }
+
+    /// Fails if `--dataset` names another dataset.
+    fn read_local_manifest(&self) -> Result<Option<DatasetManifest>, NodeError> {
+        let expected_digest = self.digest;
+        let Some(directory) = self.given_directory.clone() else {
+            return Ok(DatasetManifest::read(&self.own_directory).ok().filter(|it| it.get_digest() == expected_digest));
+        };
+        let manifest = DatasetManifest::read(&directory)?;
+        match manifest.get_digest() {
+            digest if digest == expected_digest => Ok(Some(manifest)),
+            digest => Err(NodeError::WrongDataset { directory, digest, expected_digest }),
+        }
+    }
+}
+
+impl DatasetLoader {
+    /// Starts to handle the `incoming` messages of peers.
+    pub fn start(
+        locations: DatasetLocations,
+        client: PeerClient,
+        incoming: mpsc::Receiver<(PublicKey, FileMessage)>,
+    ) -> Result<Self, NodeError> {
+        let (client, served_files) = (Arc::new(client), Arc::new(OnceLock::new()));
+        tokio::spawn(server::handle_messages(incoming, client.clone(), served_files.clone()));
+        let sources = Arc::new(RemoteSources::new(locations.url.as_deref(), client)?);
+        let create_store = |path: &PathBuf| -> Arc<dyn FileStore> {
+            Arc::new(DirectoryStore { path: path.clone(), is_writable: *path == locations.own_directory })
+        };
+        let (local_stores, remote) = (locations.list_directories().map(create_store).collect(), sources.clone());
+        let reader = Arc::new(VerifiedReader::new(local_stores, Box::new(move || remote.list_stores())));
+        Ok(Self { locations, sources, reader, served_files, status: watch::Sender::default() })
+    }
+
+    /// Retries for as long as no source has what it needs. The caller then runs the returned [`Replication`].
+    pub async fn open_dataset(self, config: &RunConfig) -> Result<(Arc<Dataset>, Replication), NodeError> {
+        let manifest = Arc::new(self.obtain_manifest().await?);
+        let list_object_stores = Box::new(move || self.sources.list_object_stores());
+        self.served_files.get_or_init(|| ServedFiles::new(manifest.clone(), self.reader.clone(), list_object_stores));
+        let mut replication =
+            Replication::plan(self.locations, manifest.clone(), self.reader.clone(), self.status.clone()).await;
+        if manifest.count_token_bytes() <= MAX_EAGER_BYTES {
+            replication.copy_missing_files().await;
+        }
+        let mut dataset = loop {
+            let (manifest, reader) = (manifest.clone(), self.reader.clone());
+            match run_blocking(move || Dataset::from_reader(manifest, &reader)).await {
+                Ok(dataset) => break dataset,
+                Err(error) => report_error(&self.status, Some(error.to_string())),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        if !replication.is_complete() {
+            dataset.enable_prefetching(config.get_sequences_per_step() as u64, config.model.sequence_length);
+        }
+        self.status.send_replace(DatasetStatus::default());
+        Ok((Arc::new(dataset), replication))
+    }
+
+    async fn obtain_manifest(&self) -> Result<DatasetManifest, NodeError> {
+        let locations = self.locations.clone();
+        if let Some(manifest) = run_blocking(move || locations.read_local_manifest()).await? {
+            return Ok(manifest);
+        }
+        let manifest = loop {
+            match self.sources.fetch_manifest(self.locations.digest).await {
+                Ok(manifest) => break manifest,
+                Err(error) => report_error(&self.status, Some(error)),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        let directory = self.locations.own_directory.clone();
+        let store_manifest = move || {
+            manifest.write(&directory).unwrap_or_else(|error| tracing::warn!(%error, "cannot store the manifest"));
+            manifest
+        };
+        Ok(run_blocking(store_manifest).await)
+    }
+}

@@ -1,0 +1,146 @@
+//! The object store and the peers, as the stores of a `VerifiedReader`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use shapeshift_data::{DatasetManifest, FileStore};
+use shapeshift_protocol::identity::PublicKey;
+use tokio::runtime::Handle;
+
+use super::http_source::HttpSource;
+use super::{PeerClient, run_blocking};
+use crate::error::NodeError;
+
+/// A source that has failed is tried after the others for this long.
+const DEMOTION_DURATION: Duration = Duration::from_secs(60);
+
+/// The part of a requested range that lies within its file.
+#[derive(Default)]
+pub(super) struct FileRange {
+    pub bytes: Vec<u8>,
+    pub file_byte_count: u64,
+}
+
+pub(super) struct RemoteSources {
+    runtime: Handle,
+    http: Option<Arc<HttpSource>>,
+    client: Arc<PeerClient>,
+    /// By [`Source::get_peer`].
+    failure_times: Mutex<BTreeMap<Option<PublicKey>, Instant>>,
+}
+
+#[derive(Clone)]
+enum Source {
+    Http(Arc<HttpSource>),
+    Peer(PublicKey),
+}
+
+#[derive(Clone)]
+struct RemoteStore {
+    sources: Arc<RemoteSources>,
+    source: Source,
+}
+
+impl Source {
+    fn get_peer(&self) -> Option<PublicKey> {
+        if let Self::Peer(peer) = self { Some(*peer) } else { None }
+    }
+}
+
+impl RemoteSources {
+    pub fn new(url: Option<&str>, client: Arc<PeerClient>) -> Result<Self, NodeError> {
+        let http = url.map(HttpSource::new).transpose()?.map(Arc::new);
+        Ok(Self { runtime: Handle::current(), http, client, failure_times: Mutex::default() })
+    }
+
+    /// Prefers the object store, which spares the peers' uplinks, and then available replicas in random order.
+    fn rank_stores(self: &Arc<Self>) -> Vec<RemoteStore> {
+        let mut peers = Vec::from_iter(self.client.peers.borrow().clone());
+        peers.shuffle(&mut rand::rng());
+        peers.sort_by_key(|(_, is_available)| !is_available);
+        let peers = peers.into_iter().map(|(peer, _)| Source::Peer(peer));
+        let mut sources = Vec::from_iter(self.http.clone().map(Source::Http).into_iter().chain(peers));
+        let mut failure_times = self.failure_times.lock();
+        failure_times.retain(|_, time| time.elapsed() < DEMOTION_DURATION);
+        sources.sort_by_key(|source| failure_times.get(&source.get_peer()).copied());
+        sources.into_iter().map(|source| RemoteStore { sources: self.clone(), source }).collect()
+    }
+
+    pub fn list_stores(self: &Arc<Self>) -> Vec<Arc<dyn FileStore>> {
+        self.rank_stores().into_iter().map(|store| Arc::new(store) as _).collect()
+    }
+
+    pub fn list_object_stores(self: &Arc<Self>) -> Vec<Arc<dyn FileStore>> {
+        let create_store = |http| Arc::new(RemoteStore { sources: self.clone(), source: Source::Http(http) }) as _;
+        Vec::from_iter(self.http.clone().map(create_store))
+    }
+
+    /// Tries each source once. A failure has the object store's error, or else a peer's.
+    pub async fn fetch_manifest(self: &Arc<Self>, digest: [u8; 32]) -> Result<DatasetManifest, String> {
+        let mut errors = BTreeMap::new();
+        for store in self.rank_stores() {
+            let path = store.get_path(DatasetManifest::FILE_NAME);
+            match store.fetch_manifest(digest).await {
+                Ok(manifest) => return Ok(manifest),
+                Err(error) => errors.insert(store.source.get_peer(), format!("{}: {error}", path.display())),
+            };
+            store.record_failure();
+        }
+        Err(errors.into_values().next().unwrap_or_else(|| "there is no --dataset, --dataset-url or peer".into()))
+    }
+}
+
+impl RemoteStore {
+    async fn fetch_range(&self, name: &str, range: Range<u64>) -> io::Result<FileRange> {
+        match &self.source {
+            Source::Http(http) => http.read_range(name, range).await,
+            Source::Peer(peer) => self.sources.client.read_range(*peer, name, range).await,
+        }
+    }
+
+    async fn fetch_manifest(&self, expected_digest: [u8; 32]) -> io::Result<DatasetManifest> {
+        let (name, max_byte_count) = (DatasetManifest::FILE_NAME, DatasetManifest::MAX_BYTE_COUNT);
+        let byte_count = self.fetch_range(name, 0..1).await?.file_byte_count;
+        if !(1..=max_byte_count).contains(&byte_count) {
+            return Err(io::Error::other(format!("the file has {byte_count} bytes, expected 1 to {max_byte_count}")));
+        }
+        let bytes = self.fetch_range(name, 0..byte_count).await?.bytes;
+        let parse_manifest = move || {
+            let manifest: DatasetManifest = serde_json::from_slice(&bytes)?;
+            let [digest, expected_digest] = [manifest.get_digest(), expected_digest].map(hex::encode);
+            if digest != expected_digest {
+                return Err(io::Error::other(format!(
+                    "its digest is {digest}, but the genesis names {expected_digest}"
+                )));
+            }
+            Ok(manifest)
+        };
+        run_blocking(parse_manifest).await
+    }
+}
+
+impl FileStore for RemoteStore {
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (store, name, (sender, receiver)) = (self.clone(), name.to_owned(), std::sync::mpsc::channel());
+        // Unlike `Handle::block_on`, this returns an error if the runtime shuts down.
+        self.sources.runtime.spawn(async move { drop(sender.send(store.fetch_range(&name, range).await)) });
+        Ok(receiver.recv().map_err(io::Error::other)??.bytes)
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        match &self.source {
+            Source::Http(http) => PathBuf::from(http.describe_location()).join(name),
+            Source::Peer(peer) => format!("{name} of peer {peer}").into(),
+        }
+    }
+
+    fn record_failure(&self) {
+        self.sources.failure_times.lock().insert(self.source.get_peer(), Instant::now());
+    }
+}

@@ -1,0 +1,67 @@
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use shapeshift_data::{PrepareOptions, prepare_dataset};
+
+use super::*;
+
+const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
+
+/// Starts a server of the built-in sample in `root/server`, and returns a loader with the empty `root/client`.
+async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
+    let digest = prepare_dataset(&PrepareOptions::default(), &root.join("server")).unwrap().get_digest();
+    let ((to_server, server_incoming), (to_client, client_incoming)) = (mpsc::channel(1024), mpsc::channel(1024));
+    let [server, client] = [
+        ("server", KEYS[0], is_member.then_some(KEYS[1]), server_incoming, to_client),
+        ("client", KEYS[1], Some(KEYS[0]), client_incoming, to_server),
+    ]
+    .map(|(name, key, peer, incoming, outgoing)| {
+        let peers = watch::channel(BTreeMap::from_iter(peer.map(|peer| (peer, true)))).1;
+        let client = PeerClient::new(peers, Box::new(move |_, message| drop(outgoing.try_send((key, message)))));
+        let own_directory = root.join(name);
+        let locations =
+            DatasetLocations { digest, own_directory, given_directory: None, url: None, disk_byte_limit: None };
+        DatasetLoader::start(locations, client, incoming).unwrap()
+    });
+    server.open_dataset(&RunConfig::default()).await.unwrap();
+    client
+}
+
+#[tokio::test]
+async fn member_fetches_the_dataset_and_replaces_a_corrupt_or_deleted_shard() {
+    let root = tempfile::tempdir().unwrap();
+    let (client, directory) = (connect_to_server(root.path(), true).await, root.path().join("client"));
+    let (dataset, replication) = client.open_dataset(&RunConfig::default()).await.unwrap();
+    let manifest = dataset.get_manifest().unwrap();
+    assert_eq!(manifest.find_missing_files(&directory), []);
+    let (reason_sender, mut reasons) = mpsc::unbounded_channel();
+    tokio::spawn(replication.maintain_copy(move |reason| reason_sender.send(reason).unwrap()));
+    let read_sequences = || {
+        let dataset = dataset.clone();
+        run_blocking(move || dataset.read_training_sequences(&[0; 32], 0..8, 128).unwrap())
+    };
+    let (expected, file) = (read_sequences().await, manifest.get_shard_file(&manifest.training[0]));
+    let path = directory.join(&file.name);
+    for contents in [Some(vec![0; file.byte_count as usize]), Some(vec![0; 7]), None] {
+        contents.map_or_else(|| std::fs::remove_file(&path), |contents| std::fs::write(&path, contents)).unwrap();
+        while file.verify(&directory).is_err() {
+            assert_eq!(read_sequences().await, expected);
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        assert!(reasons.try_recv().unwrap().contains(&file.name));
+    }
+}
+
+#[tokio::test]
+async fn server_refuses_other_stages_unlisted_files_and_corrupt_ranges() {
+    for (is_member, name) in [(false, Some(DatasetManifest::FILE_NAME)), (true, Some("../other")), (true, None)] {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::write(root.path().join("other"), "private").unwrap();
+        let store = connect_to_server(root.path(), is_member).await.sources.list_stores().remove(0);
+        let manifest = DatasetManifest::read(&root.path().join("server")).unwrap();
+        let file = manifest.get_shard_file(&manifest.training[0]);
+        std::fs::write(root.path().join("server").join(&file.name), vec![0; file.byte_count as usize]).unwrap();
+        let result = run_blocking(move || store.read_range(name.unwrap_or(&file.name), 0..1)).await;
+        assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::NotFound);
+    }
+}
