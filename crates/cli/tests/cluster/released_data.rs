@@ -124,6 +124,21 @@ fn finished_cluster_of_version_2_opens_whole() {
 }
 
 #[test]
+fn finished_cluster_of_version_11_opens_whole() {
+    open_fixture("v11/finished", "extend --steps 40");
+}
+
+#[test]
+fn crashed_cluster_of_version_11_opens_whole() {
+    open_fixture("v11/crashed", "resume");
+}
+
+#[test]
+fn cluster_of_version_11_with_a_skip_boundary_opens_whole() {
+    open_fixture("v11/narrow", "extend --steps 40");
+}
+
+#[test]
 fn file_of_an_unknown_version_is_refused_and_kept() {
     let (_lock, workspace) = extract_fixture("v1/finished");
     let (node, local) = ("node --data-dir cluster/node-000", "local --data-dir cluster");
