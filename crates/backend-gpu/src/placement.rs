@@ -39,6 +39,7 @@ fn find_exceeded_limit(weights: &StageWeights) -> Option<String> {
         stage_count: _,
         block_count: _,
         block_layout: _,
+        embedding_width: _,
         width: _,
         ffn_width: _,
         head_count: _,

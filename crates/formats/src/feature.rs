@@ -43,6 +43,8 @@ pub enum Feature {
     Operators,
     /// A token's credit is proportional to the operations of its stage.
     OperationCredit,
+    /// A genesis may set `model.embedding_width`.
+    EmbeddingWidth,
 }
 
 impl Feature {

@@ -40,6 +40,7 @@ impl Ledger {
             Feature::PipelineDepth | Feature::EpochStart => {}
             Feature::StepBoundReceipts | Feature::WhitenedReduction | Feature::PlannedOverlap => {}
             Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings | Feature::BlockLayout => {}
+            Feature::EmbeddingWidth => {}
         }
     }
 }

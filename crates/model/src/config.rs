@@ -80,6 +80,10 @@ pub struct ModelConfig {
     pub boundary_width: Option<usize>,
     /// Has no effect without `boundary_width`.
     pub boundary_kind: BoundaryKind,
+    /// The width of the embedding and of the head. The first attention reads that many channels, and the last
+    /// feed-forward network writes that many, as at a narrow boundary. `None` means the width of the residual stream.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub embedding_width: Option<usize>,
     /// The largest width that gets a Haar-distributed transform. Wider bases get randomized Hadamard rounds, whose
     /// cost per weight grows with the logarithm of the width. Raise it to use Haar transforms everywhere, if slower
     /// rotations are acceptable (`journal/transforms.md`).
@@ -104,6 +108,7 @@ impl Default for ModelConfig {
             norm_epsilon: 1e-5,
             boundary_width: None,
             boundary_kind: BoundaryKind::default(),
+            embedding_width: None,
             max_haar_width: 256,
             training_precision: TrainingPrecision::default(),
         }
@@ -124,6 +129,7 @@ impl ModelConfig {
             ("model.sequence_length", self.sequence_length, MAX_DIMENSION),
             ("model.vocabulary_size", self.vocabulary_size, MAX_DIMENSION),
             ("model.boundary_width", self.get_boundary_width(), self.width),
+            ("model.embedding_width", self.embedding_width.unwrap_or(self.width), self.width),
         ] {
             let requirement = format!("must be between 1 and {maximum}");
             ModelError::check_config((1..=maximum).contains(&value), parameter, value, requirement)?;
@@ -146,6 +152,15 @@ impl ModelConfig {
             self.get_boundary_width(),
             format!("must be below width {} with boundary_kind \"token_features\"", self.width),
         )?;
+        if let Some(embedding_width) = self.embedding_width {
+            let has_end_blocks = [0, self.stage_count - 1].iter().all(|&index| !self.get_stage_blocks(index).is_empty());
+            ModelError::check_config(
+                has_end_blocks && self.stage_count > 1 && self.get_boundary_kind() != Some(BoundaryKind::Trained),
+                "model.embedding_width",
+                embedding_width,
+                "needs a first and a last stage with at least one block each, and a boundary_kind other than \"trained\"",
+            )?;
+        }
         for (parameter, value) in [("model.rope_theta", self.rope_theta), ("model.norm_epsilon", self.norm_epsilon)] {
             ModelError::check_config(
                 value.is_normal() && value > 0.0,
@@ -185,7 +200,8 @@ impl ModelConfig {
 
     /// Returns the block count of the first stage and of the last, or `None` if they get an even share.
     fn choose_end_block_count(&self) -> Option<usize> {
-        let (block_count, embedding_size) = (self.get_block_count(), self.vocabulary_size * self.width);
+        let block_count = self.get_block_count();
+        let embedding_size = self.vocabulary_size * self.embedding_width.unwrap_or(self.width);
         if self.block_layout == BlockLayout::Even
             || self.stage_count < 3
             || embedding_size < MIN_BALANCED_EMBEDDING_VALUE_COUNT
@@ -195,7 +211,7 @@ impl ModelConfig {
         let block_size = self.width * (2 * self.width + 2 * self.get_key_value_width() + 3 * self.ffn_width);
         let max_count = block_count / self.stage_count;
         // Next to a narrow boundary, an embedding or a head without a block has only the boundary's rank.
-        let min_count = usize::from(self.boundary_width.is_some()).min(max_count);
+        let min_count = usize::from(self.boundary_width.or(self.embedding_width).is_some()).min(max_count);
         (min_count..=max_count).min_by_key(|count| {
             let middle_block_count = (block_count - 2 * count).div_ceil(self.stage_count - 2);
             (embedding_size + count * block_size).max(middle_block_count * block_size)

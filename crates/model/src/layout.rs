@@ -10,7 +10,8 @@ use shapeshift_kernels::{MatrixView, MatrixViewMut};
 use crate::{BoundaryKind, ModelConfig};
 
 /// The function of a matrix. A block's variants are in buffer order. A matrix that reads or writes a narrow boundary
-/// directly has `boundary_width` instead of `width` on that side.
+/// directly has `boundary_width` instead of `width` on that side. A narrow embedding is the first stage's incoming
+/// boundary in this sense, and a narrow head the last stage's outgoing one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MatrixRole {
     /// `vocabulary_size x width`, at stage 0.
@@ -53,6 +54,8 @@ pub enum Basis {
     Incoming,
     /// The outgoing boundary.
     Outgoing,
+    /// The channels of a narrow embedding or head. They never leave the stage, and are never transformed.
+    Embedding,
 }
 
 /// One matrix of a stage.
@@ -65,7 +68,7 @@ pub struct MatrixLayout {
     pub block_index: Option<usize>,
     pub row_count: usize,
     pub column_count: usize,
-    /// The value that `column_count` has without a narrow outgoing boundary.
+    /// The value that `column_count` has without a narrow boundary or head.
     pub full_column_count: usize,
     /// The index of the first element in the flat buffer.
     pub offset: usize,
@@ -108,16 +111,22 @@ impl Layout {
         let has_skip_path = config.boundary_width.is_some() && !is_trained;
         // Only blocks use more channels than the boundary has.
         let residual = if has_skip_path && blocks.is_empty() { incoming } else { (config.width, Basis::Residual) };
+        let embedding = config.embedding_width.map(|width| (width, Basis::Embedding));
+        let [narrow_input, narrow_output] = [(stage_index == 0, incoming), (is_last_stage, outgoing)]
+            .map(|(is_end, boundary)| if is_end { embedding } else { has_skip_path.then_some(boundary) });
+        let (tokens, token_channels) = (fixed(config.vocabulary_size), embedding.unwrap_or(residual));
+        let has_token_entry = config.has_token_features() && stage_index > 0;
         let mut matrices: Vec<MatrixLayout> = Vec::new();
         let mut add_matrix = |name: &str, role, block_index: Option<usize>, rows, columns| {
             let ((row_count, row_basis), (column_count, column_basis)) = (rows, columns);
+            let has_narrow_columns = matches!(column_basis, Basis::Outgoing | Basis::Embedding);
             matrices.push(MatrixLayout {
                 name: block_index.map_or_else(|| name.to_owned(), |index| format!("blocks.{index}.{name}")),
                 role,
                 block_index,
                 row_count,
                 column_count,
-                full_column_count: if column_basis == Basis::Outgoing { config.width } else { column_count },
+                full_column_count: if has_narrow_columns { config.width } else { column_count },
                 offset: matrices.last().map_or(0, |matrix| matrix.get_range().end),
                 row_basis,
                 column_basis,
@@ -126,16 +135,13 @@ impl Layout {
             });
         };
         if stage_index == 0 {
-            add_matrix("embedding", MatrixRole::Embedding, None, fixed(config.vocabulary_size), residual);
+            add_matrix("embedding", MatrixRole::Embedding, None, tokens, token_channels);
         } else if is_trained {
             add_matrix("entry", MatrixRole::Entry, None, incoming, residual);
         }
-        let has_skip_entry = has_skip_path && stage_index > 0 && !blocks.is_empty();
         for index in blocks.clone() {
-            let reads_boundary = has_skip_entry && !config.has_token_features() && index == blocks.start;
-            let writes_boundary = has_skip_path && !is_last_stage && index + 1 == blocks.end;
-            let input = if reads_boundary { incoming } else { residual };
-            let output = if writes_boundary { outgoing } else { residual };
+            let input = narrow_input.filter(|_| index == blocks.start && !has_token_entry).unwrap_or(residual);
+            let output = narrow_output.filter(|_| index + 1 == blocks.end).unwrap_or(residual);
             let block_index = Some(index);
             add_matrix("query", MatrixRole::Query, block_index, input, fixed(config.width));
             add_matrix("key", MatrixRole::Key, block_index, input, fixed(config.get_key_value_width()));
@@ -146,16 +152,16 @@ impl Layout {
             add_matrix("down", MatrixRole::Down, block_index, fixed(config.ffn_width), output);
         }
         if is_last_stage {
-            add_matrix("head", MatrixRole::Head, None, fixed(config.vocabulary_size), residual);
+            add_matrix("head", MatrixRole::Head, None, tokens, token_channels);
         }
-        if has_skip_entry {
-            add_matrix("entry", MatrixRole::Entry, None, incoming, residual);
-            if config.has_token_features() {
+        if let Some(input) = narrow_input.filter(|_| !blocks.is_empty()) {
+            add_matrix("entry", MatrixRole::Entry, None, input, residual);
+            if has_token_entry {
                 add_matrix("token_entry", MatrixRole::TokenEntry, None, fixed(config.width - incoming.0), residual);
             }
         }
-        if !is_last_stage {
-            add_matrix("exit", MatrixRole::Exit, None, residual, outgoing);
+        if let Some(output) = if is_last_stage { embedding } else { Some(outgoing) } {
+            add_matrix("exit", MatrixRole::Exit, None, residual, output);
         }
         Self { matrices }
     }

@@ -172,7 +172,7 @@ impl StageTransforms {
 
     pub(crate) fn get_transform(&self, basis: Basis) -> Option<&Transform> {
         match basis {
-            Basis::Fixed => None,
+            Basis::Fixed | Basis::Embedding => None,
             Basis::Residual => self.residual.as_ref(),
             Basis::Incoming => self.incoming.as_ref(),
             Basis::Outgoing => self.outgoing.as_ref(),

@@ -95,8 +95,8 @@ impl StageWeights {
         let (layout, matrices) = (self.get_layout(), self.get_layout().get_matrices());
         (0..matrices.len()).filter(|&index| matrices[index].role == MatrixRole::Query).map(|query| {
             let [query, key, value, attention_output, gate, up, down] = std::array::from_fn(|offset| query + offset);
-            let entry = layout.find_matrix(MatrixRole::Entry).filter(|_| matrices[query].row_basis == Basis::Incoming);
-            let exit = layout.find_matrix(MatrixRole::Exit).filter(|_| matrices[down].column_basis == Basis::Outgoing);
+            let entry = layout.find_matrix(MatrixRole::Entry).filter(|_| matrices[query].row_basis != Basis::Residual);
+            let exit = layout.find_matrix(MatrixRole::Exit).filter(|_| matrices[down].column_basis != Basis::Residual);
             BlockIndices { query, key, value, attention_output, gate, up, down, entry, exit }
         })
     }

@@ -29,8 +29,8 @@ pub fn create_narrow_config(boundary_kind: BoundaryKind) -> ModelConfig {
     ModelConfig { boundary_width: Some(12), boundary_kind, max_haar_width: 16, ..create_config() }
 }
 
-/// Covers both kinds of transform, each kind of boundary, stages without blocks, and a stage with several blocks.
-pub fn list_configs() -> [ModelConfig; 8] {
+/// Covers both kinds of transform, each kind of boundary, narrow embeddings, and stages with no or several blocks.
+pub fn list_configs() -> [ModelConfig; 10] {
     [
         create_config(),
         ModelConfig { max_haar_width: 0, ..create_config() },
@@ -39,6 +39,8 @@ pub fn list_configs() -> [ModelConfig; 8] {
         create_narrow_config(BoundaryKind::TokenFeatures),
         ModelConfig { block_count: Some(2), ..create_narrow_config(BoundaryKind::Skip) },
         ModelConfig { block_count: Some(2), ..create_config() },
+        ModelConfig { embedding_width: Some(16), ..create_config() },
+        ModelConfig { embedding_width: Some(16), ..create_narrow_config(BoundaryKind::Skip) },
         ModelConfig { stage_count: 1, block_count: Some(2), ..create_config() },
     ]
 }
