@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::Serialize;
-use shapeshift_model::{ModelError, Seed, StageState, create_boundary_transform};
+use shapeshift_model::{ModelError, Seed, Side, StageState, create_boundary_transform};
 
 use crate::Pipeline;
 use crate::holdings::{Holdings, PromptActivations, Selection};
-use crate::matrix::{Matrix, Side, convert_to_matrix, multiply_output, project_weights, solve_procrustes};
+use crate::matrix::{Matrix, convert_to_matrix, multiply_output, project_weights, solve_procrustes};
 
 /// The source of the transform between two epochs of a boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -12,12 +12,12 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shapeshift_data::Sequences;
 use shapeshift_model::{
-    Buffer, CodecConfig, GradientCodec, GradientSum, MatrixRole, ModelError, StageInput, StageState, WeightTape,
+    Buffer, CodecConfig, GradientCodec, GradientSum, MatrixRole, ModelError, Side, StageInput, StageState, WeightTape,
 };
 
 use crate::benchmark::DataOrder;
 use crate::matrix::{
-    Matrix, Side, convert_to_matrix, convert_to_values, multiply_output, project_weights, solve_least_squares,
+    Matrix, convert_to_matrix, convert_to_values, multiply_output, project_weights, solve_least_squares,
     solve_procrustes, update_matrix,
 };
 use crate::{AuditError, Benchmark, Pipeline};

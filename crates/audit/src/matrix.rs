@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shapeshift_model::{Basis, MatrixLayout, MatrixRole, ModelError, Seed, StageState, StageWeights};
+use shapeshift_model::{Basis, MatrixLayout, MatrixRole, ModelError, Seed, Side, StageState, StageWeights};
 
 pub(crate) type Matrix = nalgebra::DMatrix<f64>;
 
@@ -28,13 +28,6 @@ pub(crate) fn solve_least_squares(inputs: &Matrix, targets: &Matrix) -> Matrix {
     let (gram, width) = (inputs.tr_mul(inputs), inputs.ncols());
     let ridge = Matrix::identity(width, width) * (RIDGE * gram.trace() / width as f64);
     (gram + &ridge).lu().solve(&(inputs.tr_mul(targets) + ridge)).unwrap_or_else(|| Matrix::identity(width, width))
-}
-
-/// One of a stage's two boundaries.
-#[derive(Clone, Copy)]
-pub(crate) enum Side {
-    Incoming,
-    Outgoing,
 }
 
 fn read_matrix(weights: &StageWeights, layout: &MatrixLayout) -> Matrix {

@@ -2,7 +2,7 @@
 
 use shapeshift_audit::{Alignment, Benchmark, GapFitter, Holdings, Pipeline, measure_copy_cost, stitch_stages};
 use shapeshift_data::Dataset;
-use shapeshift_model::{BoundaryKind, ModelConfig, Seed, rotate_stages};
+use shapeshift_model::{BoundaryKind, FoldKind, ModelConfig, Seed, rotate_stages};
 use shapeshift_node::Record;
 use shapeshift_protocol::message::SeedMessage;
 use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
@@ -31,8 +31,8 @@ fn record_stages(config: &ModelConfig, served: &Pipeline, stage_indices: &[usize
     let mut holdings = Holdings::new(config);
     for &stage_index in stage_indices {
         let create_record = |epoch: u64| {
-            let stages = rotate_stages(served, &Seed::derive_stage_seed(epoch, 0), false);
-            let values = stages[stage_index].get_weights().as_slice().to_vec();
+            let stages = rotate_stages(served, &Seed::derive_stage_seed(epoch, 0), FoldKind::Boundary);
+            let values = stages[stage_index].clone().merge_bases().get_weights().as_slice().to_vec();
             Record::Weights { position: Position { step: 0, epoch }, values }
         };
         let records = [0, 1].map(|offset| create_record(stage_index as u64 + offset));
@@ -62,11 +62,13 @@ fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
     let (config, benchmark, served) = train_model(None);
     let get_version = |epoch| Version { position: Position { step: 0, epoch }, digest: Digest([0; 32]) };
     let get_seed = |epoch| Seed::derive_stage_seed(epoch, 0);
-    let rotated = rotate_stages(&rotate_stages(&served, &get_seed(1), false), &get_seed(2), false);
+    let rotated =
+        rotate_stages(&rotate_stages(&served, &get_seed(1), FoldKind::Boundary), &get_seed(2), FoldKind::Boundary);
     let mut holdings = Holdings::new(&config);
     for stage_index in 0..served.len() {
         let (epoch, stages) = if stage_index == 0 { (0, &served) } else { (2, &rotated) };
-        let (position, values) = (get_version(epoch).position, stages[stage_index].get_weights().as_slice().to_vec());
+        let (position, values) =
+            (get_version(epoch).position, stages[stage_index].clone().merge_bases().get_weights().as_slice().to_vec());
         holdings.add_recording(stage_index, vec![Record::Weights { position, values }]).unwrap();
     }
     for (parent_epoch, epoch) in [(0, 1), (1, 2), (0, 2)] {

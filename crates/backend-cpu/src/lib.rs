@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use shapeshift_model::compute::{Device, Executor, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
-    Buffer, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed, StageInput,
-    StageState, Tape, WeightTape,
+    Buffer, FoldKind, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed,
+    StageInput, StageState, Tape, WeightTape,
 };
 
 /// The backend that every machine can run.
@@ -37,9 +37,9 @@ impl Device for CpuDevice {
         parent: &Self::State,
         incoming: &Seed,
         outgoing: Option<&Seed>,
-        keep_master_copy: bool,
+        kind: FoldKind,
     ) -> Result<Self::State, JobError> {
-        Ok(Arc::new(parent.fold(incoming, outgoing, keep_master_copy)))
+        Ok(Arc::new(parent.fold(incoming, outgoing, kind)))
     }
 
     fn start_update(

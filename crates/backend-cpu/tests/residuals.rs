@@ -2,7 +2,9 @@
 
 use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_model::compute::*;
-use shapeshift_model::{CodecConfig, ModelConfig, Residual, RowCodec, Seed, TrainingPrecision, compute_squared_norm};
+use shapeshift_model::{
+    CodecConfig, FoldKind, ModelConfig, Residual, RowCodec, Seed, TrainingPrecision, compute_squared_norm,
+};
 
 /// The only replica of a last stage.
 struct Replica<'a> {
@@ -40,7 +42,7 @@ impl Replica<'_> {
 
     fn fold_state(&self, parent: StateId) -> StateId {
         let incoming = Seed::from_bytes([2; 32]);
-        self.run_job(DeriveJob::Fold { parent, incoming, outgoing: None, keep_master_copy: false }).state
+        self.run_job(DeriveJob::Fold { parent, incoming, outgoing: None, kind: FoldKind::Boundary }).state
     }
 
     /// Returns the squared distance between two states' momenta.

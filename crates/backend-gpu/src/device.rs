@@ -6,8 +6,8 @@ use std::sync::Arc;
 use shapeshift_backend_cpu::CpuDevice;
 use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
-    Buffer, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed, StageInput,
-    StageState, Tape, WeightTape,
+    Buffer, FoldKind, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed,
+    StageInput, StageState, Tape, WeightTape,
 };
 
 use crate::gradient_sum::DeviceSum;
@@ -48,9 +48,9 @@ impl Device for GpuDevice {
         parent: &Self::State,
         incoming: &Seed,
         outgoing: Option<&Seed>,
-        keep_master_copy: bool,
+        kind: FoldKind,
     ) -> Result<Self::State, JobError> {
-        CpuDevice.fold_state(parent, incoming, outgoing, keep_master_copy)
+        CpuDevice.fold_state(parent, incoming, outgoing, kind)
     }
 
     fn start_update(

@@ -4,6 +4,7 @@
 //! the files in `shaders/`; `stage`, `training`, `passes`, `inference` and `update` compute with them; `session` and
 //! `recovery` keep a tested device open; and `placement` and `device` choose between it and the CPU.
 
+mod bases;
 mod context;
 mod device;
 mod driver;

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use shapeshift_model::{StageState, StageWeights, TrainingPrecision};
 
+use crate::bases::ResidentBases;
 use crate::context::Context;
 use crate::self_test::{check_exact_inference, check_exact_update, check_passes, list_examples};
 use crate::stage::{DeviceWeights, Stage};
@@ -13,7 +14,7 @@ use crate::{Adapter, DeviceError, ElementType};
 const MAX_VERSION_COUNT: usize = 3;
 
 struct ResidentWeights {
-    state: Weak<StageState>,
+    values: Weak<Vec<f32>>,
     stage_index: usize,
     operand_type: ElementType,
     tensors: DeviceWeights,
@@ -27,6 +28,7 @@ pub struct Session {
     pub training_type: ElementType,
     /// The most recently used last.
     resident_weights: Vec<ResidentWeights>,
+    resident_bases: ResidentBases,
 }
 
 impl Session {
@@ -48,7 +50,7 @@ impl Session {
             Err(error) if !matches!(error, DeviceError::SelfTest(_)) => return Err(error),
             exactness => exactness,
         };
-        Ok(Self { context, exactness, training_type, resident_weights: Vec::new() })
+        Ok(Self { context, exactness, training_type, resident_weights: Vec::new(), resident_bases: Default::default() })
     }
 
     pub fn get_training_type(&self, weights: &StageWeights) -> ElementType {
@@ -60,14 +62,14 @@ impl Session {
 
     /// Uploads the weights of `state` unless the device holds them.
     pub fn load_stage<'a>(&'a mut self, state: &'a Arc<StageState>, operand_type: ElementType) -> Stage<'a> {
-        let (weights, weak_state) = (state.get_weights(), Arc::downgrade(state));
+        let (weights, values) = (state.get_weights(), state.get_weights().downgrade_values());
         let (stage_index, is_memory_scarce) = (weights.get_stage_index(), self.context.is_memory_scarce());
-        let Self { context, resident_weights, .. } = self;
-        resident_weights.retain(|resident| resident.state.strong_count() > 0);
+        let Self { context, resident_weights, resident_bases, .. } = self;
+        resident_weights.retain(|resident| resident.values.strong_count() > 0);
         let is_version =
             |resident: &ResidentWeights| (resident.stage_index, resident.operand_type) == (stage_index, operand_type);
         let index =
-            resident_weights.iter().position(|resident| is_version(resident) && resident.state.ptr_eq(&weak_state));
+            resident_weights.iter().position(|resident| is_version(resident) && resident.values.ptr_eq(&values));
         let tensors = index.map(|index| resident_weights.remove(index).tensors).unwrap_or_else(|| {
             let mut version_count = resident_weights.iter().filter(|resident| is_version(resident)).count();
             resident_weights.retain(|resident| {
@@ -77,12 +79,8 @@ impl Session {
             });
             DeviceWeights::new(context, weights, operand_type)
         });
-        resident_weights.push(ResidentWeights {
-            state: weak_state,
-            stage_index,
-            operand_type,
-            tensors: tensors.clone(),
-        });
-        Stage { context, weights, tensors, operand_type }
+        resident_weights.push(ResidentWeights { values, stage_index, operand_type, tensors: tensors.clone() });
+        let bases = resident_bases.load_bases(context, weights, operand_type);
+        Stage { context, weights, tensors, bases, operand_type }
     }
 }

@@ -1,9 +1,12 @@
 //! One version of a stage's weights on the device, and the kernels of a block for them.
 
 use shapeshift_kernels::RopeTable;
-use shapeshift_model::{BlockKernels, Buffer, MatrixRole, NormalizedRows, ProductRecord, StageInput, StageWeights};
+use shapeshift_model::{
+    BlockKernels, Buffer, Direction, MatrixRole, NormalizedRows, ProductRecord, Side, StageInput, StageWeights,
+};
 
 use crate::ElementType;
+use crate::bases::{DeviceBases, ResidentBases};
 use crate::context::Context;
 use crate::kernels::OutputMode;
 use crate::tensor::Tensor;
@@ -62,12 +65,14 @@ pub struct Stage<'a> {
     pub context: &'a Context,
     pub weights: &'a StageWeights,
     pub tensors: DeviceWeights,
+    pub bases: DeviceBases,
     pub operand_type: ElementType,
 }
 
 impl<'a> Stage<'a> {
     pub fn new(context: &'a Context, weights: &'a StageWeights, operand_type: ElementType) -> Self {
-        Self { context, weights, tensors: DeviceWeights::new(context, weights, operand_type), operand_type }
+        let bases = ResidentBases::default().load_bases(context, weights, operand_type);
+        Self { context, weights, tensors: DeviceWeights::new(context, weights, operand_type), bases, operand_type }
     }
 
     pub fn get_operand(&self, rows: &Rows) -> Tensor {
@@ -94,6 +99,7 @@ impl<'a> Stage<'a> {
             }
             StageInput::Activations(values) => (upload_rows(values, config.get_boundary_width()), Vec::new()),
         };
+        let channels = self.change_basis(Side::Incoming, Direction::ToInterior, channels);
         let entry_input = weights.has_entry().then(|| channels.clone());
         let mut residual =
             weights.find_entry_before_blocks().map(|entry| self.apply_matrix(entry, &channels)).unwrap_or(channels);
@@ -107,11 +113,12 @@ impl<'a> Stage<'a> {
     /// Returns the logits at the last stage, and the outgoing boundary's channels at the others.
     pub fn compute_output(&self, residual: &Rows) -> Tensor {
         let index = self.weights.get_output_index();
-        match (self.weights.is_last_stage(), self.weights.has_exit_in_block()) {
-            (true, _) => self.apply_matrix(index, &self.normalize_rows(residual).values).tensor,
-            (false, true) => residual.tensor.clone(),
-            (false, false) => self.apply_matrix(index, residual).tensor,
-        }
+        let output = match (self.weights.is_last_stage(), self.weights.skips_exit()) {
+            (true, _) => self.apply_matrix(index, &self.normalize_rows(residual).values),
+            (false, true) => residual.tensor.clone().into(),
+            (false, false) => self.apply_matrix(index, residual),
+        };
+        self.change_basis(Side::Outgoing, Direction::ToBoundary, output).tensor
     }
 
     /// Multiplies with `matrix`, which is the one at `index` or its transpose. Results outside the blocks are f32.

@@ -1,6 +1,6 @@
 //! A stage's training passes on the device. Inputs must be validated.
 
-use shapeshift_model::{BlockKernels, BlockTape, ProductRecord};
+use shapeshift_model::{BlockKernels, BlockTape, Direction, ProductRecord, Side};
 
 use crate::ElementType::{self, F32};
 use crate::stage::{Rows, Stage, StageRows};
@@ -63,7 +63,8 @@ impl Stage<'_> {
     /// Backpropagates from the exit. The f32 `output_gradient` has the factor `gradient_scale`.
     pub fn backpropagate_exit(&self, mut tape: DeviceTape, output_gradient: Rows, gradient_scale: f32) -> Gradients {
         let index = self.weights.get_output_index();
-        let gradient = match self.weights.has_exit_in_block() {
+        let output_gradient = self.change_basis(Side::Outgoing, Direction::ToInterior, output_gradient);
+        let gradient = match self.weights.skips_exit() {
             true => output_gradient.clone(),
             false => self.backpropagate_matrix(index, &output_gradient),
         };
@@ -121,6 +122,8 @@ impl Stage<'_> {
             None if self.weights.get_stage_index() > 0 => (Some(gradient.tensor), None),
             None => (None, Some((tape.tokens, gradient.tensor))),
         };
+        let input_gradient =
+            input_gradient.map(|rows| self.change_basis(Side::Incoming, Direction::ToBoundary, rows.into()).tensor);
         let mut products = Vec::new();
         for ProductRecord { input, output_gradients } in records {
             for (index, output_gradient) in output_gradients {

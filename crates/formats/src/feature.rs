@@ -45,6 +45,8 @@ pub enum Feature {
     OperationCredit,
     /// A genesis may set `model.embedding_width`.
     EmbeddingWidth,
+    /// A rotation folds only the boundary bases of each stage, whose interior stays in a private basis.
+    BoundaryFolds,
 }
 
 impl Feature {

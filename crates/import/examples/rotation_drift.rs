@@ -8,11 +8,8 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use shapeshift_import::ImportedModel;
 use shapeshift_model::{
-    ModelConfig, Seed, StageState, StageWeights, compute_log_probabilities, rotate_stages_repeatedly,
+    FoldKind, ModelConfig, Seed, StageState, StageWeights, compute_log_probabilities, rotate_stages,
 };
-
-/// The number of rotations applied in one pass over the weights.
-const MAX_PASS_ROTATION_COUNT: usize = 50;
 
 fn main() -> anyhow::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -29,17 +26,12 @@ fn main() -> anyhow::Result<()> {
         let values = model.load_stage(stage_index, &seed)?.get_weights().as_slice().to_vec();
         stages.push(Arc::new(StageState::from_weights(StageWeights::new(&config, stage_index, values)?, &seed)));
     }
-    let mut epoch_seeds = Vec::new();
     for epoch in 0..=rotation_count {
-        let is_reported = epoch == 0 || epoch == rotation_count || epoch == 10u64.pow(epoch.ilog10());
-        if is_reported || epoch_seeds.len() == MAX_PASS_ROTATION_COUNT {
-            stages = rotate_stages_repeatedly(&stages, &std::mem::take(&mut epoch_seeds), true);
-        }
-        if is_reported {
+        if epoch == 0 || epoch == rotation_count || epoch == 10u64.pow(epoch.ilog10()) {
             let values = compute_log_probabilities(&stages, &tokens[..tokens.len() - 1], &tokens[1..])?;
             println!("{}", serde_json::json!({ "rotation_count": epoch, "log_probabilities": values }));
         }
-        epoch_seeds.push(seed.derive_child("epoch", epoch));
+        stages = rotate_stages(&stages, &seed.derive_child("epoch", epoch), FoldKind::Boundary);
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! The run's protocol version, and the conversion of the ledger's state when it rises.
 
+use shapeshift_model::FoldKind;
+
 use super::{Ledger, Refusal};
 use crate::feature::Feature;
 use crate::view::borrow_run_view;
@@ -12,6 +14,11 @@ impl Ledger {
     /// Whether the run has `feature`. A new run has all features of the build that wrote its genesis.
     pub fn is_active(&self, feature: Feature) -> bool {
         borrow_run_view!(self).is_active(feature)
+    }
+
+    /// Returns the kind of the folds in the current attempt. `is_frozen` is that of [`super::Rotation`].
+    pub fn get_fold_kind(&self, is_frozen: bool) -> FoldKind {
+        FoldKind::new(self.is_active(Feature::BoundaryFolds), is_frozen)
     }
 
     pub(super) fn activate_protocol_version(&mut self, version: u32) -> Result<(), Refusal> {
@@ -41,6 +48,8 @@ impl Ledger {
             Feature::StepBoundReceipts | Feature::WhitenedReduction | Feature::PlannedOverlap => {}
             Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings | Feature::BlockLayout => {}
             Feature::EmbeddingWidth => {}
+            // A fold, and the stale weights that follow it, must be of one kind on every replica.
+            Feature::BoundaryFolds => self.abort_attempt(),
         }
     }
 }

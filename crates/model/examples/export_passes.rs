@@ -8,7 +8,9 @@ use std::error::Error;
 use std::path::Path;
 
 use serde_json::json;
-use shapeshift_model::{GradientSum, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights, WeightTape};
+use shapeshift_model::{
+    FoldKind, GradientSum, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights, WeightTape,
+};
 
 const SEQUENCE_COUNT: usize = 2;
 
@@ -51,7 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for stage_index in 0..config.stage_count {
         let [incoming, outgoing] = [0, 1].map(|offset| Seed::derive_stage_seed(2, stage_index + offset));
         let state = StageState::initialize(&config, stage_index, &Seed::derive_stage_seed(1, stage_index));
-        let state = state.fold(&incoming, (stage_index + 1 < config.stage_count).then_some(&outgoing), false);
+        let state = state.fold(&incoming, (stage_index + 1 < config.stage_count).then_some(&outgoing), FoldKind::Full);
         std::fs::write(output_directory.join(format!("stage_{stage_index}.safetensors")), state.to_safetensors(0, 1))?;
         states.push(state);
     }

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
 use shapeshift_model::{
-    CodecConfig, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, RowCodec, RowCoding, Seed, StageState,
+    CodecConfig, FoldKind, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, RowCodec, RowCoding, Seed,
+    StageState,
 };
 
 /// Prints the fastest and the median of at least three runs.
@@ -51,7 +52,10 @@ fn run_benchmark(model: &ModelConfig) -> anyhow::Result<()> {
 
     let state = state.apply_update(&optimizer, &codec_config, 1.0, &bytes)?;
     measure_operation("update", || state.apply_update(&optimizer, &codec_config, 1.0, &bytes));
-    measure_operation("fold", || state.fold(&seed, Some(&seed), false));
+    measure_operation("full fold", || state.fold(&seed, Some(&seed), FoldKind::Full));
+    measure_operation("first boundary fold", || state.fold(&seed, Some(&seed), FoldKind::Boundary));
+    let state = state.fold(&seed, Some(&seed), FoldKind::Boundary);
+    measure_operation("boundary fold", || state.fold(&seed, Some(&seed), FoldKind::Boundary));
     measure_operation("serialize", || state.to_safetensors(1, 1));
     println!("gradient: {} bytes; stage file: {} bytes", bytes.len(), state.to_safetensors(1, 1).len());
     Ok(())

@@ -153,7 +153,8 @@ impl ModelConfig {
             format!("must be below width {} with boundary_kind \"token_features\"", self.width),
         )?;
         if let Some(embedding_width) = self.embedding_width {
-            let has_end_blocks = [0, self.stage_count - 1].iter().all(|&index| !self.get_stage_blocks(index).is_empty());
+            let has_end_blocks =
+                [0, self.stage_count - 1].iter().all(|&index| !self.get_stage_blocks(index).is_empty());
             ModelError::check_config(
                 has_end_blocks && self.stage_count > 1 && self.get_boundary_kind() != Some(BoundaryKind::Trained),
                 "model.embedding_width",

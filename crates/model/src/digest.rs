@@ -44,3 +44,10 @@ pub(crate) fn compute_state_digest(
     }
     hasher.finalize().into()
 }
+
+/// Returns the digest of a version from that of its interior and, if it has bases, theirs.
+pub(crate) fn combine_digests(interior_digest: [u8; 32], basis_digest: Option<[u8; 32]>) -> [u8; 32] {
+    basis_digest.map_or(interior_digest, |basis_digest| {
+        blake3::derive_key("shapeshift v1 stage state with bases", [interior_digest, basis_digest].as_flattened())
+    })
+}

@@ -1,11 +1,13 @@
 //! One pipeline stage: forward and backward passes, optimizer, transforms and codecs.
 
+mod boundary_bases;
 mod codec;
 pub mod compute;
 mod config;
 mod digest;
 mod error;
 mod evaluation;
+mod fold;
 mod initialization;
 mod layout;
 mod numeric;
@@ -23,6 +25,7 @@ mod transform;
 mod update;
 mod weights;
 
+pub use boundary_bases::{BasisBlock, BoundaryBases, Direction, EncodedBases, Side};
 pub use codec::whitened::{Residual, WhitenedCodec};
 pub use codec::{
     CodecConfig, GradientCodec, ReductionCodec, RowCodec, RowCoding, decode_rows, decode_rows_with, encode_rows,
@@ -31,6 +34,7 @@ pub use codec::{
 pub use config::{BlockLayout, BoundaryKind, ModelConfig, TrainingPrecision};
 pub use error::ModelError;
 pub use evaluation::{compute_log_probabilities, compute_mean_loss};
+pub use fold::FoldKind;
 pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};
 pub use numeric::compute_squared_norm;
 pub use optimizer::{MatrixRegion, MatrixUpdate, MuonKernels, OptimizerConfig};
@@ -38,10 +42,11 @@ pub use passes::{
     BlockCache, BlockIndices, BlockKernels, BlockTape, BoundaryRows, GradientAccumulator, InferenceRequest,
     KeyValueCache, NormalizedRows, ProductRecord, StageInput, Tape, WeightTape,
 };
-pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages, rotate_stages_repeatedly};
+pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
 pub use reference_device::ReferenceDevice;
 pub use seed::Seed;
 pub use shapeshift_kernels::Buffer;
+pub use snapshot::read_basis_digest;
 pub use staleness::compute_stage_lag;
 pub use state::StageState;
 pub use transform::create_boundary_transform;

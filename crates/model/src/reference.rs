@@ -8,10 +8,9 @@ use serde::Deserialize;
 
 use crate::reference_device::HostDevice;
 use crate::reference_reduction::reduce_sums;
-use crate::state::StageTransforms;
 use crate::{
-    Buffer, CodecConfig, GradientSum, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, ReferenceDevice,
-    Residual, RowCodec, Seed, StageInput, StageState, compute_stage_lag,
+    Buffer, CodecConfig, FoldKind, GradientSum, ModelConfig, ModelError, OptimizerConfig, PartialUpdate,
+    ReferenceDevice, Residual, RowCodec, Seed, StageInput, StageState, compute_stage_lag,
 };
 
 /// The approximate number of tokens in a microbatch.
@@ -159,10 +158,10 @@ impl ReferenceTrainer {
         }
         self.step += 1;
         if self.step.is_multiple_of(self.emulation.rotation_step_count) {
-            let seed = [Seed::derive_stage_seed(self.step, usize::MAX)];
-            self.fold_residuals(&seed[0]);
+            let seed = Seed::derive_stage_seed(self.step, usize::MAX);
+            self.fold_residuals(&seed);
             let states = self.stages.par_iter_mut().chain(self.ancestors.par_iter_mut().flatten());
-            states.for_each(|state| *state = rotate_stage(state, &seed, false));
+            states.for_each(|state| *state = rotate_stage(state, &seed, FoldKind::Boundary));
         }
         self.stale_stages = (0..self.stages.len()).into_par_iter().map(|index| self.create_pass_state(index)).collect();
         Ok(loss / inputs.len() as f64)
@@ -187,10 +186,12 @@ impl ReferenceTrainer {
 
     /// Follows [`rotate_stages`] with the same `seed`.
     fn fold_residuals(&mut self, seed: &Seed) {
-        let config = self.get_stages()[0].get_weights().get_config().clone();
-        for (index, residuals) in self.residuals.iter_mut().enumerate() {
-            let [incoming, outgoing] = [index, index + 1].map(|index| [derive_boundary_seed(seed, index)]);
-            let transforms = StageTransforms::new(&config, &incoming, &outgoing);
+        for (stage, residuals) in self.stages.iter().zip(&mut self.residuals) {
+            if stage.get_weights().get_bases().is_some() {
+                continue;
+            }
+            let (incoming, outgoing) = derive_boundary_seeds(seed, stage);
+            let transforms = stage.create_interior_transforms(&incoming, outgoing.as_ref(), FoldKind::Boundary);
             residuals.iter_mut().for_each(|residual| *residual = residual.fold(&transforms));
         }
     }
@@ -275,30 +276,20 @@ fn run_microbatch<D: ReferenceDevice>(
     Ok((loss, weight_tapes))
 }
 
-fn derive_boundary_seed(seed: &Seed, boundary_index: usize) -> Seed {
-    seed.derive_child("boundary", boundary_index as u64)
+/// Returns the incoming and the outgoing seed of `stage`.
+fn derive_boundary_seeds(seed: &Seed, stage: &StageState) -> (Seed, Option<Seed>) {
+    let stage_index = stage.get_weights().get_stage_index();
+    let [incoming, outgoing] = [stage_index, stage_index + 1].map(|index| seed.derive_child("boundary", index as u64));
+    (incoming, (!stage.get_weights().is_last_stage()).then_some(outgoing))
 }
 
 /// Rotates every boundary of a whole pipeline with seeds derived from `seed`, for tests and experiments. A cluster
 /// draws each boundary's seed independently.
-pub fn rotate_stages(stages: &[Arc<StageState>], seed: &Seed, keep_master_copy: bool) -> Vec<Arc<StageState>> {
-    rotate_stages_repeatedly(stages, std::slice::from_ref(seed), keep_master_copy)
+pub fn rotate_stages(stages: &[Arc<StageState>], seed: &Seed, kind: FoldKind) -> Vec<Arc<StageState>> {
+    stages.par_iter().map(|stage| rotate_stage(stage, seed, kind)).collect()
 }
 
-/// Applies one [`rotate_stages`] for each of `epoch_seeds`, without storing the states in between. With a master copy,
-/// every weight goes through the same f64 operations as in separate rotations, except that a boundary matrix gets all
-/// its row transforms before its column transforms.
-pub fn rotate_stages_repeatedly(
-    stages: &[Arc<StageState>],
-    epoch_seeds: &[Seed],
-    keep_master_copy: bool,
-) -> Vec<Arc<StageState>> {
-    stages.par_iter().map(|stage| rotate_stage(stage, epoch_seeds, keep_master_copy)).collect()
-}
-
-fn rotate_stage(stage: &StageState, epoch_seeds: &[Seed], keep_master_copy: bool) -> Arc<StageState> {
-    let index = stage.get_weights().get_stage_index();
-    let derive_seeds = |index: usize| Vec::from_iter(epoch_seeds.iter().map(|seed| derive_boundary_seed(seed, index)));
-    let outgoing = if stage.get_weights().is_last_stage() { Vec::new() } else { derive_seeds(index + 1) };
-    Arc::new(stage.fold_sequence(&derive_seeds(index), &outgoing, keep_master_copy))
+fn rotate_stage(stage: &StageState, seed: &Seed, kind: FoldKind) -> Arc<StageState> {
+    let (incoming, outgoing) = derive_boundary_seeds(seed, stage);
+    Arc::new(stage.fold(&incoming, outgoing.as_ref(), kind))
 }

@@ -38,6 +38,11 @@ impl Seed {
         hasher.zeroize();
         child
     }
+
+    /// Returns a seed that cannot be computed without both `self` and `other`.
+    pub(crate) fn mix_seed(&self, other: &Self) -> Self {
+        Self(blake3::keyed_hash(self.derive_child("mix", 0).as_bytes(), &other.0).into())
+    }
 }
 
 impl fmt::Debug for Seed {

@@ -3,6 +3,9 @@
 //! Each weight matrix is stored under its layout name, in F32, or in F64 if the state has a master copy. After the
 //! first update the file also has `optimizer.momentum` (BF16, in buffer order) and `optimizer.second_moments`, and with
 //! the whitened codec `whitening.directions` and `whitening.eigenvalues`.
+//!
+//! A state with [`BoundaryBases`] has format version 2 and their digest in the metadata. Its last tensor is
+//! `boundary_bases`, unless the bases are stored separately.
 
 use std::sync::Arc;
 
@@ -14,9 +17,10 @@ use crate::codec::whitened::{Subspace, UnitMatrix};
 use crate::numeric::{Element, are_all_finite};
 use crate::optimizer::{OptimizerState, get_second_moment_count};
 use crate::state::convert_values;
-use crate::{Layout, ModelConfig, ModelError, StageState, StageWeights};
+use crate::{BoundaryBases, Layout, ModelConfig, ModelError, StageState, StageWeights};
 
-const FORMAT_VERSION: u64 = 1;
+const BASIS_DIGEST_KEY: &str = "basis_digest";
+const BASES_NAME: &str = "boundary_bases";
 const MOMENTUM_NAME: &str = "optimizer.momentum";
 const SECOND_MOMENTS_NAME: &str = "optimizer.second_moments";
 const DIRECTIONS_NAME: &str = "whitening.directions";
@@ -35,16 +39,23 @@ impl AsRef<[u8]> for StateView {
 impl StageState {
     /// Serializes the state with `step` and `epoch` as metadata. Equal states give equal bytes.
     pub fn to_safetensors(&self, step: u64, epoch: u64) -> Vec<u8> {
-        let [header, small_tensors] = self.encode_small_parts(step, epoch);
-        [&header, self.get_weight_bytes(), &small_tensors, self.get_momentum_bytes(), &self.get_data_seed()].concat()
+        let bases = self.get_encoded_bases().map_or(&[][..], |bases| &bases.bytes);
+        let [header, small_tensors] = self.encode_small_parts(step, epoch, bases);
+        let (momentum, data_seed) = (self.get_momentum_bytes(), self.get_data_seed());
+        [&header, self.get_weight_bytes(), &small_tensors, momentum, &data_seed, bases].concat()
     }
 
     /// Returns the consecutive parts of [`Self::to_safetensors`] without copying the weights or the momentum.
-    pub fn to_safetensors_parts(self: Arc<Self>, step: u64, epoch: u64) -> Vec<Bytes> {
-        let [header, small_tensors] = self.encode_small_parts(step, epoch).map(Bytes::from);
+    pub fn to_safetensors_parts(self: Arc<Self>, step: u64, epoch: u64, includes_bases: bool) -> Vec<Bytes> {
+        let bases = self.get_encoded_bases().filter(|_| includes_bases).map(|bases| bases.bytes.clone());
+        let [header, small_tensors] =
+            self.encode_small_parts(step, epoch, bases.as_deref().unwrap_or_default()).map(Bytes::from);
         let [weights, momentum] = [Self::get_weight_bytes, Self::get_momentum_bytes]
             .map(|get_bytes| Bytes::from_owner(StateView(self.clone(), get_bytes)));
-        vec![header, weights, small_tensors, momentum, self.get_data_seed().to_vec().into()]
+        [header, weights, small_tensors, momentum, self.get_data_seed().to_vec().into()]
+            .into_iter()
+            .chain(bases)
+            .collect()
     }
 
     fn get_weight_bytes(&self) -> &[u8] {
@@ -56,7 +67,7 @@ impl StageState {
     }
 
     /// Returns the bytes before the weights, and those between the weights and the momentum.
-    fn encode_small_parts(&self, step: u64, epoch: u64) -> [Vec<u8>; 2] {
+    fn encode_small_parts(&self, step: u64, epoch: u64, bases: &[u8]) -> [Vec<u8>; 2] {
         let (weights, optimizer, data_seed) = (self.get_weights(), &self.optimizer, self.get_data_seed());
         let [directions, eigenvalues] = Subspace::concatenate_all(&optimizer.subspaces);
         let mut tensors: Vec<(&str, Dtype, Vec<usize>, &[u8])> = Vec::new();
@@ -73,6 +84,7 @@ impl StageState {
             (EIGENVALUES_NAME, Dtype::F32, bytemuck::cast_slice(&eigenvalues)),
             (MOMENTUM_NAME, Dtype::BF16, bytemuck::cast_slice(&optimizer.momentum)),
             (DATA_SEED_NAME, Dtype::U8, &data_seed[..]),
+            (BASES_NAME, Dtype::U8, bases),
         ] {
             if !bytes.is_empty() {
                 tensors.push((name, dtype, vec![bytes.len() * 8 / dtype.bitsize()], bytes));
@@ -80,13 +92,17 @@ impl StageState {
         }
 
         // `safetensors::serialize` writes metadata in hash order, which differs between processes.
-        let metadata = json!({
-            "format_version": FORMAT_VERSION.to_string(),
+        let basis_digest = self.get_encoded_bases().map(|bases| bases.digest);
+        let mut metadata = json!({
+            "format_version": get_format_version(basis_digest).to_string(),
             "stage_index": weights.get_stage_index().to_string(),
             "update_count": optimizer.update_count.to_string(),
             "step": step.to_string(),
             "epoch": epoch.to_string(),
         });
+        if let Some(digest) = basis_digest {
+            metadata[BASIS_DIGEST_KEY] = blake3::Hash::from(digest).to_string().into();
+        }
         let mut header = Map::from_iter([("__metadata__".to_owned(), metadata)]);
         let mut offset = 0;
         for (name, dtype, shape, bytes) in &tensors {
@@ -105,13 +121,30 @@ impl StageState {
     /// Inverts [`Self::to_safetensors`]. Refuses another stage, another shape and non-finite values. The digest is
     /// computed from the contents, so the caller detects corruption by comparing it with the expected one.
     pub fn from_safetensors(config: &ModelConfig, stage_index: usize, bytes: &[u8]) -> Result<Self, ModelError> {
+        let interior = Self::read_interior(config, stage_index, bytes)?;
+        let Some(expected_digest) = read_basis_digest(bytes) else { return Ok(interior) };
         let tensors = SafeTensors::deserialize(bytes).map_err(create_error)?;
+        let bases =
+            read_tensor(&tensors, BASES_NAME, Dtype::U8, &[BoundaryBases::get_byte_count(config, stage_index)])?;
+        let bases = BoundaryBases::decode(config, stage_index, Bytes::copy_from_slice(bases))?;
+        if bases.get_encoded().digest != expected_digest {
+            return Err(create_error(format!("{BASES_NAME} does not match metadata {BASIS_DIGEST_KEY}")));
+        }
+        Ok(interior.with_bases(bases.into()))
+    }
+
+    /// Like [`Self::from_safetensors`], but returns a state without the file's [`BoundaryBases`], which may be absent.
+    pub(crate) fn read_interior(config: &ModelConfig, stage_index: usize, bytes: &[u8]) -> Result<Self, ModelError> {
+        let (tensors, basis_digest) =
+            (SafeTensors::deserialize(bytes).map_err(create_error)?, read_basis_digest(bytes));
         let (_, header) = SafeTensors::read_metadata(bytes).map_err(create_error)?;
         let read_integer = |key: &str| {
             let value = header.metadata().as_ref().and_then(|metadata| metadata.get(key)?.parse::<u64>().ok());
             value.ok_or_else(|| create_error(format!("metadata {key} is missing or not an integer")))
         };
-        for (key, expected) in [("format_version", FORMAT_VERSION), ("stage_index", stage_index as u64)] {
+        for (key, expected) in
+            [("format_version", get_format_version(basis_digest)), ("stage_index", stage_index as u64)]
+        {
             let actual = read_integer(key)?;
             if actual != expected {
                 return Err(create_error(format!("{key} is {actual}, expected {expected}")));
@@ -120,7 +153,7 @@ impl StageState {
 
         let layout = Layout::new(config, stage_index);
         let first_tensor = tensors.tensor(&layout.get_matrices()[0].name).map_err(create_error)?;
-        let has_master_copy = first_tensor.dtype() == Dtype::F64;
+        let has_master_copy = first_tensor.dtype() == Dtype::F64 && basis_digest.is_none();
         let master_copy = has_master_copy.then(|| read_weights::<f64>(&tensors, &layout, Dtype::F64)).transpose()?;
         let values = match &master_copy {
             Some(master_copy) => convert_values(master_copy),
@@ -136,6 +169,7 @@ impl StageState {
             optimizer.subspaces = read_subspaces(&tensors, &layout)?;
         }
         let used_count = layout.get_matrices().len()
+            + usize::from(basis_digest.is_some() && tensors.tensor(BASES_NAME).is_ok())
             + 2 * usize::from(!optimizer.subspaces.is_empty())
             + usize::from(!optimizer.momentum.is_empty())
             + usize::from(!optimizer.second_moments.is_empty());
@@ -144,6 +178,16 @@ impl StageState {
         let data_seed = bytemuck::pod_read_unaligned(read_tensor(&tensors, DATA_SEED_NAME, Dtype::U8, &[32])?);
         Ok(Self::from_parts(StageWeights::new(config, stage_index, values)?, master_copy, optimizer, data_seed))
     }
+}
+
+fn get_format_version(basis_digest: Option<[u8; 32]>) -> u64 {
+    if basis_digest.is_some() { 2 } else { 1 }
+}
+
+/// Returns the digest of the [`BoundaryBases`] that the header of a stage file names, if it is readable and has one.
+pub fn read_basis_digest(file: &[u8]) -> Option<[u8; 32]> {
+    let (_, header) = SafeTensors::read_metadata(file).ok()?;
+    Some(blake3::Hash::from_hex(header.metadata().as_ref()?.get(BASIS_DIGEST_KEY)?).ok()?.into())
 }
 
 fn create_error(reason: impl ToString) -> ModelError {

@@ -1,7 +1,7 @@
 //! The weights on which a stage runs its passes while several steps are in flight (`journal/pipeline-depth.md`).
 
+use crate::StageState;
 use crate::optimizer::OptimizerState;
-use crate::{StageState, StageWeights};
 
 /// Returns by how many versions the passes of stage `stage_index` lag behind the version that their step updates.
 ///
@@ -22,12 +22,6 @@ impl StageState {
         for (value, previous_value) in values.iter_mut().zip(previous_values) {
             *value += factor * (*value - previous_value);
         }
-        let weights = StageWeights::new(weights.get_config(), weights.get_stage_index(), values);
-        Self::from_parts(
-            weights.expect("the layout is unchanged"),
-            None,
-            OptimizerState::default(),
-            self.get_data_seed(),
-        )
+        Self::from_parts(weights.with_values(values), None, OptimizerState::default(), self.get_data_seed())
     }
 }

@@ -1,17 +1,14 @@
-//! A stage's replicated state and its two operations, update and fold.
+//! A stage's replicated state.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use rayon::prelude::*;
-
-use crate::codec::whitened::{Residual, Subspace};
-use crate::digest::{MatrixDigest, compute_matrix_digest, compute_state_digest};
+use crate::codec::whitened::Residual;
+use crate::digest::{MatrixDigest, combine_digests, compute_matrix_digest, compute_state_digest};
 use crate::initialization::create_initial_weights;
-use crate::numeric::{Element, get_min_task_length, split_buffer};
+use crate::numeric::Element;
 use crate::optimizer::OptimizerState;
-use crate::transform::Transform;
 use crate::{
-    Basis, CodecConfig, Layout, MatrixLayout, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, Seed,
+    BoundaryBases, CodecConfig, EncodedBases, Layout, ModelConfig, ModelError, OptimizerConfig, PartialUpdate, Seed,
     StageWeights,
 };
 
@@ -23,9 +20,10 @@ pub struct StageState {
     weights: StageWeights,
     /// The unrounded weights of a frozen model, which keep repeated folds from accumulating rounding errors.
     pub(crate) master_copy: Option<Vec<f64>>,
-    pub(crate) optimizer: OptimizerState,
+    pub(crate) optimizer: Arc<OptimizerState>,
     data_seed: [u8; 32],
-    digest: [u8; 32],
+    /// Covers everything but the [`BoundaryBases`].
+    interior_digest: [u8; 32],
     /// This replica's rounding errors from the update that led to this version. It is in no digest and no snapshot.
     pub(crate) residual: OnceLock<Residual>,
 }
@@ -65,8 +63,15 @@ impl StageState {
                 None => compute_matrix_digest(matrix, weights.as_slice(), &optimizer),
             });
         }
-        let digest = compute_state_digest(weights.get_stage_index(), &data_seed, &optimizer, &matrix_digests);
-        Self { weights, master_copy, optimizer, data_seed, digest, residual: OnceLock::new() }
+        let interior_digest = compute_state_digest(weights.get_stage_index(), &data_seed, &optimizer, &matrix_digests);
+        Self {
+            weights,
+            master_copy,
+            optimizer: optimizer.into(),
+            data_seed,
+            interior_digest,
+            residual: OnceLock::new(),
+        }
     }
 
     /// Returns Muon's momentum or Adam's first moment for each trainable value. It is empty before the first update.
@@ -81,10 +86,10 @@ impl StageState {
 
     /// Returns the hash of everything that the replicas of this version share.
     pub fn get_digest(&self) -> [u8; 32] {
-        self.digest
+        combine_digests(self.interior_digest, self.get_encoded_bases().map(|bases| bases.digest))
     }
 
-    /// Returns the seed of the data order. It is constant for the run and secret to the stage; only stage 0 uses it.
+    /// Returns the seed of the data order. It is secret to the stage. Only stage 0 uses it, and never changes it.
     pub fn get_data_seed(&self) -> [u8; 32] {
         self.data_seed
     }
@@ -101,38 +106,15 @@ impl StageState {
         PartialUpdate::new(self, optimizer_config, codec_config, learning_rate_scale)?.finish(encoded_gradient)
     }
 
-    /// Returns the same function in new bases. `incoming` is the seed shared with the previous stage, or stage 0's
-    /// private seed; `outgoing` is the seed shared with the next stage, and `None` at the last stage.
-    ///
-    /// Set `keep_master_copy` when training is stopped: the result then also holds its weights in f64.
-    pub fn fold(&self, incoming: &Seed, outgoing: Option<&Seed>, keep_master_copy: bool) -> Self {
-        self.fold_sequence(std::slice::from_ref(incoming), outgoing.map_or(&[], std::slice::from_ref), keep_master_copy)
+    /// Returns the version that has this interior and `bases`, without copying or hashing the interior.
+    pub(crate) fn with_bases(&self, bases: Arc<BoundaryBases>) -> Self {
+        let (weights, optimizer) = (self.weights.with_bases(Some(bases)), self.optimizer.clone());
+        Self { weights, master_copy: None, optimizer, residual: self.residual.clone(), ..*self }
     }
 
-    /// Folds the seeds of consecutive epochs in one pass over the weights.
-    pub(crate) fn fold_sequence(&self, incoming: &[Seed], outgoing: &[Seed], keep_master_copy: bool) -> Self {
-        self.weights.release_packed_matrices();
-        let transforms = StageTransforms::new(self.weights.get_config(), incoming, outgoing);
-        let layout = self.weights.get_layout();
-        let mut optimizer = self.optimizer.clone();
-        if !optimizer.momentum.is_empty() {
-            transforms.fold_matrices(layout.get_trainable_matrices(), &mut optimizer.momentum);
-        }
-        Subspace::fold_all(&mut optimizer.subspaces, layout, &transforms);
-        if !keep_master_copy {
-            let mut values = self.weights.as_slice().to_vec();
-            transforms.fold_matrices(layout.get_matrices(), &mut values);
-            let residual = self.residual.get().map(|residual| residual.fold(&transforms)).unwrap_or_default().into();
-            return Self { residual, ..self.create_successor(values, None, optimizer) };
-        }
-        let mut master_copy = self.master_copy.clone().unwrap_or_else(|| convert_values(self.weights.as_slice()));
-        transforms.fold_matrices(layout.get_matrices(), &mut master_copy);
-        self.create_successor(convert_values(&master_copy), Some(master_copy), optimizer)
-    }
-
-    fn create_successor(&self, values: Vec<f32>, master_copy: Option<Vec<f64>>, optimizer: OptimizerState) -> Self {
-        let weights = StageWeights::new(self.weights.get_config(), self.weights.get_stage_index(), values);
-        Self::from_parts(weights.expect("the layout is unchanged"), master_copy, optimizer, self.data_seed)
+    /// Returns the stored form of the [`BoundaryBases`], if the state has any.
+    pub fn get_encoded_bases(&self) -> Option<&EncodedBases> {
+        self.weights.get_bases().map(|bases| bases.get_encoded())
     }
 }
 
@@ -142,53 +124,11 @@ impl std::fmt::Debug for StageState {
         formatter
             .debug_struct("StageState")
             .field("stage_index", &self.weights.get_stage_index())
-            .field("digest", &blake3::Hash::from(self.digest).to_hex())
+            .field("digest", &blake3::Hash::from(self.get_digest()).to_hex())
             .finish_non_exhaustive()
     }
 }
 
 pub(crate) fn convert_values<S: Element, D: Element>(values: &[S]) -> Vec<D> {
     values.iter().map(|value| D::from_f64(value.to_f64())).collect()
-}
-
-/// The transform of each [`Basis`] in one fold.
-pub(crate) struct StageTransforms {
-    residual: Option<Transform>,
-    incoming: Option<Transform>,
-    outgoing: Option<Transform>,
-}
-
-impl StageTransforms {
-    pub(crate) fn new(config: &ModelConfig, incoming: &[Seed], outgoing: &[Seed]) -> Self {
-        let create_transform = |seeds: &[Seed], width| {
-            seeds.iter().map(|seed| Transform::new(seed, width, config.max_haar_width)).reduce(Transform::compose)
-        };
-        Self {
-            residual: create_transform(incoming, config.width),
-            incoming: config.boundary_width.and_then(|width| create_transform(incoming, width)),
-            outgoing: create_transform(outgoing, config.get_boundary_width()),
-        }
-    }
-
-    pub(crate) fn get_transform(&self, basis: Basis) -> Option<&Transform> {
-        match basis {
-            Basis::Fixed | Basis::Embedding => None,
-            Basis::Residual => self.residual.as_ref(),
-            Basis::Incoming => self.incoming.as_ref(),
-            Basis::Outgoing => self.outgoing.as_ref(),
-        }
-    }
-
-    fn fold_matrices<T: Element>(&self, matrices: &[MatrixLayout], buffer: &mut [T]) {
-        let min_task_length = get_min_task_length(buffer.len() / matrices.len());
-        let slices = split_buffer(buffer, matrices.iter().map(|matrix| matrix.get_range().len()));
-        matrices.par_iter().zip(slices).with_min_len(min_task_length).for_each(|(matrix, values)| {
-            if let Some(transform) = self.get_transform(matrix.row_basis) {
-                transform.multiply_left_transposed(values);
-            }
-            if let Some(transform) = self.get_transform(matrix.column_basis) {
-                transform.multiply_right(values);
-            }
-        });
-    }
 }

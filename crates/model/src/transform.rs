@@ -3,6 +3,8 @@
 //! A node never forms a transform as a matrix. It acts on a panel of vectors, one vector per SIMD lane, so no sum crosses
 //! lanes and the result has the same bits on every instruction set and for every thread count.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use shapeshift_kernels::run_vectorized;
 use zeroize::ZeroizeOnDrop;
@@ -15,6 +17,8 @@ const LANE_COUNT: usize = 16;
 /// The number of vectors that one task transforms.
 const TASK_VECTOR_COUNT: usize = 8 * LANE_COUNT;
 const HADAMARD_ROUND_COUNT: usize = 3;
+/// A wider boundary is rotated in separate groups of channels, so that its bases grow only linearly with its width.
+const MAX_GROUP_WIDTH: usize = 1024;
 
 /// One coordinate of every vector in a panel, aligned to cache lines.
 #[derive(Clone, Copy, Default)]
@@ -58,6 +62,14 @@ enum Factor {
     SignedPermutation { source_indices: Vec<usize>, signs: Vec<f64> },
     /// The normalized Hadamard transform of `length` coordinates. `length` is a power of 4, so the scale is exact.
     Hadamard { start: usize, length: usize },
+    /// A row-major matrix.
+    Matrix { values: Vec<f64> },
+    /// A transform of consecutive coordinates, whose own factors are zeroized.
+    Block {
+        start: usize,
+        #[zeroize(skip)]
+        transform: Transform,
+    },
 }
 
 /// An orthogonal map `x -> x T`. Its parameters are zeroized on drop.
@@ -87,10 +99,29 @@ impl Transform {
         Self { width, factors }
     }
 
-    /// Returns the transform that applies `self`, then `next`, with the rounding of two separate applications in f64.
-    pub(crate) fn compose(mut self, next: Self) -> Self {
-        self.factors.extend(next.factors);
-        self
+    /// Returns the transform that a boundary fold with `seed` applies to one of [`list_channel_groups`].
+    pub(crate) fn create_for_group(config: &ModelConfig, seed: &Seed, channels: &Range<usize>) -> Self {
+        Self::new(&seed.derive_child("channel group", channels.start as u64), channels.len(), config.max_haar_width)
+    }
+
+    /// Returns the transform that a boundary fold with `seed` applies to all channels.
+    pub(crate) fn create_for_boundary(config: &ModelConfig, seed: &Seed) -> Self {
+        let blocks = list_channel_groups(config).map(|channels| Self::create_for_group(config, seed, &channels));
+        Self::from_diagonal_blocks(blocks.collect())
+    }
+
+    pub(crate) fn from_matrix(width: usize, values: Vec<f64>) -> Self {
+        Self { width, factors: vec![Factor::Matrix { values }] }
+    }
+
+    pub(crate) fn from_diagonal_blocks(blocks: Vec<Self>) -> Self {
+        let (mut width, mut factors) = (0, Vec::new());
+        for transform in blocks {
+            let start = width;
+            width += transform.width;
+            factors.push(Factor::Block { start, transform });
+        }
+        Self { width, factors }
     }
 
     /// Replaces the row-major `matrix`, which has `width` columns, by `matrix T`.
@@ -149,6 +180,15 @@ impl Transform {
         std::array::from_fn(|_| vec![Lanes::default(); self.width])
     }
 
+    /// Transforms the leading `width` coordinates of `panel`.
+    #[inline(never)]
+    fn transform_block(&self, panel: &mut [Lanes]) {
+        let [mut block, mut scratch] = self.create_panels();
+        block.copy_from_slice(&panel[..self.width]);
+        self.transform_panel(&mut block, &mut scratch);
+        panel[..self.width].copy_from_slice(&block);
+    }
+
     fn transform_panel(&self, panel: &mut Vec<Lanes>, scratch: &mut Vec<Lanes>) {
         run_vectorized(
             #[inline(always)]
@@ -164,6 +204,11 @@ impl Transform {
                             std::mem::swap(panel, scratch);
                         }
                         Factor::Hadamard { start, length } => apply_hadamard(&mut panel[*start..][..*length]),
+                        Factor::Matrix { values } => {
+                            multiply_panel(scratch, panel, values);
+                            std::mem::swap(panel, scratch);
+                        }
+                        Factor::Block { start, transform } => transform.transform_block(&mut panel[*start..]),
                     }
                 }
             },
@@ -173,10 +218,21 @@ impl Transform {
 
 /// Returns the row-major matrix by which a fold with `seed` multiplies a boundary's activations, for the audit.
 pub fn create_boundary_transform(config: &ModelConfig, seed: &Seed) -> Vec<f32> {
+    let mut matrix = create_identity(config.get_boundary_width());
+    Transform::create_for_boundary(config, seed).multiply_right(&mut matrix);
+    matrix
+}
+
+/// Divides a boundary's channels evenly into the groups that a boundary fold rotates separately.
+pub(crate) fn list_channel_groups(config: &ModelConfig) -> impl Iterator<Item = Range<usize>> {
     let width = config.get_boundary_width();
-    let mut matrix = vec![0.0; width * width];
-    matrix.iter_mut().step_by(width + 1).for_each(|value| *value = 1.0);
-    Transform::new(seed, width, config.max_haar_width).multiply_right(&mut matrix);
+    let group_count = width.div_ceil(MAX_GROUP_WIDTH);
+    (0..group_count).map(move |index| index * width / group_count..(index + 1) * width / group_count)
+}
+
+pub(crate) fn create_identity<T: Element>(width: usize) -> Vec<T> {
+    let mut matrix = vec![T::zeroed(); width * width];
+    matrix.iter_mut().step_by(width + 1).for_each(|value| *value = T::from_f64(1.0));
     matrix
 }
 
@@ -222,6 +278,17 @@ fn reflect_panel(panel: &mut [Lanes], normal: &[f64]) {
     }
 }
 
+#[inline(always)]
+fn multiply_panel(output: &mut [Lanes], panel: &[Lanes], matrix: &[f64]) {
+    output.fill(Lanes::default());
+    for (lanes, row) in panel.iter().zip(matrix.chunks_exact(panel.len())) {
+        for (sum, &entry) in output.iter_mut().zip(row) {
+            prevent_loop_vectorization();
+            *sum = lanes.multiply_add(entry, *sum);
+        }
+    }
+}
+
 /// Applies radix-4 butterflies, each scaled by the exact factor 1/2.
 #[inline(always)]
 fn apply_hadamard(panel: &mut [Lanes]) {
@@ -246,10 +313,6 @@ fn apply_hadamard(panel: &mut [Lanes]) {
 mod tests {
     use super::*;
 
-    fn create_identity(width: usize) -> Vec<f64> {
-        (0..width * width).map(|index| f64::from(index % (width + 1) == 0)).collect()
-    }
-
     fn create_matrix(transform: &Transform) -> Vec<f64> {
         let mut matrix = create_identity(transform.width);
         transform.multiply_right(&mut matrix);
@@ -263,7 +326,7 @@ mod tests {
                 let transform = Transform::new(&Seed::derive_stage_seed(1, width), width, max_haar_width);
                 let mut product = create_matrix(&transform);
                 transform.multiply_left_transposed(&mut product);
-                for (actual, expected) in product.iter().zip(create_identity(width)) {
+                for (actual, expected) in product.iter().zip(create_identity::<f64>(width)) {
                     assert!((actual - expected).abs() < 1e-14, "width {width}, max_haar_width {max_haar_width}");
                 }
             }

@@ -44,7 +44,7 @@ impl PartialUpdate {
             config: optimizer_config.clone(),
             codec,
             learning_rate_scale,
-            weights: StageWeights::new(model, stage_index, copy_in_parallel(weights.as_slice()))?,
+            weights: weights.with_values(copy_in_parallel(weights.as_slice())),
             optimizer,
             data_seed: parent.get_data_seed(),
             matrix_digests: Vec::new(),

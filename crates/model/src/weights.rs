@@ -1,20 +1,25 @@
 //! A stage's weights and the sum of their gradients.
 
+use std::sync::{Arc, Weak};
+
 use shapeshift_kernels::{Allocator, Buffer};
 
 use crate::passes::PassCache;
-use crate::{Layout, ModelConfig, ModelError};
+use crate::{BoundaryBases, Layout, ModelConfig, ModelError};
 
 /// The most weights in a stage whose per-step buffers are never freed. In larger stages, products outweigh page faults.
 const MAX_SMALL_STAGE_VALUE_COUNT: usize = 4 << 20;
 
-/// The immutable weights of one stage.
+/// The immutable weights of one stage. Clones share their memory.
+#[derive(Clone)]
 pub struct StageWeights {
     config: ModelConfig,
     stage_index: usize,
     layout: Layout,
-    values: Vec<f32>,
-    pub(crate) pass_cache: PassCache,
+    values: Arc<Vec<f32>>,
+    pub(crate) pass_cache: Arc<PassCache>,
+    /// `None` if the matrices are in the bases of the boundaries, as before the first rotation.
+    bases: Option<Arc<BoundaryBases>>,
 }
 
 impl StageWeights {
@@ -28,7 +33,28 @@ impl StageWeights {
         )?;
         let layout = Layout::new(config, stage_index);
         ModelError::check_length("weight buffer", values.len(), layout.get_value_count())?;
-        Ok(Self { config: config.clone(), stage_index, layout, values, pass_cache: PassCache::default() })
+        let (config, values) = (config.clone(), Arc::new(values));
+        Ok(Self { config, stage_index, layout, values, pass_cache: Arc::default(), bases: None })
+    }
+
+    /// Returns the weights with another flat buffer and the same bases. Panics if `values` has another length.
+    pub fn with_values(&self, values: Vec<f32>) -> Self {
+        assert_eq!(values.len(), self.values.len(), "the length of values differs from the layout's");
+        Self { values: Arc::new(values), pass_cache: Arc::default(), ..self.clone() }
+    }
+
+    pub(crate) fn with_bases(&self, bases: Option<Arc<BoundaryBases>>) -> Self {
+        Self { bases, ..self.clone() }
+    }
+
+    /// Returns the matrices that the passes apply between the flat buffer's bases and the boundaries.
+    pub fn get_bases(&self) -> Option<&Arc<BoundaryBases>> {
+        self.bases.as_ref()
+    }
+
+    /// Identifies the flat buffer, which the versions before and after a boundary fold share.
+    pub fn downgrade_values(&self) -> Weak<Vec<f32>> {
+        Arc::downgrade(&self.values)
     }
 
     /// Returns the model's configuration.
@@ -68,7 +94,7 @@ impl StageWeights {
 
     /// Returns the layout and the flat buffer of weights that no pass has used yet.
     pub(crate) fn split_mut(&mut self) -> (&Layout, &mut [f32]) {
-        (&self.layout, &mut self.values)
+        (&self.layout, Arc::make_mut(&mut self.values).as_mut_slice())
     }
 }
 

@@ -18,7 +18,7 @@ use crate::error::NodeError;
 /// One file of a recording.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// A saved version of the node's stage, as the flat buffer of its weights.
+    /// A saved version of the node's stage, as the flat buffer of its weights in the bases of its boundaries.
     Weights {
         position: Position,
         #[serde(with = "float_bytes")]
@@ -65,7 +65,10 @@ impl Recorder {
     pub fn record_saved_version(&mut self, version: Version, state: Arc<StageState>) {
         if self.saved_version.replace(version) != Some(version) {
             let position = version.position;
-            self.queue_record(move || Record::Weights { position, values: state.get_weights().as_slice().to_vec() });
+            self.queue_record(move || Record::Weights {
+                position,
+                values: state.merge_bases().get_weights().as_slice().to_vec(),
+            });
         }
     }
 

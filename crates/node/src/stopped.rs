@@ -46,6 +46,7 @@ impl StoppedNode {
             restore_stored_version(&contents, self.ledger.get_config(), stage_index, version).map_err(|error| {
                 NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() }
             })?;
+        let state = std::sync::Arc::new(state).merge_bases();
         Ok((version.position, state.to_safetensors(version.position.step, version.position.epoch)))
     }
 }

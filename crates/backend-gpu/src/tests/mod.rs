@@ -10,7 +10,7 @@ mod training;
 use std::sync::{Arc, LazyLock};
 
 use shapeshift_model::compute::{Device, JobError};
-use shapeshift_model::{BoundaryKind, Buffer, ModelConfig, StageInput, StageState};
+use shapeshift_model::{BoundaryKind, Buffer, FoldKind, ModelConfig, Seed, StageInput, StageState};
 
 use crate::{Adapter, GpuDevice, compute_relative_error, find_adapter, generate_values};
 
@@ -37,11 +37,12 @@ fn create_irregular_config() -> ModelConfig {
     }
 }
 
-/// Every kind of narrow boundary, and stages without blocks between narrow boundaries.
+/// Every kind of narrow boundary, stages without blocks between narrow boundaries, and a narrow embedding.
 fn list_irregular_configs() -> Vec<ModelConfig> {
     let kinds = [BoundaryKind::Skip, BoundaryKind::TokenFeatures, BoundaryKind::Trained];
     let mut configs = kinds.map(|boundary_kind| ModelConfig { boundary_kind, ..create_irregular_config() }).to_vec();
     configs.push(ModelConfig { stage_count: 4, block_count: Some(1), ..create_irregular_config() });
+    configs.push(ModelConfig { embedding_width: Some(11), ..create_irregular_config() });
     configs
 }
 
@@ -59,8 +60,14 @@ fn create_regular_config() -> ModelConfig {
     }
 }
 
+/// Returns random weights between boundary bases.
 fn create_state(config: &ModelConfig, stage_index: usize) -> Arc<StageState> {
-    Arc::new(crate::self_test::create_random_state(config, stage_index))
+    let [incoming, outgoing] = [0, 1].map(|index| Seed::derive_stage_seed(1, index));
+    Arc::new(crate::self_test::create_random_state(config, stage_index).fold(
+        &incoming,
+        Some(&outgoing),
+        FoldKind::Boundary,
+    ))
 }
 
 /// Random rows for any stage.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shapeshift_model::Seed;
+use shapeshift_model::{Seed, read_basis_digest};
 use shapeshift_protocol::Event;
 
 use crate::harness::{Workspace, snapshot_directory, wait_until};
@@ -17,11 +17,18 @@ fn run_rotations(workspace: &Workspace) -> BTreeMap<u64, BTreeSet<[u8; 32]>> {
     }
     // Two epochs of one stage would determine the transforms between them.
     wait_until("every node to keep only the saved epoch", || {
-        let saved_epoch = workspace.wait_for_status("cluster", |_| true)["epoch"].to_string();
-        let paths = snapshot_directory(&workspace.get_path("cluster")).into_iter().map(|(path, _)| path);
-        let names: Vec<_> = paths.map(|path| path.file_name().unwrap().to_string_lossy().into_owned()).collect();
-        let epochs: Vec<_> = names.iter().filter_map(|name| name.strip_prefix("stage-")?.split('-').nth(1)).collect();
-        epochs.len() >= 6 && epochs.iter().all(|epoch| epoch.parse::<u64>().unwrap().to_string() == saved_epoch)
+        let files = snapshot_directory(&workspace.get_path("cluster"));
+        let files =
+            Vec::from_iter(files.iter().map(|(path, bytes)| (path.file_name().unwrap().to_string_lossy(), bytes)));
+        let basis_names = Vec::from_iter(files.iter().map(|(name, _)| name).filter(|name| name.starts_with("bases-")));
+        let snapshots = Vec::from_iter(files.iter().filter(|(name, _)| name.ends_with(".safetensors")));
+        let has_only_interior = |bytes: &[u8]| {
+            read_basis_digest(bytes).is_some() && !String::from_utf8_lossy(bytes).contains("boundary_bases")
+        };
+        // A quorum of each of the two stages has the saved epoch's bases, so two distinct names are those.
+        (basis_names.len(), BTreeSet::from_iter(&basis_names).len()) == (6, 2)
+            && snapshots.len() >= 6
+            && snapshots.iter().all(|(_, bytes)| has_only_interior(bytes))
     });
     let mut commitments = BTreeMap::<_, BTreeSet<_>>::new();
     for record in workspace.read_histories().into_iter().flatten() {

@@ -6,7 +6,8 @@ use bytes::Bytes;
 
 use super::handle::UpdateKind;
 use super::{StageConfig, StateId, UpdateId, WeakHandle};
-use crate::{ModelError, Residual, Seed, StageState};
+use crate::digest::combine_digests;
+use crate::{BoundaryBases, EncodedBases, FoldKind, ModelError, Residual, Seed, StageState, read_basis_digest};
 
 /// Creates a state. The result has the same bits on every backend, and no device failure makes the job fail.
 pub enum DeriveJob {
@@ -24,7 +25,7 @@ pub enum DeriveJob {
         parent: StateId,
         incoming: Seed,
         outgoing: Option<Seed>,
-        keep_master_copy: bool,
+        kind: FoldKind,
     },
     /// Derives weights for passes. `extrapolation` has the arguments of [`StageState::extrapolate_weights`].
     StaleWeights {
@@ -38,12 +39,14 @@ pub struct StaleVersion {
     pub state: StateId,
     /// Each fold's incoming seed, then its outgoing one.
     pub folds: Vec<Vec<Seed>>,
+    pub fold_kind: FoldKind,
 }
 
 /// The output of a [`DeriveJob`].
 pub struct DerivedState {
     pub state: StateId,
     pub digest: [u8; 32],
+    pub bases: Option<EncodedBases>,
     /// After an update, the concatenated shards from which the state was computed. Otherwise empty.
     pub gradient: Bytes,
 }
@@ -53,6 +56,8 @@ pub struct SnapshotJob {
     pub state: StateId,
     pub step: u64,
     pub epoch: u64,
+    /// False if the caller stores [`DerivedState::bases`] separately.
+    pub includes_bases: bool,
 }
 
 /// One optimizer step, with the leading shards of its encoded gradient.
@@ -78,6 +83,15 @@ pub struct StoredState {
     pub snapshot_parts: Vec<Bytes>,
     pub snapshot_digest: [u8; 32],
     pub updates: Vec<LoggedUpdate>,
+    /// `None` if the snapshot includes the bases, or the state has none.
+    pub bases: Option<StoredBases>,
+}
+
+/// The encoded [`BoundaryBases`] of a [`StoredState`].
+pub struct StoredBases {
+    pub bytes: Bytes,
+    /// The digest of the restored state with these bases.
+    pub state_digest: [u8; 32],
 }
 
 /// One update of a [`StoredState`].
@@ -85,6 +99,8 @@ pub struct LoggedUpdate {
     pub learning_rate_scale: f32,
     pub gradient: Bytes,
     pub digest: [u8; 32],
+    /// The digest of the separately stored bases in the update's epoch.
+    pub basis_digest: Option<[u8; 32]>,
 }
 
 impl StoredState {
@@ -98,22 +114,30 @@ impl StoredState {
                 Cow::Owned(snapshot)
             }
         };
-        let mut state = StageState::from_safetensors(config.model, config.stage_index, &snapshot)?;
+        let StageConfig { model, stage_index, .. } = config;
+        let (mut state, basis_digest) = match self.bases {
+            Some(_) => (StageState::read_interior(model, stage_index, &snapshot)?, read_basis_digest(&snapshot)),
+            None => (StageState::from_safetensors(model, stage_index, &snapshot)?, None),
+        };
         drop(snapshot);
-        check_digest(&state, self.snapshot_digest)?;
-        for LoggedUpdate { learning_rate_scale, gradient, digest } in self.updates {
+        check_digest(combine_digests(state.get_digest(), basis_digest), self.snapshot_digest)?;
+        for LoggedUpdate { learning_rate_scale, gradient, digest, basis_digest } in self.updates {
             state = state.apply_update(&config.get_stage_optimizer(), config.codec, learning_rate_scale, &gradient)?;
-            check_digest(&state, digest)?;
+            check_digest(combine_digests(state.get_digest(), basis_digest), digest)?;
+        }
+        if let Some(StoredBases { bytes, state_digest }) = self.bases {
+            state = state.with_bases(BoundaryBases::decode(model, stage_index, bytes)?.into());
+            check_digest(state.get_digest(), state_digest)?;
         }
         Ok(state)
     }
 }
 
-fn check_digest(state: &StageState, expected_digest: [u8; 32]) -> Result<(), ModelError> {
-    if state.get_digest() == expected_digest {
+fn check_digest(actual_digest: [u8; 32], expected_digest: [u8; 32]) -> Result<(), ModelError> {
+    if actual_digest == expected_digest {
         return Ok(());
     }
-    let [actual, expected] = [state.get_digest(), expected_digest].map(blake3::Hash::from);
+    let [actual, expected] = [actual_digest, expected_digest].map(blake3::Hash::from);
     let reason = format!("the state does not match its digest {expected}; it hashes to {actual}");
     Err(ModelError::InvalidSnapshot { reason })
 }

@@ -5,7 +5,7 @@ use shapeshift_kernels::{Buffer, FusedWeightTape, Precision, backpropagate_atten
 
 use super::projection::Projector;
 use super::{BlockIndices, BlockKernels, BlockTape, ProductRecord};
-use crate::{ModelError, StageInput, StageWeights, Tape};
+use crate::{Direction, ModelError, Side, StageInput, StageWeights, Tape};
 
 /// The operands of one microbatch's weight gradients.
 #[derive(Clone)]
@@ -62,6 +62,10 @@ impl BackwardPass<'_> {
             None if tape.stage_index == 0 => (Buffer::allocate(0), Some((tape.tokens, gradient))),
             None => (gradient, None),
         };
+        let input_gradient = self
+            .projector
+            .change_basis(Side::Incoming, Direction::ToBoundary, &input_gradient)
+            .unwrap_or(input_gradient);
         (input_gradient, WeightTape { row_count: tape.row_count, products: self.products, fused_blocks, embedding })
     }
 }
@@ -77,13 +81,13 @@ impl StageWeights {
         ModelError::check_length("output_gradient", output_gradient.len(), expected_length)?;
         let projector = self.create_training_projector(tape.row_count);
         let mut pass = BackwardPass { projector, products: Vec::new() };
-        let gradient = if self.has_exit_in_block() {
-            projector.copy_values(output_gradient)
-        } else {
-            projector.backpropagate_rows(&[(self.get_output_index(), output_gradient)])
-        };
-        if let Some(exit_input) = tape.exit_input.take() {
-            pass.record_product(self.get_output_index(), exit_input, projector.copy_values(output_gradient));
+        let mut gradient = projector.copy_to_basis(Side::Outgoing, Direction::ToInterior, output_gradient);
+        if !self.skips_exit() {
+            let exit_gradient = gradient;
+            gradient = projector.backpropagate_rows(&[(self.get_output_index(), &exit_gradient)]);
+            if let Some(exit_input) = tape.exit_input.take() {
+                pass.record_product(self.get_output_index(), exit_input, exit_gradient);
+            }
         }
         Ok(pass.backpropagate_stage(tape, gradient))
     }

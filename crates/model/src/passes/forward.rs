@@ -4,7 +4,7 @@ use shapeshift_kernels::{AttentionInputs, Buffer, FusedTape, Precision, StoredVa
 
 use super::projection::Projector;
 use super::{BlockKernels, BlockTape, BoundaryRows, NormalizedRows};
-use crate::{MatrixRole, ModelError, StageWeights};
+use crate::{Direction, MatrixRole, ModelError, Side, StageWeights};
 
 /// The rows that enter a stage, one per token. Training takes whole sequences.
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +73,7 @@ impl Projector<'_> {
     pub(super) fn read_inputs(&self, inputs: &[StageInput]) -> (Buffer, Vec<u32>) {
         let (weights, layout) = (self.weights, self.weights.get_layout());
         let BoundaryRows { channels, tokens } = weights.gather_inputs(inputs, self.row_count, self.allocate_buffer);
+        let channels = self.change_basis(Side::Incoming, Direction::ToInterior, &channels).unwrap_or(channels);
         let mut residual = match weights.find_entry_before_blocks() {
             Some(entry) => self.project_rows(entry, &channels),
             None => channels,
@@ -89,8 +90,9 @@ impl Projector<'_> {
         if weights.is_last_stage() {
             return self.project_rows(index, &self.normalize_rows(residual).values);
         }
+        let projected = (!weights.skips_exit()).then(|| self.project_rows(index, residual));
         let channels =
-            if weights.has_exit_in_block() { self.copy_values(residual) } else { self.project_rows(index, residual) };
+            self.copy_to_basis(Side::Outgoing, Direction::ToBoundary, projected.as_ref().unwrap_or(residual));
         weights.get_config().append_token_column(channels, tokens)
     }
 
@@ -115,7 +117,9 @@ impl Projector<'_> {
             }
         }
         let entry_input = match input {
-            StageInput::Activations(values) if weights.has_entry() => Some(self.copy_values(values)),
+            StageInput::Activations(values) if weights.has_entry() => {
+                Some(self.copy_to_basis(Side::Incoming, Direction::ToInterior, values))
+            }
             _ => None,
         };
         let (stage_index, row_count) = (weights.get_stage_index(), self.row_count);

@@ -8,7 +8,7 @@ use shapeshift_kernels::{
 };
 
 use super::BlockIndices;
-use crate::{Basis, MatrixRole, ModelConfig, StageWeights, TrainingPrecision};
+use crate::{Basis, Direction, MatrixRole, ModelConfig, Side, StageWeights, TrainingPrecision};
 
 /// One matrix's packed copies, indexed by `[is_bf16][is_transposed]`.
 type PackedCopies = [[Option<Arc<PackedMatrix>>; 2]; 2];
@@ -18,6 +18,7 @@ type PackedCopies = [[Option<Arc<PackedMatrix>>; 2]; 2];
 pub(crate) struct PassCache {
     packed_matrices: Mutex<Vec<PackedCopies>>,
     rope_table: OnceLock<RopeTable>,
+    has_identity_exit: OnceLock<bool>,
 }
 
 impl PassCache {
@@ -48,7 +49,8 @@ impl StageWeights {
         self.get_rope_table();
         let projector = self.create_training_projector(0);
         let matrices = self.get_layout().get_matrices().iter().enumerate();
-        for (index, _) in matrices.filter(|(_, matrix)| matrix.role != MatrixRole::Embedding) {
+        let is_unused = |role| role == MatrixRole::Embedding || (role == MatrixRole::Exit && self.has_identity_exit());
+        for (index, _) in matrices.filter(|(_, matrix)| !is_unused(matrix.role)) {
             drop([false, true].map(|is_backward| projector.get_packed_matrix(index, is_backward)));
         }
     }
@@ -85,9 +87,22 @@ impl StageWeights {
             .filter(|_| self.list_blocks().all(|block| block.entry.is_none()))
     }
 
-    /// Returns whether the last block applies the exit, so that its output is the outgoing boundary.
-    pub fn has_exit_in_block(&self) -> bool {
-        self.list_blocks().any(|block| block.exit.is_some())
+    /// Returns whether the output of the last block needs no product with the exit, because the block applies it or
+    /// because it is the identity.
+    pub fn skips_exit(&self) -> bool {
+        self.has_identity_exit() || self.list_blocks().any(|block| block.exit.is_some())
+    }
+
+    /// Returns whether the exit to a full-width boundary is the identity, which holds unless a full fold has changed it.
+    pub(crate) fn has_identity_exit(&self) -> bool {
+        *self.pass_cache.has_identity_exit.get_or_init(|| {
+            let exit = &self.get_layout().get_matrices()[self.get_output_index()];
+            let mut rows = self.as_slice()[exit.get_range()].chunks_exact(exit.column_count).enumerate();
+            let is_unit_row = |(index, row): (usize, &[f32])| {
+                row[index] == 1.0 && row.iter().filter(|value| **value != 0.0).count() == 1
+            };
+            self.get_config().boundary_width.is_none() && !self.is_last_stage() && rows.all(is_unit_row)
+        })
     }
 
     /// Lists the stage's blocks in order. A block's matrices are consecutive, in the order of [`MatrixRole`].
@@ -171,6 +186,28 @@ impl Projector<'_> {
         let mut copy = (self.allocate_buffer)(values.len());
         copy.copy_from_slice(values);
         copy
+    }
+
+    /// Converts `rows` between the interior's basis and that of the boundary at `side`, unless the two are the same.
+    pub fn change_basis(&self, side: Side, direction: Direction, rows: &[f32]) -> Option<Buffer> {
+        let blocks = self.weights.get_bases()?.get_blocks(side);
+        let (row_count, width) = (self.row_count, blocks.last()?.channels.end);
+        let mut output = (self.allocate_buffer)(rows.len());
+        for block in blocks {
+            let channels = block.channels.clone();
+            multiply_packed(
+                MatrixViewMut::with_stride(&mut output[channels.start..], row_count, channels.len(), width),
+                MatrixView::new(rows, row_count, width).select_columns(channels),
+                block.get_packed_matrix(self.precision, direction),
+                WriteMode::Overwrite,
+            );
+        }
+        Some(output)
+    }
+
+    /// Like [`Self::change_basis`], but copies `rows` if the bases are the same.
+    pub fn copy_to_basis(&self, side: Side, direction: Direction, rows: &[f32]) -> Buffer {
+        self.change_basis(side, direction, rows).unwrap_or_else(|| self.copy_values(rows))
     }
 
     /// Applies the matrix at `index` to `input`.

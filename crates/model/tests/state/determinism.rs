@@ -2,22 +2,25 @@
 
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
 use shapeshift_model::{
-    BoundaryKind, CodecConfig, GradientCodec, ModelConfig, OptimizerConfig, Seed, StageState, TrainingPrecision,
+    BoundaryKind, CodecConfig, FoldKind, GradientCodec, ModelConfig, OptimizerConfig, Seed, StageState,
+    TrainingPrecision,
 };
 
 use crate::fixtures::{create_config, create_gradient, train_stages};
 
-/// Returns the stage file after two rounds of reduction, update and fold.
+/// Returns the stage file after four rounds of reduction, update and fold, which migrate a master copy.
 fn apply_operations(config: &ModelConfig, stage_index: usize, reduction_bits: u8) -> Vec<u8> {
     let codec_config = CodecConfig { reduction_bits, ..CodecConfig::default() };
     let codec = GradientCodec::new(config, stage_index, &codec_config);
     let blocks = 0..codec.get_block_count();
     let mut state = StageState::initialize(config, stage_index, &Seed::from_bytes([3; 32]));
-    for round in 0..2 {
-        let [first, second] = [0, 2].map(|seed| codec.encode(&create_gradient(&state, seed + round), blocks.clone()));
+    for (round, kind) in
+        (0..).zip([FoldKind::Full, FoldKind::FullWithMasterCopy, FoldKind::Boundary, FoldKind::Boundary])
+    {
+        let [first, second] = [0, 4].map(|seed| codec.encode(&create_gradient(&state, seed + round), blocks.clone()));
         let gradient = codec.reduce(&[&first, &second], blocks.clone()).unwrap();
         state = state.apply_update(&OptimizerConfig::default(), &codec_config, 0.7, &gradient).unwrap();
-        state = state.fold(&Seed::derive_stage_seed(round, 0), Some(&Seed::derive_stage_seed(round, 1)), round == 1);
+        state = state.fold(&Seed::derive_stage_seed(round, 0), Some(&Seed::derive_stage_seed(round, 1)), kind);
     }
     state.to_safetensors(2, 2)
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use proptest::prelude::*;
 use safetensors::SafeTensors;
-use shapeshift_model::{ModelConfig, Seed, StageState, rotate_stages};
+use shapeshift_model::{FoldKind, ModelConfig, Seed, StageState, rotate_stages};
 
 use crate::fixtures::{create_config, list_configs, train_stages};
 
@@ -18,14 +18,19 @@ fn restore_identical_state() {
     let seed = Seed::from_bytes([5; 32]);
     for config in list_configs() {
         let trained = train_stages(&config, 2);
-        for stages in [train_stages(&config, 0), rotate_stages(&trained, &seed, true), trained] {
+        for stages in [
+            train_stages(&config, 0),
+            rotate_stages(&trained, &seed, FoldKind::FullWithMasterCopy),
+            rotate_stages(&trained, &seed, FoldKind::Boundary),
+            trained,
+        ] {
             for (stage_index, state) in stages.iter().enumerate() {
                 let bytes = state.to_safetensors(2, 1);
                 let restored = StageState::from_safetensors(&config, stage_index, &bytes).unwrap();
                 assert_eq!(restored.get_digest(), state.get_digest());
                 assert_eq!(restored.get_weights().as_slice(), state.get_weights().as_slice());
                 assert_eq!(restored.to_safetensors(2, 1), bytes);
-                assert_eq!(Arc::new(restored).to_safetensors_parts(2, 1).concat(), bytes);
+                assert_eq!(Arc::new(restored).to_safetensors_parts(2, 1, true).concat(), bytes);
             }
         }
     }

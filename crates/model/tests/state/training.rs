@@ -1,7 +1,7 @@
 //! Convergence of the optimizer, with and without a cluster's numerical effects.
 
 use shapeshift_model::{
-    BoundaryKind, ClusterEmulation, CodecConfig, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed,
+    BoundaryKind, ClusterEmulation, CodecConfig, FoldKind, ModelConfig, OptimizerConfig, ReferenceTrainer, Seed,
     TrainingPrecision, rotate_stages,
 };
 
@@ -54,7 +54,7 @@ fn take_same_steps_after_rotation() {
         // bf16 passes round differently in each basis and only on some CPUs, which is not what this test measures.
         let mut stages = train_stages(&ModelConfig { training_precision: TrainingPrecision::F32, ..config.clone() }, 0);
         for round in 0..10 {
-            let rotated = rotate_stages(&stages, &Seed::derive_stage_seed(round, 0), false);
+            let rotated = rotate_stages(&stages, &Seed::derive_stage_seed(round, 0), FoldKind::Boundary);
             let mut trainers = [stages, rotated].map(|stages| {
                 ReferenceTrainer::from_stages(stages, &OptimizerConfig::default(), 3 * round, 30).unwrap()
             });

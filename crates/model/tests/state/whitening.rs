@@ -5,8 +5,8 @@ use std::ops::Range;
 use proptest::prelude::*;
 use shapeshift_kernels::compute_dot_product;
 use shapeshift_model::{
-    CodecConfig, GradientSum, ModelConfig, OptimizerConfig, PartialUpdate, ReductionCodec, Residual, Seed, StageState,
-    TrainingPrecision, compute_squared_norm, create_boundary_transform,
+    CodecConfig, FoldKind, GradientSum, ModelConfig, OptimizerConfig, PartialUpdate, ReductionCodec, Residual, Seed,
+    StageState, TrainingPrecision, compute_squared_norm, create_boundary_transform,
 };
 
 use crate::determinism::assert_same_result;
@@ -91,7 +91,7 @@ fn learn_dominant_directions_and_keep_them_in_a_fold() {
         combine_rows(&Vec::from_iter((0..WIDTH * WIDTH).map(|index| f32::from(index % (WIDTH + 1) == 0))));
     for step in 0..6 {
         if step == 4 {
-            state = state.fold(&seed, Some(&Seed::from_bytes([6; 32])), false);
+            state = state.fold(&seed, Some(&Seed::from_bytes([6; 32])), FoldKind::Full);
             directions = combine_rows(&create_boundary_transform(&config, &seed));
         }
         let gradient = create_skewed_gradient(&state, &directions, step);
@@ -179,7 +179,11 @@ fn match_bits_on_every_instruction_set() {
         let (mut state, codec) = create_stage(&config, 0);
         for round in 0..3 {
             state = start_update(&state).finish(&reduce_gradients(&state, &codec, round, 500)).unwrap();
-            state = state.fold(&Seed::derive_stage_seed(round, 0), Some(&Seed::derive_stage_seed(round, 1)), false);
+            state = state.fold(
+                &Seed::derive_stage_seed(round, 0),
+                Some(&Seed::derive_stage_seed(round, 1)),
+                FoldKind::Full,
+            );
         }
         state.to_safetensors(3, 3)
     });

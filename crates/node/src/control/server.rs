@@ -85,7 +85,7 @@ async fn export_stage(connection: &mut Connection, handle: &NodeHandle) -> io::R
     match saved.and_then(|saved| saved.ok_or_else(missing)) {
         Ok((version, state)) => {
             let position = version.position;
-            let bytes = run_blocking(move || state.to_safetensors(position.step, position.epoch)).await;
+            let bytes = run_blocking(move || state.merge_bases().to_safetensors(position.step, position.epoch)).await;
             write_reply(connection, Ok((position, bytes.len()))).await?;
             connection.write_bytes(&bytes).await
         }

@@ -1,7 +1,7 @@
 //! The messages of state transfer. A chunk has at most 256 KiB and its Merkle proof, whatever the stage's size.
 
 use serde::{Deserialize, Serialize};
-use shapeshift_model::Seed;
+use shapeshift_model::{FoldKind, Seed};
 
 use crate::blob::{BlobId, ProvenChunk};
 use crate::version::{Digest, Position, Version, VersionRecord};
@@ -53,6 +53,25 @@ pub enum TransferMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OperationOffer {
-    Update { learning_rate_scale: f32, root: Digest, byte_count: usize },
-    Fold { seeds: Vec<Seed>, is_frozen: bool },
+    Update {
+        learning_rate_scale: f32,
+        root: Digest,
+        byte_count: usize,
+    },
+    Fold {
+        seeds: Vec<Seed>,
+        is_frozen: bool,
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        is_boundary_only: bool,
+    },
+}
+
+impl OperationOffer {
+    pub fn from_fold(seeds: Vec<Seed>, kind: FoldKind) -> Self {
+        Self::Fold {
+            seeds,
+            is_frozen: kind == FoldKind::FullWithMasterCopy,
+            is_boundary_only: kind == FoldKind::Boundary,
+        }
+    }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use shapeshift_model::Layout;
 use shapeshift_model::compute::{DeriveJob, UpdateId, UpdateInputs};
+use shapeshift_model::{FoldKind, Layout};
 
 use super::chain::{Chain, Derivation};
 use super::offer_checks::{OfferError, Readiness, check_operation, may_offer_saved_state};
@@ -177,7 +177,9 @@ impl Backlog {
                 let inputs = UpdateInputs { parent, learning_rate_scale, shards, residual: Default::default() };
                 chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress: UpdateId::default() });
             }
-            OperationOffer::Fold { seeds, is_frozen } => chain.apply_fold(context, derivation, &seeds, is_frozen),
+            OperationOffer::Fold { seeds, is_frozen, is_boundary_only } => {
+                chain.apply_fold(context, derivation, &seeds, FoldKind::new(is_boundary_only, is_frozen))
+            }
         }
     }
 }

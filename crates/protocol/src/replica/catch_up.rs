@@ -384,7 +384,8 @@ impl CatchUp {
         {
             let (snapshot_parts, version) = (downloader.remove_blob(blob_id), blob_id.version);
             (self.round, self.backlog.deriving_version) = (None, Some(version));
-            let stored = StoredState { snapshot_parts, snapshot_digest: version.digest.0, updates: Vec::new() };
+            let stored =
+                StoredState { snapshot_parts, snapshot_digest: version.digest.0, updates: Vec::new(), bases: None };
             chain.load_base(context, version, stored);
         }
     }

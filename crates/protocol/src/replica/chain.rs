@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use shapeshift_model::Seed;
 use shapeshift_model::compute::{DeriveJob, DerivedState, SnapshotJob, StateId, StoredState};
+use shapeshift_model::{EncodedBases, FoldKind, Seed};
 
 use super::ReplicaJobResult;
 use super::ancestors::Ancestors;
@@ -24,7 +24,7 @@ pub(crate) enum Operation {
     /// The incoming boundary's seed, then the outgoing one's. Seeds are never written to disk.
     Fold {
         seeds: Vec<Seed>,
-        is_frozen: bool,
+        kind: FoldKind,
     },
 }
 
@@ -40,9 +40,10 @@ impl Operation {
 pub(super) struct HeldVersion {
     pub version: Version,
     pub state: StateId,
+    pub bases: Option<EncodedBases>,
     /// `None` for a version that was restored or downloaded whole.
     pub record: Option<VersionRecord>,
-    /// Moves to the transfer history when the version is saved.
+    /// Outlasts the save, because a replica that persists the version later would otherwise write a snapshot.
     pub operation: Option<Operation>,
     /// Present while the version is durable and not yet saved.
     pub acknowledgement: Option<Acknowledgement>,
@@ -50,12 +51,12 @@ pub(super) struct HeldVersion {
 
 impl HeldVersion {
     pub fn from_state(version: Version, state: StateId) -> Self {
-        Self { version, state, record: None, operation: None, acknowledgement: None }
+        Self { version, state, bases: None, record: None, operation: None, acknowledgement: None }
     }
 
     pub fn create_snapshot_job(&self) -> SnapshotJob {
         let Position { step, epoch } = self.version.position;
-        SnapshotJob { state: self.state.clone(), step, epoch }
+        SnapshotJob { state: self.state.clone(), step, epoch, includes_bases: true }
     }
 }
 
@@ -181,7 +182,7 @@ impl Chain {
                 } else if let Some(parent) = parent {
                     self.ancestors.record_update(parent.version, parent.state);
                 }
-                confirmed.extend(base.record.clone().zip(base.operation.take()));
+                confirmed.extend(base.record.clone().zip(base.operation.clone()));
             }
             self.versions.iter_mut().take(1).for_each(|base| base.acknowledgement = None);
         }
@@ -204,10 +205,10 @@ impl Chain {
     }
 
     /// Starts to fold `seeds`, which must not be empty, into the tip.
-    pub fn apply_fold(&mut self, context: &mut Context, derivation: Derivation, seeds: &[Seed], is_frozen: bool) {
+    pub fn apply_fold(&mut self, context: &mut Context, derivation: Derivation, seeds: &[Seed], kind: FoldKind) {
         let Some(parent) = self.get_tip_state() else { return };
         let (incoming, outgoing) = (seeds[0].clone(), seeds.get(1).cloned());
-        let job = DeriveJob::Fold { parent, incoming, outgoing, keep_master_copy: is_frozen };
+        let job = DeriveJob::Fold { parent, incoming, outgoing, kind };
         self.derive_version(context, derivation, job);
     }
 
@@ -216,13 +217,13 @@ impl Chain {
         let parent = self.get_tip_version();
         let (learning_rate_scale, fold) = match &job {
             DeriveJob::Update { inputs, .. } => (Some(inputs.learning_rate_scale), None),
-            DeriveJob::Fold { incoming, outgoing, keep_master_copy, .. } => {
+            DeriveJob::Fold { incoming, outgoing, kind, .. } => {
                 let seeds = std::iter::once(incoming).chain(outgoing).cloned().collect();
-                (None, Some(Operation::Fold { seeds, is_frozen: *keep_master_copy }))
+                (None, Some(Operation::Fold { seeds, kind: *kind }))
             }
             _ => (None, None),
         };
-        self.start_job(context, derivation.position, job, move |DerivedState { state, digest, gradient }| {
+        self.start_job(context, derivation.position, job, move |DerivedState { state, digest, bases, gradient }| {
             let Derivation { position, attempt, seed_commitments, training_loss, expected_digest } = derivation;
             let version = Version { position, digest: Digest(digest) };
             let create_update =
@@ -232,15 +233,20 @@ impl Chain {
                 return Err(format!("a fetched operation gives {version:?}, not the digest {expected:?}"));
             }
             let record = VersionRecord { version, parent, attempt, seed_commitments, training_loss };
-            Ok(HeldVersion { version, state, record: Some(record), operation, acknowledgement: None })
+            Ok(HeldVersion { version, state, bases, record: Some(record), operation, acknowledgement: None })
         });
     }
 
     /// Starts to load the base of an empty chain. The last digest in `stored` must be that of `version`.
     pub fn load_base(&mut self, context: &mut Context, version: Version, stored: StoredState) {
-        self.start_job(context, version.position, DeriveJob::Restore(stored), move |DerivedState { state, .. }| {
-            Ok(HeldVersion::from_state(version, state))
-        });
+        self.start_job(
+            context,
+            version.position,
+            DeriveJob::Restore(stored),
+            move |DerivedState { state, bases, .. }| {
+                Ok(HeldVersion { bases, ..HeldVersion::from_state(version, state) })
+            },
+        );
     }
 
     fn start_job(

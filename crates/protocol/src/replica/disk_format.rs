@@ -1,15 +1,17 @@
 //! How versions are laid out on disk.
 //!
 //! A *segment* is a snapshot, `stage-STEP-EPOCH-DIGEST.safetensors`, and a log of later updates with the same stem.
-//! A fold always starts a new segment, because its seeds must not reach the disk.
+//! No seed reaches the disk: a boundary fold's record names its file in [`super::basis_files`], and a fold that changes
+//! the interior starts a new segment.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shapeshift_model::compute::{LoggedUpdate, StoredState};
-use shapeshift_model::{ModelError, StageState};
+use shapeshift_model::compute::{LoggedUpdate, StoredBases, StoredState};
+use shapeshift_model::{ModelError, StageState, read_basis_digest};
 
+use super::basis_files::read_basis_files;
 use crate::config::RunConfig;
 use crate::encoding::{DecodeError, POSITIONAL_FORMAT, decode_known_fields};
 use crate::io::StoredContents;
@@ -26,13 +28,16 @@ pub(super) struct StoredUpdate<'a> {
     pub learning_rate_scale: f32,
     #[serde(with = "serde_bytes")]
     pub gradient: &'a [u8],
+    /// Present if the record is a boundary fold, which has no gradient.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub basis_digest: Option<Digest>,
 }
 
 /// Borrows the gradient from `record`. The general decoders would copy it, which takes time on the event loop.
 fn decode_update(record: &[u8]) -> Result<StoredUpdate<'_>, DecodeError> {
     let [POSITIONAL_FORMAT, content @ ..] = record else { return decode_known_fields(record) };
     let (parent, version, learning_rate_scale, gradient): version1::StoredUpdate = postcard::from_bytes(content)?;
-    Ok(StoredUpdate { parent, version, learning_rate_scale, gradient })
+    Ok(StoredUpdate { parent, version, learning_rate_scale, gradient, basis_digest: None })
 }
 
 /// Why a version cannot be read back.
@@ -65,11 +70,19 @@ pub(super) fn parse_segment_name(name: &str) -> Option<Version> {
     Some(Version { position, digest: Digest(hex::FromHex::from_hex(parts.next()?).ok()?) })
 }
 
+/// The records in a segment's log.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LogLength {
+    pub update_count: usize,
+    pub fold_count: usize,
+}
+
 /// A segment as it was found at the start.
 pub(super) struct StoredSegment {
     pub base: Version,
     snapshot: Bytes,
     pub records: Vec<Bytes>,
+    basis_files: BTreeMap<Digest, Bytes>,
 }
 
 pub(crate) fn check_update_records(contents: &StoredContents) -> Result<(), RecordError> {
@@ -81,7 +94,7 @@ pub(super) fn read_segments(contents: &StoredContents) -> Vec<StoredSegment> {
     let segments = contents.files.iter().filter_map(|(name, snapshot)| {
         let base = parse_segment_name(name)?;
         let records = contents.logs.get(&get_log_name(base)).cloned().unwrap_or_default();
-        Some(StoredSegment { base, snapshot: snapshot.clone(), records })
+        Some(StoredSegment { base, snapshot: snapshot.clone(), records, basis_files: read_basis_files(contents) })
     });
     segments.collect()
 }
@@ -100,22 +113,44 @@ impl StoredSegment {
         updates
     }
 
+    /// Returns the digest of the bases of each version that has any.
+    pub fn get_basis_digests(&self) -> BTreeMap<Version, Digest> {
+        let mut digests = BTreeMap::from_iter(read_basis_digest(&self.snapshot).map(|it| (self.base, Digest(it))));
+        for (version, (update, _)) in self.get_updates() {
+            digests.extend(update.basis_digest.or(digests.get(&update.parent).copied()).map(|it| (version, it)));
+        }
+        digests
+    }
+
+    /// Returns the versions that can be restored, which excludes those whose bases were deleted.
     pub fn get_versions(&self) -> Vec<Version> {
-        [self.base].into_iter().chain(self.get_updates().into_keys()).collect()
+        let digests = self.get_basis_digests();
+        let has_bases = |version: &Version| digests.get(version).is_none_or(|it| self.basis_files.contains_key(it));
+        [self.base].into_iter().chain(self.get_updates().into_keys()).filter(has_bases).collect()
+    }
+
+    pub fn count_records(&self) -> LogLength {
+        let is_fold = |record: &&Bytes| decode_update(record).expect(CHECKED_AT_START).basis_digest.is_some();
+        let fold_count = self.records.iter().filter(is_fold).count();
+        LogLength { update_count: self.records.len() - fold_count, fold_count }
     }
 
     /// Returns the snapshot and the updates that lead to `version`, which must be one of [`Self::get_versions`].
     pub fn select_state(&self, version: Version) -> StoredState {
-        let updates = self.get_updates();
+        let (updates, basis_digests) = (self.get_updates(), self.get_basis_digests());
         let path: Vec<_> =
             std::iter::successors(updates.get(&version), |(update, _)| updates.get(&update.parent)).collect();
-        let updates = path.into_iter().rev().map(|(update, record)| LoggedUpdate {
+        let updates = path.into_iter().rev().filter(|(update, _)| update.basis_digest.is_none());
+        let updates = updates.map(|(update, record)| LoggedUpdate {
             learning_rate_scale: update.learning_rate_scale,
             gradient: record.slice_ref(update.gradient),
             digest: update.version.digest.0,
+            basis_digest: basis_digests.get(&update.version).map(|digest| digest.0),
         });
+        let bases = basis_digests.get(&version).and_then(|digest| self.basis_files.get(digest));
+        let bases = bases.map(|bytes| StoredBases { bytes: bytes.clone(), state_digest: version.digest.0 });
         let (snapshot_parts, snapshot_digest) = (vec![self.snapshot.clone()], self.base.digest.0);
-        StoredState { snapshot_parts, snapshot_digest, updates: updates.collect() }
+        StoredState { snapshot_parts, snapshot_digest, updates: updates.collect(), bases }
     }
 }
 

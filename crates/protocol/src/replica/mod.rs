@@ -7,6 +7,7 @@ mod accumulation;
 mod ancestors;
 mod archive;
 mod backlog;
+mod basis_files;
 mod catch_up;
 mod chain;
 mod checked_message;

@@ -5,19 +5,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shapeshift_model::compute::{JobError, StoredState};
+use shapeshift_model::compute::{JobError, SnapshotJob, StoredState};
 
 use super::ReplicaJobResult;
-use super::chain::{Chain, Operation};
+use super::basis_files::BasisFiles;
+use super::chain::{Chain, HeldVersion, Operation};
 use super::disk_format::{
-    StoredSegment, StoredUpdate, get_log_name, get_snapshot_name, parse_segment_name, read_segments,
+    LogLength, StoredSegment, StoredUpdate, get_log_name, get_snapshot_name, parse_segment_name, read_segments,
 };
 use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
-use crate::ledger::disk_budget::MIN_SEGMENT_UPDATE_COUNT;
-use crate::version::{Position, Version};
+use crate::ledger::disk_budget::{MAX_SEGMENT_FOLD_COUNT, MIN_SEGMENT_UPDATE_COUNT};
+use crate::version::{Digest, Position, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -25,6 +26,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct EncodedVersion {
     version: Version,
     segment: Version,
+    is_fold_record: bool,
     parts: Result<Vec<Bytes>, JobError>,
 }
 
@@ -34,6 +36,10 @@ enum Activity {
     Restoring {
         candidates: Vec<Arc<StoredSegment>>,
         running: Option<(Version, Version)>,
+    },
+    WritingBases {
+        request_id: u64,
+        digest: Digest,
     },
     Encoding,
     Writing {
@@ -46,7 +52,8 @@ enum Activity {
 pub(super) struct Persistence {
     activity: Activity,
     /// Every segment on disk, by its base, with the number of records in its log.
-    segments: BTreeMap<Version, usize>,
+    segments: BTreeMap<Version, LogLength>,
+    basis_files: BasisFiles,
     /// The segment of each durable version that is still needed.
     durable_versions: BTreeMap<Version, Version>,
     /// The segments to delete, each with the ledger index that must be durable first.
@@ -69,12 +76,15 @@ impl Persistence {
             .flat_map(|segment| segment.get_versions().into_iter().map(|version| (version, segment.clone())))
             .collect();
         let names = contents.files.keys().chain(contents.logs.keys());
-        let mut segments: BTreeMap<_, _> = names.filter_map(|name| Some((parse_segment_name(name)?, 0))).collect();
-        segments.extend(candidates.iter().map(|segment| (segment.base, segment.records.len())));
+        let mut segments: BTreeMap<_, _> =
+            names.filter_map(|name| Some((parse_segment_name(name)?, LogLength::default()))).collect();
+        segments.extend(candidates.iter().map(|segment| (segment.base, segment.count_records())));
+        let basis_digests = candidates.iter().flat_map(|segment| segment.get_basis_digests()).collect();
         let activity = Activity::Restoring { candidates, running: None };
         Self {
             activity,
             segments,
+            basis_files: BasisFiles::new(contents, basis_digests),
             durable_versions: BTreeMap::new(),
             unused_segments: BTreeMap::new(),
             superseded_segments: BTreeSet::new(),
@@ -181,6 +191,12 @@ impl Persistence {
             self.unused_segments.insert(segment, context.ledger.index);
             context.environment.ledger_log.required_index = context.ledger.index;
         }
+        self.basis_files.delete_unused_files(context, |version| {
+            !self.superseded_segments.is_empty()
+                || chain.find(version).is_some()
+                || self.durable_versions.contains_key(&version)
+                || self.unsaved_versions.contains_key(&version)
+        });
     }
 
     /// After a power loss, a recovery may continue from this node's ledger, which must not name a deleted version.
@@ -199,28 +215,24 @@ impl Persistence {
             self.failure = None;
             return;
         };
+        if let Some((request_id, digest)) = self.basis_files.start_write(context, held) {
+            self.activity = Activity::WritingBases { request_id, digest };
+            return;
+        }
         let version = held.version;
-        let parent = held.record.as_ref().and_then(|record| record.parent);
-        let segment = parent.and_then(|parent| self.durable_versions.get(&parent).copied());
-        let segment = segment.filter(|segment| {
-            let update_count = self.segments[segment];
-            update_count < MIN_SEGMENT_UPDATE_COUNT
-                || update_count < context.ledger.get_config().compute_segment_update_count(context.stage_index)
-        });
-        let appendable = parent.zip(segment).zip(held.operation.clone());
         self.activity = Activity::Encoding;
-        let build_output =
-            move |segment, parts| Box::new(ReplicaJobResult::Encoded(EncodedVersion { version, segment, parts }));
+        let build_output = move |segment, is_fold_record, parts| {
+            Box::new(ReplicaJobResult::Encoded(EncodedVersion { version, segment, is_fold_record, parts }))
+        };
         let (lane, priority) = (JobLane::State, JobPriority::Deferred);
-        if let Some(((parent, segment), Operation::Update { learning_rate_scale, gradient })) = appendable
-            && let Some(bytes) = gradient.get_bytes().cloned()
-        {
+        if let Some((segment, record, gradient)) = self.create_log_record(context, held) {
             context.submit_task(lane, priority, move || {
-                let update = StoredUpdate { parent, version, learning_rate_scale, gradient: &bytes };
-                build_output(segment, Ok(vec![encode_versioned(&update).into()]))
+                let bytes = encode_versioned(&StoredUpdate { gradient: &gradient, ..record });
+                build_output(segment, record.basis_digest.is_some(), Ok(vec![bytes.into()]))
             });
         } else if self.unused_segments.is_empty() {
-            context.submit_job(lane, priority, held.create_snapshot_job(), move |parts| build_output(version, parts));
+            let job = SnapshotJob { includes_bases: false, ..held.create_snapshot_job() };
+            context.submit_job(lane, priority, job, move |parts| build_output(version, false, parts));
         } else {
             // The new segment may need the space, or have the name, of one that is not deleted yet.
             let failure = context.environment.ledger_log.failure.clone().map(|reason| (context.now, reason));
@@ -228,7 +240,33 @@ impl Persistence {
         }
     }
 
-    pub fn write_version(&mut self, context: &mut Context, EncodedVersion { version, segment, parts }: EncodedVersion) {
+    /// Returns the segment to which `held` can be appended, its record without the gradient, and the gradient.
+    fn create_log_record(
+        &self,
+        context: &Context,
+        held: &HeldVersion,
+    ) -> Option<(Version, StoredUpdate<'static>, Bytes)> {
+        let (version, parent) = (held.version, held.record.as_ref()?.parent?);
+        let segment = *self.durable_versions.get(&parent)?;
+        let LogLength { update_count, fold_count } = self.segments[&segment];
+        let record = StoredUpdate { parent, version, learning_rate_scale: 0.0, gradient: &[], basis_digest: None };
+        if version.position.epoch != parent.position.epoch {
+            let basis_digest = Some(Digest(held.bases.as_ref()?.digest));
+            let is_appendable = self.basis_files.has_bases(parent) && fold_count < MAX_SEGMENT_FOLD_COUNT;
+            return is_appendable.then_some((segment, StoredUpdate { basis_digest, ..record }, Bytes::new()));
+        }
+        let &Operation::Update { learning_rate_scale, ref gradient } = held.operation.as_ref()? else { return None };
+        let is_appendable = update_count < MIN_SEGMENT_UPDATE_COUNT
+            || update_count < context.ledger.get_config().compute_segment_update_count(context.stage_index);
+        is_appendable.then_some((
+            segment,
+            StoredUpdate { learning_rate_scale, ..record },
+            gradient.get_bytes()?.clone(),
+        ))
+    }
+
+    pub fn write_version(&mut self, context: &mut Context, encoded: EncodedVersion) {
+        let EncodedVersion { version, segment, is_fold_record, parts } = encoded;
         let mut parts = match parts {
             Ok(parts) => parts,
             Err(error) => {
@@ -236,11 +274,11 @@ impl Persistence {
                 return;
             }
         };
-        let record_count = self.segments.entry(segment).or_default();
+        let LogLength { update_count, fold_count } = self.segments.entry(segment).or_default();
         let request = if segment == version {
             StorageRequest::WriteFile { name: get_snapshot_name(segment), parts }
         } else {
-            *record_count += 1;
+            *(if is_fold_record { fold_count } else { update_count }) += 1;
             StorageRequest::AppendLog { name: get_log_name(segment), record: parts.remove(0), sync: true }
         };
         self.activity = Activity::Writing { request_id: context.environment.store(request), version, segment };
@@ -254,20 +292,23 @@ impl Persistence {
         finished_id: u64,
         result: Result<(), String>,
     ) -> bool {
-        let Activity::Writing { request_id, version, segment } = self.activity else {
-            return self.unused_segments.values().any(|index| *index <= context.environment.ledger_log.durable_index);
+        let (Activity::Writing { request_id, .. } | Activity::WritingBases { request_id, .. }) = self.activity else {
+            return self.unused_segments.values().any(|index| *index <= context.environment.ledger_log.durable_index)
+                || self.basis_files.has_deletable_file(context);
         };
         if request_id != finished_id {
             return false;
         }
-        self.activity = Activity::Idle;
         self.failure = result.err().map(|reason| (context.now, reason));
-        if let Some((_, reason)) = &self.failure {
-            context.emit_event(Event::StorageFailed { reason: reason.clone() });
-        } else {
-            self.durable_versions.insert(version, segment);
-            context.emit_event(Event::VersionDurable { version });
-            acknowledge_version(context, chain, version);
+        match (&self.failure, std::mem::replace(&mut self.activity, Activity::Idle)) {
+            (Some((_, reason)), _) => context.emit_event(Event::StorageFailed { reason: reason.clone() }),
+            (None, Activity::WritingBases { digest, .. }) => self.basis_files.mark_durable(digest),
+            (None, Activity::Writing { version, segment, .. }) => {
+                self.durable_versions.insert(version, segment);
+                context.emit_event(Event::VersionDurable { version });
+                acknowledge_version(context, chain, version);
+            }
+            (None, _) => {}
         }
         true
     }

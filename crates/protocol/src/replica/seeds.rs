@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use shapeshift_model::Seed;
 use shapeshift_model::compute::DeriveJob;
+use shapeshift_model::{FoldKind, Seed};
 
 use super::chain::{Chain, Derivation};
 use crate::context::Context;
@@ -32,7 +32,7 @@ struct PendingFold {
     position: Position,
     attempt: u64,
     is_initial: bool,
-    is_frozen: bool,
+    kind: FoldKind,
     commitments: Option<Vec<Digest>>,
     start_time: Instant,
     resend_time: Option<Instant>,
@@ -56,7 +56,7 @@ impl SeedExchange {
                 position,
                 attempt: ledger.attempt,
                 is_initial: ledger.saved.is_none(),
-                is_frozen: rotation.is_frozen,
+                kind: ledger.get_fold_kind(rotation.is_frozen),
                 commitments: None,
                 start_time: context.now,
                 resend_time: None,
@@ -172,7 +172,7 @@ impl SeedExchange {
         }
 
         let Some(fold) = self.fold.as_ref() else { return };
-        let PendingFold { position, attempt, is_initial, is_frozen, .. } = *fold;
+        let PendingFold { position, attempt, is_initial, kind, .. } = *fold;
         let Some(seed_commitments) = fold.commitments.clone() else { return };
         let boundaries = (context.stage_index..).zip(&seed_commitments);
         let seeds = boundaries.map(|(boundary_index, agreed)| self.find_seed(position.epoch, boundary_index, *agreed));
@@ -195,7 +195,7 @@ impl SeedExchange {
         }
         let derivation = Derivation { position, attempt, seed_commitments, training_loss: None, expected_digest: None };
         if !is_initial {
-            return chain.apply_fold(context, derivation, &seeds, is_frozen);
+            return chain.apply_fold(context, derivation, &seeds, kind);
         }
         let weights = self.initial_weights.clone().unwrap_or(InitialWeights::Seed(seeds.remove(0)));
         let job = match weights {

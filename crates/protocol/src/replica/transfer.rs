@@ -223,7 +223,7 @@ fn create_offer((record, operation): (&VersionRecord, &Operation)) -> (VersionRe
         Operation::Update { learning_rate_scale, gradient } => {
             OperationOffer::Update { learning_rate_scale, root: gradient.id.root, byte_count: gradient.byte_count }
         }
-        Operation::Fold { seeds, is_frozen } => OperationOffer::Fold { seeds, is_frozen },
+        Operation::Fold { seeds, kind } => OperationOffer::from_fold(seeds, kind),
     };
     (record.clone(), offer)
 }

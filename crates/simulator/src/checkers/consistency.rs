@@ -103,10 +103,11 @@ impl World {
             .ok_or("a stale source was never saved")?;
         let mut epochs = BTreeSet::from_iter(models.range(source..).map(|(position, _)| position.epoch));
         epochs.retain(|later_epoch| (source.epoch + 1..=epoch).contains(later_epoch));
+        let kind = self.consensus.ledger.get_fold_kind(false);
         epochs.into_iter().try_fold(stages[stage_index].clone(), |state, epoch| {
             let [incoming, outgoing] =
                 [stage_index, stage_index + 1].map(|index| self.checkers.fold_seeds.find_seed(epoch, index));
-            Ok(Arc::new(state.fold(incoming.ok_or("an agreed seed was never sent")?, outgoing, false)))
+            Ok(Arc::new(state.fold(incoming.ok_or("an agreed seed was never sent")?, outgoing, kind)))
         })
     }
 
@@ -167,7 +168,8 @@ impl World {
         if difference > PROBE_TOLERANCE {
             return Err(format!("the fold moved a probe output by {difference}"));
         }
-        match parents.iter().zip(stages).position(|(parent, stage)| compute_distance(parent, stage) < 1.0) {
+        let [parents, stages] = [parents, stages].map(|states| states.iter().cloned().map(StageState::merge_bases));
+        match parents.zip(stages).position(|(parent, stage)| compute_distance(&parent, &stage) < 1.0) {
             Some(stage_index) => Err(format!("the fold did not rotate stage {stage_index}")),
             None => Ok(()),
         }

@@ -7,8 +7,8 @@ use rayon::prelude::*;
 use shapeshift_kernels::Buffer;
 
 use super::units::Tile;
+use crate::fold::StageTransforms;
 use crate::numeric::add_multiple;
-use crate::state::StageTransforms;
 use crate::{Basis, decode_rows_with, encode_rows, get_encoded_byte_count};
 
 const STORED_BITS: u8 = 8;

@@ -7,8 +7,8 @@ use shapeshift_kernels::{MatrixView, compute_dot_product};
 
 use super::units::UnitMatrix;
 use crate::Layout;
+use crate::fold::StageTransforms;
 use crate::numeric::{add_multiple, compute_squared_norm, scale_values};
-use crate::state::StageTransforms;
 
 /// The weight of the earlier gradients in the moving average.
 const DECAY_RATE: f32 = 0.7;

@@ -53,7 +53,7 @@ impl<D: Device> Backend for Executor<D> {
     }
 
     fn encode_snapshot(&self, _: StageConfig, job: SnapshotJob) -> Result<Vec<Bytes>, JobError> {
-        Ok(self.get_host_state(&job.state)?.to_safetensors_parts(job.step, job.epoch))
+        Ok(self.get_host_state(&job.state)?.to_safetensors_parts(job.step, job.epoch, job.includes_bases))
     }
 
     fn advance_update(&self, config: StageConfig, job: PartialUpdateJob) -> Result<(), JobError> {

@@ -6,7 +6,7 @@ use super::Executor;
 use crate::compute::{
     DeriveJob, DerivedState, Device, JobError, PartialUpdateJob, StageConfig, StaleVersion, UpdateInputs,
 };
-use crate::{ModelError, Seed, StageState};
+use crate::{FoldKind, ModelError, Seed, StageState};
 
 struct UpdateProgress<Update> {
     update: Option<Update>,
@@ -48,8 +48,8 @@ impl<D: Device> Executor<D> {
                 D::get_host_state(&state).residual.get_or_init(|| inputs.residual);
                 state
             }
-            DeriveJob::Fold { parent, incoming, outgoing, keep_master_copy } => {
-                self.fold_state(&self.get_state(&parent)?, &incoming, outgoing.as_ref(), keep_master_copy)?
+            DeriveJob::Fold { parent, incoming, outgoing, kind } => {
+                self.fold_state(&self.get_state(&parent)?, &incoming, outgoing.as_ref(), kind)?
             }
             DeriveJob::StaleWeights { source, extrapolation: None } => self.fold_stale_version(&source)?,
             DeriveJob::StaleWeights { source, extrapolation: Some((previous, factor)) } => {
@@ -58,8 +58,9 @@ impl<D: Device> Executor<D> {
                     .create_state(D::get_host_state(&source).extrapolate_weights(D::get_host_state(&previous), factor))
             }
         };
-        let digest = D::get_host_state(&state).get_digest();
-        Ok(DerivedState { state: self.resources.insert_state(state), digest, gradient })
+        let host_state = D::get_host_state(&state);
+        let (digest, bases) = (host_state.get_digest(), host_state.get_encoded_bases().cloned());
+        Ok(DerivedState { state: self.resources.insert_state(state), digest, bases, gradient })
     }
 
     fn fold_state(
@@ -67,14 +68,14 @@ impl<D: Device> Executor<D> {
         parent: &D::State,
         incoming: &Seed,
         outgoing: Option<&Seed>,
-        keep_master_copy: bool,
+        kind: FoldKind,
     ) -> Result<D::State, JobError> {
-        let result = self.device.fold_state(parent, incoming, outgoing, keep_master_copy);
-        self.retry_on_host(result, parent, |parent| Ok(parent.fold(incoming, outgoing, keep_master_copy)))
+        let result = self.device.fold_state(parent, incoming, outgoing, kind);
+        self.retry_on_host(result, parent, |parent| Ok(parent.fold(incoming, outgoing, kind)))
     }
 
     fn fold_stale_version(&self, version: &StaleVersion) -> Result<D::State, JobError> {
-        let apply_fold = |state, seeds: &Vec<Seed>| self.fold_state(&state, &seeds[0], seeds.get(1), false);
+        let apply_fold = |state, seeds: &Vec<Seed>| self.fold_state(&state, &seeds[0], seeds.get(1), version.fold_kind);
         version.folds.iter().try_fold(self.get_state(&version.state)?, apply_fold)
     }
 
