@@ -9,14 +9,34 @@ use crate::fixtures::{
     compute_max_difference, compute_probe, create_batch, create_config, list_configs, train_model, train_stages,
 };
 
+/// Returns each step's loss, averaged over the initial weights of `seeds`.
+fn compute_mean_losses(
+    config: &ModelConfig,
+    optimizer: &OptimizerConfig,
+    rotation_step_count: u64,
+    seeds: std::ops::Range<u64>,
+    step_count: u64,
+) -> Vec<f64> {
+    let mut trainers = Vec::from_iter(seeds.map(|seed| {
+        let emulation = ClusterEmulation { rotation_step_count, ..ClusterEmulation::default() };
+        ReferenceTrainer::new(config, optimizer, seed, step_count).unwrap().with_emulation(emulation).unwrap()
+    }));
+    let compute_mean_loss = |step| {
+        let (inputs, targets) = create_batch(step, 72);
+        let losses = trainers.iter_mut().map(|trainer| trainer.train_step(&inputs, &targets).unwrap());
+        losses.sum::<f64>() / trainers.len() as f64
+    };
+    (0..step_count).map(compute_mean_loss).collect()
+}
+
 #[test]
 fn follow_same_curve_with_rotation() {
     for config in list_configs() {
         // Two blocks with a narrow head need more steps to halve the loss.
         let step_count = if config.boundary_width.and(config.block_count).is_some() { 60 } else { 30 };
-        let (_, expected) = train_model(&config, ClusterEmulation::default(), step_count);
-        let (_, actual) =
-            train_model(&config, ClusterEmulation { rotation_step_count: 2, ..Default::default() }, step_count);
+        let [expected, actual] = [0, 2].map(|rotation_step_count| {
+            compute_mean_losses(&config, &OptimizerConfig::default(), rotation_step_count, 7..10, step_count)
+        });
         for losses in [&expected, &actual] {
             let last_loss = losses[losses.len() - 1];
             assert!(last_loss < 0.5 * losses[0], "loss falls from {} only to {}, {config:?}", losses[0], last_loss);
@@ -33,18 +53,16 @@ fn follow_same_curve_with_rotation() {
 }
 
 #[test]
-fn follow_same_curve_with_narrow_boundary_without_bf16() {
-    let config = ModelConfig { training_precision: TrainingPrecision::F32, ..list_configs()[2].clone() };
+fn follow_same_curve_with_rotation_without_bf16() {
     // The momentum is stored in bf16, so it must have no effect.
     let optimizer = OptimizerConfig { muon_momentum: 0.0, adam_beta1: 0.0, ..OptimizerConfig::default() };
-    let mut trainers = [0, 2].map(|rotation_step_count| {
-        let emulation = ClusterEmulation { rotation_step_count, ..ClusterEmulation::default() };
-        ReferenceTrainer::new(&config, &optimizer, 7, 30).unwrap().with_emulation(emulation).unwrap()
-    });
-    for step in 0..30 {
-        let (inputs, targets) = create_batch(step, 72);
-        let [expected, actual] = trainers.each_mut().map(|trainer| trainer.train_step(&inputs, &targets).unwrap());
-        assert!((actual / expected - 1.0).abs() < 0.001, "step {step}: {actual} against {expected}");
+    for config in list_configs() {
+        let config = ModelConfig { training_precision: TrainingPrecision::F32, ..config };
+        let [expected, actual] =
+            [0, 2].map(|rotation_step_count| compute_mean_losses(&config, &optimizer, rotation_step_count, 7..8, 30));
+        for (step, (actual, expected)) in actual.iter().zip(expected).enumerate() {
+            assert!((actual / expected - 1.0).abs() < 0.001, "step {step}: {actual} against {expected}, {config:?}");
+        }
     }
 }
 

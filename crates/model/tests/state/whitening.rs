@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use shapeshift_kernels::compute_dot_product;
 use shapeshift_model::{
     CodecConfig, FoldKind, GradientSum, ModelConfig, OptimizerConfig, PartialUpdate, ReductionCodec, Residual, Seed,
-    StageState, TrainingPrecision, compute_squared_norm, create_boundary_transform,
+    StageState, TrainingPrecision, compute_squared_norm,
 };
 
 use crate::determinism::assert_same_result;
@@ -82,7 +82,7 @@ fn create_skewed_gradient(state: &StageState, directions: &[f32], seed: u64) -> 
 #[test]
 fn learn_dominant_directions_and_keep_them_in_a_fold() {
     let (mut state, codec) = create_embedding_stage();
-    let (config, seed) = (state.get_weights().get_config().clone(), Seed::from_bytes([5; 32]));
+    let seed = Seed::from_bytes([5; 32]);
     // The last four coordinate axes and a small share of the first four; a fold maps axes to rows of its transform.
     let combine_rows = |rows: &[f32]| {
         Vec::from_iter(rows[(WIDTH - 4) * WIDTH..].iter().zip(rows).map(|(last, first)| last + 0.1 * first))
@@ -91,8 +91,11 @@ fn learn_dominant_directions_and_keep_them_in_a_fold() {
         combine_rows(&Vec::from_iter((0..WIDTH * WIDTH).map(|index| f32::from(index % (WIDTH + 1) == 0))));
     for step in 0..6 {
         if step == 4 {
-            state = state.fold(&seed, Some(&Seed::from_bytes([6; 32])), FoldKind::Full);
-            directions = combine_rows(&create_boundary_transform(&config, &seed));
+            state = state.fold(&seed, None, FoldKind::Full);
+            // The exit was the identity, and is now the transposed transform.
+            let exit = state.get_weights().as_slice().rchunks(WIDTH * WIDTH).next().unwrap();
+            let transform = (0..WIDTH * WIDTH).map(|index| exit[index % WIDTH * WIDTH + index / WIDTH]);
+            directions = combine_rows(&Vec::from_iter(transform));
         }
         let gradient = create_skewed_gradient(&state, &directions, step);
         let (bytes, _) = codec.encode(&state, &gradient, &Residual::default(), 0..codec.get_block_count());
