@@ -42,6 +42,8 @@ SHAPES: dict[str, dict[str, Any]] = {
     "trained_boundary": {"boundary_width": 21, "sequence_length": 48, "boundary_kind": "trained"},
     "skip_boundary": {"stage_count": 4, "block_count": 6, "boundary_width": 21, "sequence_length": 64},
     "skip_boundary_without_blocks": {"stage_count": 5, "block_count": 2, "boundary_width": 21, "sequence_length": 8},
+    "narrow_embedding": {"embedding_width": 50, "sequence_length": 32},
+    "narrow_embedding_and_boundary": {"block_count": 6, "embedding_width": 50, "boundary_width": 21},
     "token_features": {"block_count": 4, "boundary_width": 21, "boundary_kind": "token_features"},
     "stages_without_blocks": {"stage_count": 5, "block_count": 2, "width": 8, "head_count": 2, "sequence_length": 4},
     "single_stage": {"stage_count": 1, "width": 96, "head_count": 1, "ffn_width": 1100, "sequence_length": 70},
