@@ -68,8 +68,6 @@ pub fn derive_defaults(
             config.codec = config.codec.fit_to_overlap();
         }
     })?;
-    config.validate()?;
-    settings.apply_defaults(config, |config| config.rotation.interval = config.compute_default_rotation_interval())?;
     Ok(config.validate()?)
 }
 

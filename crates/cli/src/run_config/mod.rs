@@ -210,16 +210,16 @@ pub mod tests {
     }
 
     #[test]
-    fn rotation_interval_follows_the_model_unless_it_is_set() {
+    fn a_large_model_rotates_every_30_seconds_unless_the_interval_is_set() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let get_seconds = |settings: &str, rotation_interval| {
             std::fs::write(&file, format!("[model]\nwidth = 4096\n{settings}")).unwrap();
             let options = RunOptions { config: Some(file.path().into()), rotation_interval, ..RunOptions::default() };
             options.build_config().unwrap().rotation.interval.as_secs()
         };
-        assert!(get_seconds("", None) > 1000);
-        assert_eq!(get_seconds("[rotation]\ninterval = '30s'", None), 30);
-        assert_eq!(get_seconds("", Some(Duration::from_secs(30))), 30);
+        assert_eq!(get_seconds("", None), 30);
+        assert_eq!(get_seconds("[rotation]\ninterval = '90s'", None), 90);
+        assert_eq!(get_seconds("", Some(Duration::from_secs(90))), 90);
     }
 
     #[test]
