@@ -1,5 +1,6 @@
 //! Protocol tests that script their faults and forgeries.
 
+mod boundary_folds;
 mod catching_up;
 mod coalition;
 mod confirmation;
