@@ -46,11 +46,11 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
     };
     let (record, state, offer, chunk) = match (transition, forgery) {
         (Transition::Fold(_), Forgery::Seeds) => {
-            let (commitments, is_frozen) =
-                (ledger.get_seed_commitments(stage_index)?, ledger.rotation.as_ref()?.is_frozen);
+            let (commitments, kind) =
+                (ledger.get_seed_commitments(stage_index)?, ledger.get_fold_kind(ledger.rotation.as_ref()?.is_frozen));
             let seeds = Vec::from_iter(commitments.iter().map(|commitment| Seed::from_bytes(commitment.0)));
-            let state = state.fold(&seeds[0], seeds.get(1), is_frozen);
-            (create_record(&state, commitments, None), state, OperationOffer::Fold { seeds, is_frozen }, None)
+            let state = state.fold(&seeds[0], seeds.get(1), kind);
+            (create_record(&state, commitments, None), state, OperationOffer::from_fold(seeds, kind), None)
         }
         (Transition::Update(_), Forgery::Gradient | Forgery::LearningRate) => {
             let factor = if forgery == Forgery::LearningRate { 0.5 } else { 1.0 };

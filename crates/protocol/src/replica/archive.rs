@@ -133,6 +133,7 @@ impl Archive {
         match result {
             Ok(bytes) => {
                 let stored = StoredState {
+                    bases: None,
                     snapshot_parts: Vec::from_iter(bytes),
                     snapshot_digest: digest.0,
                     updates: Vec::new(),

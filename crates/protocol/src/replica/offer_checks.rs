@@ -4,6 +4,8 @@
 //! digest. An unsaved one gets this replica's vote, so everything but its gradient must be what the ledger prescribes,
 //! and the gradient must come from a replica whose own vote counts.
 
+use shapeshift_model::FoldKind;
+
 use crate::context::Context;
 use crate::ledger::{MemberId, Transition};
 use crate::message::OperationOffer;
@@ -101,10 +103,13 @@ fn check_unsaved_operation(
             let max_step = *ledger.get_open_steps().end();
             Ok(if position.step <= max_step { Readiness::Ready } else { Readiness::AwaitsLedger })
         }
-        OperationOffer::Fold { is_frozen, .. } => {
+        OperationOffer::Fold { is_frozen, is_boundary_only, .. } => {
+            let kind = FoldKind::new(is_boundary_only, is_frozen);
             match ledger.rotation.as_ref().zip(ledger.get_seed_commitments(context.stage_index)) {
                 None => Ok(Readiness::AwaitsLedger),
-                Some((rotation, agreed)) if agreed == record.seed_commitments && rotation.is_frozen == is_frozen => {
+                Some((rotation, agreed))
+                    if agreed == record.seed_commitments && ledger.get_fold_kind(rotation.is_frozen) == kind =>
+                {
                     Ok(Readiness::Ready)
                 }
                 Some(_) => Err(OfferError::Fold(position)),
