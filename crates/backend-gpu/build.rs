@@ -8,10 +8,19 @@ use std::path::{Path, PathBuf};
 use glslang::{Compiler, CompilerOptions, ShaderInput, ShaderSource, ShaderStage, SpirvVersion, Target, VulkanVersion};
 
 const SHADER_DIRECTORY: &str = "shaders";
-/// In the order of `ElementType`.
-const ELEMENT_TYPES: [&str; 3] = ["F32", "F16", "BF16"];
-const F32_ONLY_KERNELS: [&str; 6] =
-    ["cached_attention", "elementwise", "elimination_panel", "embedding_gradient", "softmax", "squared_norm"];
+/// The macros of each variant: the one with the CPU's bits, and then one for each `ElementType`.
+const VARIANTS: [&[&str]; 4] = [&["F32", "EXACT"], &["F32"], &["F16"], &["BF16"]];
+const F32_ONLY_KERNELS: [&str; 7] = [
+    "attention_weights",
+    "cached_attention",
+    "elementwise",
+    "elimination_panel",
+    "embedding_gradient",
+    "softmax",
+    "squared_norm",
+];
+/// The one kernel that has no variant without f64. No training pass uses it.
+const EXACT_ONLY_KERNEL: &str = "squared_norm";
 
 /// Returns a file's text with its includes expanded.
 fn read_source(file_name: &str) -> std::io::Result<String> {
@@ -39,10 +48,16 @@ fn main() -> Result<(), Box<dyn Error>> {
         let Some(name) = file_name.strip_suffix(".comp") else { continue };
         let source = read_source("common.glsl")? + &read_source("arithmetic.glsl")? + &read_source(&file_name)?;
         let mut binaries = String::new();
-        for element_type in &ELEMENT_TYPES[..if F32_ONLY_KERNELS.contains(&name) { 1 } else { 3 }] {
-            let text = format!("#version 460\n#define {element_type}\n{}{source}", read_source("vulkan.glsl")?);
-            let words = compile_source(text).unwrap_or_else(|error| panic!("{file_name} for {element_type}: {error}"));
-            let path = output_directory.join(format!("{name}.{element_type}.spv"));
+        let variant_count = match name {
+            EXACT_ONLY_KERNEL => 1,
+            _ if F32_ONLY_KERNELS.contains(&name) => 2,
+            _ => VARIANTS.len(),
+        };
+        for macros in &VARIANTS[..variant_count] {
+            let (variant, definitions) = (macros.join("_"), macros.join("\n#define "));
+            let text = format!("#version 460\n#define {definitions}\n{}{source}", read_source("vulkan.glsl")?);
+            let words = compile_source(text).unwrap_or_else(|error| panic!("{file_name} for {variant}: {error}"));
+            let path = output_directory.join(format!("{name}.{variant}.spv"));
             fs::write(&path, Vec::from_iter(words.into_iter().flat_map(u32::to_le_bytes)))?;
             write!(binaries, "include_bytes!({path:?}), ")?;
         }

@@ -1,7 +1,8 @@
-// Correctly rounded f32 operations, which give F32 kernels the bits of the CPU. Vulkan guarantees neither a fused
-// `fma` nor correct rounding, so the self-test checks both. 16-bit kernels use the device's fastest operations.
+// Correctly rounded f32 operations, which give EXACT kernels the bits of the CPU. Vulkan guarantees neither a fused
+// `fma` nor correct rounding, so the self-test checks both. Training passes use the device's fastest operations,
+// and so need no f64.
 
-#if defined(F32)
+#if defined(EXACT)
 double get_power_of_two(int exponent) {
     return uint64BitsToDouble(uint64_t(1023 + exponent) << 52);
 }

@@ -56,7 +56,7 @@ void fetch_operands(uint row, uint column, uint inner) {
     FETCH_BLOCK(right_registers, RIGHT_HEIGHT, RIGHT_WIDTH, right, origin, 0)
 }
 
-#if defined(F32) && !defined(CUDA)
+#if defined(EXACT) && !defined(CUDA)
 #include "product_subnormals.glsl"
 #else
 #define record_operands()

@@ -18,6 +18,8 @@ pub const MAX_TENSOR_BYTE_COUNT: usize = 15 << 28;
 const MAX_GRID_WIDTH: usize = 65_535;
 /// Memory that is unused for longer returns to the driver.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(120);
+/// Other programs are assumed to hold the heap divided by this, if the driver reports no budget.
+const ASSUMED_FOREIGN_SHARE_DIVISOR: usize = 8;
 /// The values that one thread copies to or from the staging memory. One core reaches a fraction of the bus's rate.
 const THREAD_COPY_LENGTH: usize = 2 << 20;
 
@@ -28,6 +30,9 @@ pub struct Context {
     pub pool: MemoryPool,
     /// While this is present, each kernel is awaited and adds its duration under its name.
     pub kernel_durations: RefCell<Option<BTreeMap<&'static str, Duration>>>,
+    /// Memory that stays free of tapes although the driver reports it as available.
+    pub margin_bytes: usize,
+    allows_rounding_differences: Cell<bool>,
     driver: RefCell<Box<dyn Driver>>,
     error: RefCell<Option<DeviceError>>,
     staging: Tensor,
@@ -52,6 +57,8 @@ impl Context {
             properties: adapter.properties.clone(),
             pool,
             kernel_durations: RefCell::default(),
+            margin_bytes: 0,
+            allows_rounding_differences: Cell::new(false),
             driver: RefCell::new(driver),
             error: RefCell::default(),
             staging: Tensor::new(allocation, ElementType::F32, STAGING_BYTE_COUNT / 4, 1),
@@ -64,9 +71,28 @@ impl Context {
         self.properties.kind == DeviceKind::Software
     }
 
-    /// Returns whether so much memory is in use that whatever can be recomputed should be dropped.
-    pub fn is_memory_scarce(&self) -> bool {
-        self.pool.get_used_byte_count() > self.properties.memory_bytes / 5 * 3
+    /// Lets f32 kernels differ from the CPU's bits until [`Self::finish_work`]. They are then faster, and need no f64.
+    pub fn allow_rounding_differences(&self) {
+        self.allows_rounding_differences.set(true);
+    }
+
+    pub fn is_exact(&self, element_type: ElementType) -> bool {
+        element_type == ElementType::F32 && !self.allows_rounding_differences.get()
+    }
+
+    /// Returns what the driver can still allocate without evicting memory to the host.
+    fn count_unallocated_bytes(&self, driver: &mut dyn Driver) -> usize {
+        let allocated_bytes = self.pool.get_used_byte_count() + self.pool.get_idle_byte_count();
+        let remaining_bytes = self.properties.memory_bytes.saturating_sub(allocated_bytes);
+        let assumed_bytes =
+            || remaining_bytes.saturating_sub(self.properties.memory_bytes / ASSUMED_FOREIGN_SHARE_DIVISOR);
+        driver.query_free_bytes().unwrap_or_else(assumed_bytes).min(remaining_bytes)
+    }
+
+    /// Returns the memory that further tensors can take, beside what other programs hold.
+    pub fn count_available_bytes(&self) -> usize {
+        let unallocated_bytes = self.count_unallocated_bytes(&mut **self.driver.borrow_mut());
+        (unallocated_bytes + self.pool.get_idle_byte_count()).saturating_sub(self.margin_bytes)
     }
 
     fn use_driver<T>(&self, operation: impl FnOnce(&mut dyn Driver) -> Result<T, DeviceError>) -> Option<T> {
@@ -118,7 +144,9 @@ impl Context {
             if byte_count > MAX_TENSOR_BYTE_COUNT {
                 return Err(describe_failure(format!("a tensor may have {MAX_TENSOR_BYTE_COUNT}")));
             }
-            driver.allocate_block(byte_count).or_else(|_| {
+            // Some drivers grant more than their budget, and move other blocks to host memory for it.
+            let is_within_budget = byte_count <= self.count_unallocated_bytes(driver);
+            is_within_budget.then(|| driver.allocate_block(byte_count)).filter(Result::is_ok).unwrap_or_else(|| {
                 driver.wait_for_queue()?;
                 self.pool.take_idle_blocks(Duration::ZERO).into_iter().for_each(|address| driver.free_block(address));
                 driver.allocate_block(byte_count).map_err(|error| describe_failure(error.to_string()))
@@ -135,6 +163,7 @@ impl Context {
         let mut bytes: ArgumentBytes = [0; _];
         addresses.chain(integers).chain(float.to_le_bytes()).enumerate().for_each(|(index, byte)| bytes[index] = byte);
         if !grid.contains(&0) {
+            let program = &Program { is_exact: self.is_exact(program.element_type), ..program.clone() };
             let launch = |driver: &mut dyn Driver| driver.launch_program(program, grid.map(|size| size as u32), &bytes);
             self.launch_kernel(program.kernel.name, tensors.iter().copied().flatten(), launch);
         }

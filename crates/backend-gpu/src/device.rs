@@ -25,13 +25,20 @@ pub struct SplitSum<HostSum> {
     pub(crate) device: DeviceSum,
 }
 
+impl SplitSum<Option<GradientAccumulator>> {
+    /// Returns both sums. The host's takes no memory until it is needed.
+    fn allocate_host_sum(&mut self) -> (&mut GradientAccumulator, &mut DeviceSum) {
+        (self.host.get_or_insert_with(|| GradientAccumulator::new(self.state.clone(), 0)), &mut self.device)
+    }
+}
+
 impl Device for GpuDevice {
     type State = Arc<StageState>;
     /// With its parent.
     type Update = (Arc<StageState>, PartialUpdate);
     type Tape = Placed<Tape, RecomputableTape>;
     type WeightTape = Placed<WeightTape, DeviceWeightTape>;
-    type GradientSum = SplitSum<GradientAccumulator>;
+    type GradientSum = SplitSum<Option<GradientAccumulator>>;
     type Cache = Placed<KeyValueCache, DeviceCache>;
 
     fn create_state(&self, state: StageState) -> Self::State {
@@ -73,17 +80,17 @@ impl Device for GpuDevice {
 
     /// Compiles the kernels for this shape.
     fn warm_up_passes(&self, state: &Self::State, job: &WarmUpJob) -> Result<(), JobError> {
-        let run_microbatch = |stage: Stage| stage.run_example_microbatch(job.token_count);
+        let run_microbatch = |stage: Stage, _| stage.run_example_microbatch(job.token_count);
         self.run_pass(state, run_microbatch).or_else(|_| CpuDevice.warm_up_passes(state, job))
     }
 
     fn prepare_weights(&self, state: &Self::State) -> Result<(), JobError> {
-        self.run_pass(state, |_| Ok(())).or_else(|_| CpuDevice.prepare_weights(state))
+        self.run_pass(state, |_, _| Ok(())).or_else(|_| CpuDevice.prepare_weights(state))
     }
 
     fn run_forward(&self, state: &Self::State, input: StageInput) -> Result<(Buffer, Self::Tape), JobError> {
         state.get_weights().check_forward_input(input)?;
-        match self.run_pass(state, |stage| stage.run_forward(input)) {
+        match self.run_pass(state, |stage, _| stage.run_forward(input)) {
             Ok((output, tape)) => Ok((output, Placed::Device(tape))),
             Err(_) => CpuDevice.run_forward(state, input).map(|(output, tape)| (output, Placed::Host(tape))),
         }
@@ -108,9 +115,10 @@ impl Device for GpuDevice {
                 let (gradient, tape) = CpuDevice.run_backward(state, tape, output_gradient)?;
                 Ok((gradient, Placed::Host(tape)))
             }
-            Placed::Device(tape) => {
+            Placed::Device(mut tape) => {
                 tape.check_gradient(output_gradient)?;
-                let (gradient, tape) = self.run_pass(state, |stage| stage.run_backward(tape, output_gradient))?;
+                let (gradient, tape) =
+                    self.run_pass(state, |stage, scale| stage.run_backward(&mut tape, output_gradient, scale))?;
                 Ok((gradient, Placed::Device(tape)))
             }
         }
@@ -125,7 +133,7 @@ impl Device for GpuDevice {
     ) -> Result<(f64, Buffer, Self::WeightTape), JobError> {
         state.get_weights().check_loss_input(input, targets)?;
         if let Ok((loss, gradient, tape)) =
-            self.run_pass(state, |stage| stage.compute_loss(input, targets, token_weight))
+            self.run_pass(state, |stage, scale| stage.compute_loss(input, targets, token_weight, scale))
         {
             return Ok((loss, gradient, Placed::Device(tape)));
         }
@@ -133,14 +141,13 @@ impl Device for GpuDevice {
         Ok((loss, gradient, Placed::Host(tape)))
     }
 
-    fn create_sum(&self, state: &Self::State, max_deferred_byte_count: usize) -> Result<Self::GradientSum, JobError> {
-        let host = CpuDevice.create_sum(state, max_deferred_byte_count)?;
-        Ok(SplitSum { state: state.clone(), host, device: DeviceSum::default() })
+    fn create_sum(&self, state: &Self::State, _: usize) -> Result<Self::GradientSum, JobError> {
+        Ok(SplitSum { state: state.clone(), host: None, device: DeviceSum::default() })
     }
 
     fn add_microbatch(&self, sum: &mut Self::GradientSum, tape: Self::WeightTape) -> Result<(), JobError> {
         match tape {
-            Placed::Host(tape) => CpuDevice.add_microbatch(&mut sum.host, tape),
+            Placed::Host(tape) => CpuDevice.add_microbatch(sum.allocate_host_sum().0, tape),
             Placed::Device(tape) => self.add_to_sum(&sum.state, &mut sum.device, tape),
         }
     }
@@ -150,8 +157,9 @@ impl Device for GpuDevice {
         sum: &'a mut Self::GradientSum,
         value_indices: Range<usize>,
     ) -> Result<&'a GradientSum, JobError> {
-        self.move_sum(&sum.state, &mut sum.device, value_indices.clone(), sum.host.get_partial_sum())?;
-        CpuDevice.complete_values(&mut sum.host, value_indices)
+        let (state, (host, device)) = (sum.state.clone(), sum.allocate_host_sum());
+        self.move_sum(&state, device, value_indices.clone(), host.get_partial_sum())?;
+        CpuDevice.complete_values(host, value_indices)
     }
 
     fn create_cache(&self, state: &Self::State) -> Self::Cache {

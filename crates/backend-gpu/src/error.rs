@@ -6,6 +6,10 @@ use shapeshift_model::compute::JobError;
 pub enum DeviceError {
     #[error("there is no GPU with index {index}, because {device_count} were found; see `shapeshift devices`")]
     NotFound { index: usize, device_count: usize },
+    #[error("there is no GPU {0}; see `shapeshift devices`")]
+    UnknownId(crate::DeviceSelection),
+    #[error("no suitable GPU was found; see `shapeshift devices`")]
+    NoCandidate,
     #[error("the device lacks {0}")]
     MissingFeature(&'static str),
     #[error("the device failed its self-test: {0}")]
@@ -18,8 +22,10 @@ pub enum DeviceError {
     LostTensor,
     #[error("the device is not in use")]
     Unavailable,
-    #[error("a value exceeded the range of f16")]
-    Overflow,
+    #[error("an activation exceeded the range of f16")]
+    ActivationOverflow,
+    #[error("a gradient exceeded the range of f16")]
+    GradientOverflow,
 }
 
 impl From<DeviceError> for JobError {

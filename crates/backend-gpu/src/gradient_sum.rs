@@ -59,7 +59,7 @@ impl DeviceSum {
             {
                 let values = &mut host_sum.as_mut_slice()[range];
                 context.merge_values(&sum, values, add_values);
-                check_range(self.has_f16_terms, values)?;
+                check_range(self.has_f16_terms, values, DeviceError::GradientOverflow)?;
             }
         }
         Ok(())

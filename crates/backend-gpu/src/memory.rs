@@ -65,6 +65,10 @@ impl MemoryPool {
         blocks.free_blocks.values_mut().flat_map(|list| list.extract_if(.., is_idle)).map(|block| block.0).collect()
     }
 
+    pub fn get_idle_byte_count(&self) -> usize {
+        self.0.lock().free_blocks.iter().map(|(byte_count, blocks)| byte_count * blocks.len()).sum()
+    }
+
     pub fn get_used_byte_count(&self) -> usize {
         self.0.lock().used_byte_count
     }

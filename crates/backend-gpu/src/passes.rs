@@ -2,6 +2,7 @@
 
 use shapeshift_model::{Buffer, ModelError, MuonKernels, StageInput, compute_squared_norm};
 
+use crate::DeviceError::{ActivationOverflow, GradientOverflow};
 use crate::gradient_sum::DeviceSum;
 use crate::stage::Stage;
 use crate::tensor::Tensor;
@@ -12,29 +13,29 @@ use crate::{DeviceError, ElementType};
 const F16_GRADIENT_RMS: f64 = 0.25;
 
 /// An overflow in an f16 pass reaches every later result as an infinity or a NaN.
-pub fn check_range(is_from_f16: bool, values: &[f32]) -> Result<(), DeviceError> {
-    let has_overflow = is_from_f16 && !compute_squared_norm(values).is_finite();
-    if has_overflow { Err(DeviceError::Overflow) } else { Ok(()) }
+pub fn check_range(is_from_f16: bool, values: &[f32], error: DeviceError) -> Result<(), DeviceError> {
+    if is_from_f16 && !compute_squared_norm(values).is_finite() { Err(error) } else { Ok(()) }
 }
 
-enum Recording {
-    Tape(Box<DeviceTape>, ElementType),
+enum StoredInput {
     Tokens(Vec<u32>),
     Activations(Vec<f32>),
 }
 
-/// A tape on the device or, if its memory was scarce, the input from which the backward pass recomputes it.
+/// A tape on the device, or the input from which the backward pass recomputes it, or both.
 pub struct RecomputableTape {
-    recording: Recording,
+    /// Absent if the device's memory was scarce, or once a backward pass has overwritten it.
+    pub(crate) tape: Option<(Box<DeviceTape>, ElementType)>,
+    input: Option<StoredInput>,
     output_length: usize,
 }
 
 impl RecomputableTape {
     pub fn get_host_byte_count(&self) -> usize {
-        match &self.recording {
-            Recording::Tape(..) => 0,
-            Recording::Tokens(tokens) => size_of_val(&tokens[..]),
-            Recording::Activations(values) => size_of_val(&values[..]),
+        match &self.input {
+            None => 0,
+            Some(StoredInput::Tokens(tokens)) => size_of_val(&tokens[..]),
+            Some(StoredInput::Activations(values)) => size_of_val(&values[..]),
         }
     }
 
@@ -45,18 +46,24 @@ impl RecomputableTape {
 }
 
 impl Stage<'_> {
-    fn download_result(&self, tensor: &Tensor) -> Result<Buffer, DeviceError> {
+    fn download_result(&self, tensor: &Tensor, overflow: DeviceError) -> Result<Buffer, DeviceError> {
         let mut values = Buffer::allocate(tensor.get_element_count());
         self.context.download_values(tensor, &mut values);
-        check_range(self.operand_type == ElementType::F16, &values).map(|()| values)
+        check_range(self.operand_type == ElementType::F16, &values, overflow).map(|()| values)
     }
 
     fn download_gradients(&self, (gradient, tape): Gradients) -> Result<(Buffer, DeviceWeightTape), DeviceError> {
+        if let Some((_, gradient)) = tape.embedding.as_ref().filter(|_| self.operand_type == ElementType::F16) {
+            // Stage 0 downloads no gradient. The rows' norms show an overflow before it enters the sum.
+            let [_, scales] = self.context.compute_rms_norm(gradient, 1.0, self.operand_type);
+            let norms = Vec::from_iter(self.context.download_tensor(&scales).into_iter().map(f32::recip));
+            check_range(true, &norms, GradientOverflow)?;
+        }
         let Some(mut gradient) = gradient else { return Ok((Buffer::allocate(0), tape)) };
         if tape.gradient_scale != 1.0 {
             self.context.scale_values(&mut gradient, 1.0 / tape.gradient_scale);
         }
-        Ok((self.download_result(&gradient)?, tape))
+        Ok((self.download_result(&gradient, GradientOverflow)?, tape))
     }
 
     fn record_forward(&self, input: StageInput) -> (Tensor, DeviceTape) {
@@ -68,33 +75,41 @@ impl Stage<'_> {
     pub fn run_forward(&self, input: StageInput) -> Result<(Buffer, RecomputableTape), DeviceError> {
         let (output, tape) = self.record_forward(input);
         let output_length = output.get_element_count();
-        let output = self.weights.get_config().append_token_column(self.download_result(&output)?, &tape.tokens);
-        let recording = match input {
-            _ if !self.context.is_memory_scarce() => Recording::Tape(Box::new(tape), self.operand_type),
-            StageInput::Tokens(tokens) => Recording::Tokens(tokens.to_vec()),
-            StageInput::Activations(values) => Recording::Activations(values.to_vec()),
-        };
-        Ok((output, RecomputableTape { recording, output_length }))
+        let output = self
+            .weights
+            .get_config()
+            .append_token_column(self.download_result(&output, ActivationOverflow)?, &tape.tokens);
+        let row_count = output_length / self.weights.get_config().get_boundary_width();
+        let tape =
+            (!self.context.is_memory_scarce(self.weights, row_count)).then(|| (Box::new(tape), self.operand_type));
+        // A backward pass that overflows is repeated.
+        let needs_input = tape.is_none() || self.context.properties.get_operand_type() == ElementType::F16;
+        let input = needs_input.then(|| match input {
+            StageInput::Tokens(tokens) => StoredInput::Tokens(tokens.to_vec()),
+            StageInput::Activations(values) => StoredInput::Activations(values.to_vec()),
+        });
+        Ok((output, RecomputableTape { tape, input, output_length }))
     }
 
     /// See [`shapeshift_model::StageWeights::backward`].
     pub fn run_backward(
         &self,
-        tape: RecomputableTape,
+        tape: &mut RecomputableTape,
         output_gradient: &[f32],
+        dynamic_scale: f32,
     ) -> Result<(Buffer, DeviceWeightTape), DeviceError> {
-        let tape = match tape.recording {
-            Recording::Tape(tape, operand_type) if operand_type == self.operand_type => *tape,
-            // Another pass has overflowed since this one was recorded.
-            Recording::Tape(..) => return Err(DeviceError::Overflow),
-            Recording::Tokens(tokens) => self.record_forward(StageInput::Tokens(&tokens)).1,
-            Recording::Activations(values) => self.record_forward(StageInput::Activations(&values)).1,
+        let tape = match (tape.tape.take().filter(|(_, operand_type)| *operand_type == self.operand_type), &tape.input)
+        {
+            (Some((tape, _)), _) => *tape,
+            (None, Some(StoredInput::Tokens(tokens))) => self.record_forward(StageInput::Tokens(tokens)).1,
+            (None, Some(StoredInput::Activations(values))) => self.record_forward(StageInput::Activations(values)).1,
+            (None, None) => return Err(DeviceError::LostTensor),
         };
         let (context, width) = (self.context, self.weights.get_config().get_boundary_width());
         let (mut gradient, mut gradient_scale) = (context.upload_values(output_gradient, width, ElementType::F32), 1.0);
         if self.operand_type == ElementType::F16 {
             let rms = (compute_squared_norm(output_gradient) / output_gradient.len() as f64).sqrt();
-            gradient_scale = (F16_GRADIENT_RMS / rms).clamp(1e-30, 1e30) as f32;
+            gradient_scale = dynamic_scale * (F16_GRADIENT_RMS / rms).clamp(1e-30, 1e30) as f32;
             context.scale_values(&mut gradient, gradient_scale);
         }
         self.download_gradients(self.backpropagate_exit(tape, gradient.into(), gradient_scale))
@@ -106,11 +121,13 @@ impl Stage<'_> {
         input: StageInput,
         targets: &[u32],
         token_weight: f32,
+        dynamic_scale: f32,
     ) -> Result<(f64, Buffer, DeviceWeightTape), DeviceError> {
         let (residual, tape) = self.apply_blocks(self.read_input(input));
-        let (losses, gradients) = self.backpropagate_loss(&residual, tape, targets, token_weight);
+        let (losses, gradients) = self.backpropagate_loss(&residual, tape, targets, token_weight, dynamic_scale);
+        let losses = self.download_result(&losses, ActivationOverflow)?;
         let (input_gradient, weight_tape) = self.download_gradients(gradients)?;
-        Ok((self.download_result(&losses)?.iter().copied().map(f64::from).sum(), input_gradient, weight_tape))
+        Ok((losses.iter().copied().map(f64::from).sum(), input_gradient, weight_tape))
     }
 
     /// Runs all passes of a microbatch of zeros, which cannot overflow.
@@ -121,11 +138,12 @@ impl Stage<'_> {
         let input =
             if weights.get_stage_index() == 0 { StageInput::Tokens(&tokens) } else { StageInput::Activations(&values) };
         let tape = match weights.is_last_stage() {
-            true => self.compute_loss(input, &tokens, 1.0)?.2,
+            true => self.compute_loss(input, &tokens, 1.0, 1.0)?.2,
             false => {
                 self.run_backward(
-                    self.run_forward(input)?.1,
+                    &mut self.run_forward(input)?.1,
                     &values[..token_count * weights.get_config().get_boundary_width()],
+                    1.0,
                 )?
                 .1
             }

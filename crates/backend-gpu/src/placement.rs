@@ -1,7 +1,7 @@
 //! Decides for each job whether it runs on the GPU or on the CPU.
 
 use std::ops::Range;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use shapeshift_model::compute::JobError;
@@ -9,7 +9,7 @@ use shapeshift_model::{GradientSum, MatrixUpdate, ModelConfig, StageState, Stage
 
 use crate::context::MAX_TENSOR_BYTE_COUNT;
 use crate::gradient_sum::DeviceSum;
-use crate::recovery::RecoveringSession;
+use crate::recovery::{AdapterSource, DeviceStatus, RecoveringSession};
 use crate::session::Session;
 use crate::stage::Stage;
 use crate::training::DeviceWeightTape;
@@ -28,8 +28,9 @@ pub enum Placed<HostResource, DeviceResource> {
 /// Computes on a GPU, and on the CPU whatever the GPU cannot: for a while after it has failed, or for good.
 pub struct GpuDevice {
     pub(crate) session: Mutex<RecoveringSession>,
-    is_automatic: bool,
-    limit_warning: Once,
+    selection: DeviceSelection,
+    status: Arc<Mutex<DeviceStatus>>,
+    exceeded_limit: OnceLock<String>,
 }
 
 /// Returns why the kernels cannot run the stage of `weights`.
@@ -65,19 +66,39 @@ impl GpuDevice {
     /// Opens an explicitly selected GPU, and treats a missing one like a lost one. An automatic selection loads no
     /// driver until a job needs it.
     pub fn new(selection: DeviceSelection) -> Self {
-        let mut session = RecoveringSession::new(selection, None);
-        if !selection.is_auto() {
+        let device = Self::from_source(selection, Box::new(move || selection.list_candidates()));
+        if selection.permits_gpu(0) {
             // The session logs a failure, and tries again later.
-            let _ = session.run_job(|_| Ok(()));
+            let _ = device.session.lock().run_job(|_| Ok(()));
         }
-        Self { session: Mutex::new(session), is_automatic: selection.is_auto(), limit_warning: Once::new() }
+        device
     }
 
     /// Fails unless the device passes the self-test of its passes.
     pub fn open(adapter: Adapter) -> Result<Self, DeviceError> {
-        let mut session = RecoveringSession::new(DeviceSelection::Auto, Some(vec![adapter]));
-        session.open_session()?;
-        Ok(Self { session: Mutex::new(session), is_automatic: false, limit_warning: Once::new() })
+        let device = Self::from_source(adapter.properties.get_id(), Box::new(move || Ok(vec![adapter.clone()])));
+        device.session.lock().open_session()?;
+        Ok(device)
+    }
+
+    pub(crate) fn from_source(selection: DeviceSelection, list_adapters: AdapterSource) -> Self {
+        let session = RecoveringSession::new(list_adapters);
+        Self {
+            status: session.status.clone(),
+            session: Mutex::new(session),
+            selection,
+            exceeded_limit: OnceLock::new(),
+        }
+    }
+
+    /// Does not wait for a running job.
+    pub fn get_status(&self) -> DeviceStatus {
+        match self.exceeded_limit.get() {
+            Some(reason) => {
+                DeviceStatus { gpu_name: None, fallback: Some(format!("the GPU cannot run this stage: {reason}")) }
+            }
+            None => self.status.lock().clone(),
+        }
     }
 
     /// Returns why updates and inference do not run on the GPU.
@@ -91,14 +112,14 @@ impl GpuDevice {
         state: &StageState,
         job: impl FnOnce(&mut Session) -> Result<T, DeviceError>,
     ) -> Result<T, DeviceError> {
-        // Launches would outweigh a small stage's products, and one machine may run hundreds of such nodes.
-        if self.is_automatic && state.get_weights().retains_step_memory() {
+        if !self.selection.permits_gpu(state.get_weights().as_slice().len()) {
             return Err(DeviceError::Unavailable);
         }
         self.session.lock().run_job(|session| {
             let Some(reason) = find_exceeded_limit(state.get_weights()) else { return job(session) };
-            self.limit_warning
-                .call_once(|| tracing::warn!(reason, "the GPU cannot run this stage; computing on the CPU"));
+            if self.exceeded_limit.set(reason.clone()).is_ok() {
+                tracing::warn!(reason, "the GPU cannot run this stage; computing on the CPU");
+            }
             Err(DeviceError::Unavailable)
         })
     }
@@ -115,12 +136,24 @@ impl GpuDevice {
         )
     }
 
+    /// Calls `pass` with the dynamic scale of the gradients, again and again while it overflows. That ends in f32.
     pub(crate) fn run_pass<T>(
         &self,
         state: &Arc<StageState>,
-        pass: impl FnOnce(Stage) -> Result<T, DeviceError>,
+        mut pass: impl FnMut(Stage, f32) -> Result<T, DeviceError>,
     ) -> Result<T, DeviceError> {
-        self.run_job(state, |session| pass(session.load_stage(state, session.get_training_type(state.get_weights()))))
+        self.run_job(state, |session| {
+            loop {
+                session.context.allow_rounding_differences();
+                let (operand_type, scale) =
+                    (session.get_training_type(state.get_weights()), session.scaling.gradient_scale);
+                let result = pass(session.load_stage(state, operand_type), scale);
+                match session.context.finish_work().and(result) {
+                    Err(error) if session.scaling.record_error(&error) => {}
+                    result => return result.inspect(|_| session.scaling.record_success()),
+                }
+            }
+        })
     }
 
     pub(crate) fn add_to_sum(
@@ -130,6 +163,7 @@ impl GpuDevice {
         tape: DeviceWeightTape,
     ) -> Result<(), JobError> {
         Ok(self.run_job(state, |session| {
+            session.context.allow_rounding_differences();
             sum.add_microbatch(&session.context, state.get_weights().get_layout(), tape);
             Ok(())
         })?)
@@ -145,7 +179,11 @@ impl GpuDevice {
     ) -> Result<(), JobError> {
         if !sum.is_empty() {
             let layout = state.get_weights().get_layout();
-            self.run_job(state, |session| sum.move_to_host(&session.context, layout, value_indices, host_sum))?;
+            self.run_job(state, |session| {
+                session.context.allow_rounding_differences();
+                let result = sum.move_to_host(&session.context, layout, value_indices, host_sum);
+                result.inspect_err(|error| _ = session.scaling.record_error(error))
+            })?;
         }
         Ok(())
     }

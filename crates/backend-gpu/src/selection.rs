@@ -5,7 +5,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Adapter, DeviceError, DeviceKind, DeviceProperties, list_adapters};
+use crate::{Adapter, DeviceApi, DeviceError, DeviceKind, DeviceProperties, list_adapters};
+
+const MAX_AUTO_CPU_PARAMETER_COUNT: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -16,6 +18,8 @@ pub enum DeviceSelection {
     Cpu,
     /// An index into [`crate::list_adapters`].
     Gpu(usize),
+    /// An API and a UUID. Unlike an index, they name the same device after drivers have changed.
+    Identified(DeviceApi, [u8; 16]),
 }
 
 impl DeviceSelection {
@@ -23,21 +27,52 @@ impl DeviceSelection {
         *self == Self::Auto
     }
 
-    pub(crate) fn list_candidates(self) -> Result<Vec<Adapter>, DeviceError> {
-        Ok(match self {
+    /// Returns the adapters that the selection permits, in the order of preference.
+    pub fn list_candidates(self) -> Result<Vec<Adapter>, DeviceError> {
+        match self {
             Self::Auto => {
-                list_adapters().into_iter().filter(|adapter| adapter.properties.is_auto_candidate()).collect()
+                Ok(list_adapters().into_iter().filter(|adapter| adapter.properties.is_auto_candidate()).collect())
             }
-            Self::Cpu => Vec::new(),
-            Self::Gpu(index) => vec![find_adapter(index)?],
-        })
+            Self::Cpu => Ok(Vec::new()),
+            Self::Gpu(index) => Ok(vec![find_adapter(index)?]),
+            Self::Identified(api, uuid) => {
+                // Some CUDA errors last until the process ends, so Vulkan on the same GPU is the second candidate.
+                let mut adapters = list_adapters();
+                adapters.retain(|Adapter { properties, .. }| {
+                    properties.uuid == uuid && [api, DeviceApi::Vulkan].contains(&properties.api)
+                });
+                adapters.sort_by_key(|adapter| adapter.properties.api != api);
+                if adapters.is_empty() { Err(DeviceError::UnknownId(self)) } else { Ok(adapters) }
+            }
+        }
+    }
+
+    /// Returns whether a stage of `parameter_count` weights may run on a GPU. Launches would outweigh a small stage's
+    /// products, and one machine may run hundreds of such nodes.
+    pub(crate) fn permits_gpu(self, parameter_count: usize) -> bool {
+        self != Self::Cpu && !(self.is_auto() && parameter_count <= MAX_AUTO_CPU_PARAMETER_COUNT)
+    }
+
+    /// Returns the GPU on which a stage of `parameter_count` weights would run, without testing it.
+    pub fn find_gpu(self, parameter_count: usize) -> Option<DeviceProperties> {
+        let candidates = self.permits_gpu(parameter_count).then(|| self.list_candidates())?;
+        Some(candidates.ok()?.into_iter().next()?.properties)
     }
 }
 
 impl DeviceProperties {
     /// Returns whether `--device auto` may use the device. Others may well be slower than the CPU.
+    ///
+    /// CUDA reaches the faster matrix instructions of data-center GPUs. It needs an explicit `--device` until it has
+    /// been run on hardware (`journal/gpu-backend.md`).
     pub fn is_auto_candidate(&self) -> bool {
-        self.kind == DeviceKind::Discrete || self.kind == DeviceKind::Integrated && self.matrix_units.is_some()
+        let is_fast =
+            self.kind == DeviceKind::Discrete || self.kind == DeviceKind::Integrated && self.matrix_units.is_some();
+        is_fast && self.api == DeviceApi::Vulkan
+    }
+
+    pub fn get_id(&self) -> DeviceSelection {
+        DeviceSelection::Identified(self.api, self.uuid)
     }
 }
 
@@ -55,10 +90,21 @@ impl FromStr for DeviceSelection {
             "auto" => Ok(Self::Auto),
             "cpu" => Ok(Self::Cpu),
             "gpu" => Ok(Self::Gpu(0)),
-            _ => (text.strip_prefix("gpu:").and_then(|index| index.parse().ok()).map(Self::Gpu))
-                .ok_or_else(|| format!("device `{text}` must be auto, cpu, gpu or gpu:INDEX")),
+            _ => parse_gpu(text).ok_or_else(|| {
+                format!("device `{text}` must be auto, cpu, gpu or gpu:INDEX, or an ID from `shapeshift devices`")
+            }),
         }
     }
+}
+
+fn parse_gpu(text: &str) -> Option<DeviceSelection> {
+    let (api, uuid) = match text.split_once(':')? {
+        ("gpu", index) => return index.parse().ok().map(DeviceSelection::Gpu),
+        ("vulkan", uuid) => (DeviceApi::Vulkan, uuid),
+        ("cuda", uuid) => (DeviceApi::Cuda, uuid),
+        _ => return None,
+    };
+    Some(DeviceSelection::Identified(api, u128::from_str_radix(uuid, 16).ok()?.to_be_bytes()))
 }
 
 impl fmt::Display for DeviceSelection {
@@ -67,6 +113,9 @@ impl fmt::Display for DeviceSelection {
             Self::Auto => formatter.write_str("auto"),
             Self::Cpu => formatter.write_str("cpu"),
             Self::Gpu(index) => write!(formatter, "gpu:{index}"),
+            Self::Identified(api, uuid) => {
+                write!(formatter, "{}:{:032x}", api.to_string().to_lowercase(), u128::from_be_bytes(*uuid))
+            }
         }
     }
 }

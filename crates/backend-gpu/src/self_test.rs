@@ -4,7 +4,8 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use shapeshift_model::{
     CodecConfig, GradientCodec, GradientSum, InferenceRequest, KeyValueCache, Layout, ModelConfig, ModelError,
-    OptimizerConfig, PartialUpdate, Seed, StageInput, StageState, StageWeights, compute_squared_norm,
+    OptimizerConfig, PartialUpdate, Seed, StageInput, StageState, StageWeights, TrainingPrecision,
+    compute_squared_norm,
 };
 
 use crate::context::Context;
@@ -16,6 +17,7 @@ use crate::{DeviceError, ElementType};
 
 /// About five times the error of bf16 operands.
 const MAX_RELATIVE_ERROR: f64 = 0.04;
+const MAX_F32_RELATIVE_ERROR: f64 = 1e-3;
 
 impl From<ModelError> for DeviceError {
     fn from(error: ModelError) -> Self {
@@ -56,7 +58,14 @@ pub struct Example {
 pub fn list_examples(context: &Context) -> Vec<Example> {
     let create_example = |&[width, ffn_width, sequence_length, vocabulary_size]: &[usize; 4]| {
         let (stage_count, head_count, key_value_head_count) = (1, 2, Some(1));
-        let shape = ModelConfig { width, ffn_width, sequence_length, vocabulary_size, ..ModelConfig::default() };
+        let shape = ModelConfig {
+            width,
+            ffn_width,
+            sequence_length,
+            vocabulary_size,
+            training_precision: TrainingPrecision::F32,
+            ..ModelConfig::default()
+        };
         let state = create_random_state(&ModelConfig { stage_count, head_count, key_value_head_count, ..shape }, 0);
         Example {
             state,
@@ -86,17 +95,19 @@ pub fn check_passes(
     let (layout, mut expected) = (weights.get_layout(), GradientSum::new(weights));
     weights.accumulate_gradient(weights.compute_loss(input, tokens, 1.0)?.2, &mut expected);
     let (mut sum, mut actual) = (DeviceSum::default(), GradientSum::new(weights));
+    context.allow_rounding_differences();
     let result =
-        Stage::new(context, weights, operand_type).compute_loss(input, tokens, 1.0).and_then(|(_, _, tape)| {
+        Stage::new(context, weights, operand_type).compute_loss(input, tokens, 1.0, 1.0).and_then(|(_, _, tape)| {
             sum.add_microbatch(context, layout, tape);
             sum.move_to_host(context, layout, 0..usize::MAX, &mut actual)
         });
     context.finish_work().and(result)?;
+    let max_error = if operand_type == ElementType::F32 { MAX_F32_RELATIVE_ERROR } else { MAX_RELATIVE_ERROR };
     layout.get_trainable_matrices().iter().try_for_each(|matrix| {
         let error =
             compute_relative_error(&actual.as_slice()[matrix.get_range()], &expected.as_slice()[matrix.get_range()]);
         let describe_failure = || format!("the gradient of {} has the relative error {error:.2e}", matrix.name);
-        check_condition(context, error <= MAX_RELATIVE_ERROR, describe_failure)
+        check_condition(context, error <= max_error, describe_failure)
     })
 }
 

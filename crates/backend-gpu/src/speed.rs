@@ -27,8 +27,9 @@ pub fn create_benchmark_stage(divisor: usize) -> StageState {
     let config = ModelConfig {
         width: 4096 / divisor,
         ffn_width: 14_336 / divisor,
-        head_count: 32 / divisor,
-        key_value_head_count: Some(8usize.div_ceil(divisor)),
+        // Narrow heads compile quickly on a software driver.
+        head_count: 32 / divisor.min(2),
+        key_value_head_count: Some(8 / divisor.min(2)),
         sequence_length: 4096 / divisor,
         boundary_width: Some(384 / divisor),
         // This kind keeps every matrix of the block at its full size.
@@ -48,10 +49,12 @@ impl GpuDevice {
     pub fn measure_block(&self, weights: &StageWeights) -> Result<BlockSpeed, DeviceError> {
         self.session.lock().run_job(|session| {
             let (context, config) = (&session.context, weights.get_config());
-            let (stage, mut sum) = (Stage::new(context, weights, session.training_type), DeviceSum::default());
+            context.allow_rounding_differences();
+            let (stage, mut sum) = (Stage::new(context, weights, session.scaling.operand_type), DeviceSum::default());
             let values = generate_values(config.sequence_length * config.width, 1);
             let rows = context.upload_values(&values, config.width, ElementType::F32);
             let mut run_passes = || {
+                context.allow_rounding_differences();
                 let residual = context.allocate_tensor(ElementType::F32, rows.get_shape());
                 context.copy_tensor(&residual, &rows);
                 let (_, tape) =

@@ -18,6 +18,11 @@ impl ElementType {
         if self == Self::F32 { 4 } else { 2 }
     }
 
+    /// Returns how many f32 operations take at least as long as `multiply_add_count` in this type.
+    pub(crate) fn count_f32_operations(self, multiply_add_count: usize) -> usize {
+        multiply_add_count * self.get_byte_count() / 2
+    }
+
     /// Returns the number of elements in 16 bytes.
     pub(crate) fn get_vector_length(self) -> usize {
         16 / self.get_byte_count()

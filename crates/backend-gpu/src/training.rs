@@ -7,8 +7,9 @@ use crate::stage::{Rows, Stage, StageRows};
 use crate::tensor::{Tensor, list_chunks};
 
 /// The rows whose f32 logits exist at a time.
-const LOSS_CHUNK_ROW_COUNT: usize = 512;
-/// The largest magnitude of a logit's gradient in f16. The head's small weights bring later gradients to about 1.
+pub const LOSS_CHUNK_ROW_COUNT: usize = 512;
+/// The largest magnitude of a logit's gradient in f16, before dynamic scaling. A new head's small weights
+/// bring later gradients to about 1.
 const F16_LOGIT_GRADIENT: f32 = 256.0;
 
 pub struct DeviceTape {
@@ -79,11 +80,12 @@ impl Stage<'_> {
         tape: DeviceTape,
         targets: &[u32],
         token_weight: f32,
+        dynamic_scale: f32,
     ) -> (Tensor, Gradients) {
         let (context, head, input) =
             (self.context, &self.tensors.matrices[self.weights.get_output_index()], self.normalize_rows(residual));
         let gradient_scale =
-            if self.operand_type == ElementType::F16 { F16_LOGIT_GRADIENT / token_weight } else { 1.0 };
+            if self.operand_type == ElementType::F16 { dynamic_scale * F16_LOGIT_GRADIENT / token_weight } else { 1.0 };
         let logit_gradient = context.allocate_tensor(self.operand_type, [targets.len(), head.column_count]);
         let (losses, targets) = (context.allocate_tensor(F32, [targets.len(), 1]), context.upload_integers(targets));
         for rows in list_chunks(targets.row_count, LOSS_CHUNK_ROW_COUNT) {

@@ -1,25 +1,29 @@
 //! The `--device` option.
 
 use anyhow::Context;
-use shapeshift_backend_gpu::{DeviceSelection, GpuDevice, find_adapter};
+use shapeshift_backend_gpu::{DeviceSelection, GpuDevice};
 
 #[derive(clap::Args, Default)]
 pub struct DeviceOption {
-    /// Where to compute: auto, cpu, or gpu[:INDEX] with an index from `shapeshift devices`. auto takes the best GPU for
+    /// Where to compute: auto, cpu, gpu[:INDEX] or an ID from `shapeshift devices`. auto takes the best GPU for
     /// a stage of more than 4 million weights, and never a software driver. [default: auto]
     #[arg(long, value_name = "DEVICE")]
     device: Option<DeviceSelection>,
 }
 
 impl DeviceOption {
-    /// Returns the option's value. A GPU that it names must exist and pass the self-test of its passes.
+    /// Returns the option's value. A GPU that it names must exist and pass the self-test of its passes, and
+    /// is returned by its ID.
     pub fn check_selection(&self) -> anyhow::Result<Option<DeviceSelection>> {
-        if let Some(selection @ DeviceSelection::Gpu(index)) = self.device {
-            let device = find_adapter(index).and_then(GpuDevice::open);
-            if let Err(error) = device.with_context(|| format!("cannot use --device {selection}"))?.check_exactness() {
-                eprintln!("warning: --device {selection} runs the passes, and the CPU updates and inference: {error}");
-            }
+        let Some(selection @ (DeviceSelection::Gpu(_) | DeviceSelection::Identified(..))) = self.device else {
+            return Ok(self.device);
+        };
+        let describe_failure = || format!("cannot use --device {selection}");
+        let adapter = selection.list_candidates().with_context(describe_failure)?.remove(0);
+        let id = adapter.properties.get_id();
+        if let Err(error) = GpuDevice::open(adapter).with_context(describe_failure)?.check_exactness() {
+            eprintln!("warning: --device {selection} runs the passes, and the CPU updates and inference: {error}");
         }
-        Ok(self.device)
+        Ok(Some(id))
     }
 }

@@ -2,6 +2,7 @@
 
 mod accounting;
 mod address;
+mod allocator;
 mod audit;
 mod cluster;
 mod commands;
@@ -25,7 +26,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::BudgetedAllocator = allocator::BudgetedAllocator;
 
 /// Train and serve a language model that no participant can copy.
 #[derive(Parser)]

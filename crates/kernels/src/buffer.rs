@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::{Scalar, arena};
 
@@ -28,6 +30,22 @@ impl CacheLine {
 struct Pool {
     free_lists: Vec<Vec<Box<[CacheLine]>>>,
     byte_count: usize,
+    /// This pool's part of `RESERVED_BYTE_COUNT`: the most that it has held.
+    reserved_byte_count: usize,
+}
+
+static TOTAL_BYTE_LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
+static RESERVED_BYTE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Stops the growth of the threads' pools once they have reached `byte_count` together.
+pub fn limit_buffer_pools(byte_count: usize) {
+    TOTAL_BYTE_LIMIT.store(byte_count, Relaxed);
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        RESERVED_BYTE_COUNT.fetch_sub(self.reserved_byte_count, Relaxed);
+    }
 }
 
 thread_local! {
@@ -71,12 +89,25 @@ impl Pool {
         Some(lines)
     }
 
+    /// Returns whether the pool may hold `byte_count`.
+    fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        if (self.reserved_byte_count + 1..=MAX_POOLED_BYTE_COUNT).contains(&byte_count) {
+            let increase = byte_count - self.reserved_byte_count;
+            let add_increase =
+                |total: usize| Some(total + increase).filter(|total| *total <= TOTAL_BYTE_LIMIT.load(Relaxed));
+            if RESERVED_BYTE_COUNT.fetch_update(Relaxed, Relaxed, add_increase).is_ok() {
+                self.reserved_byte_count = byte_count;
+            }
+        }
+        byte_count <= self.reserved_byte_count
+    }
+
     fn store_allocation(&mut self, lines: Box<[CacheLine]>) {
         let byte_count = size_of_val(&*lines);
         if !(1..=MAX_POOLED_LINE_COUNT).contains(&lines.len()) {
             return;
         }
-        if self.byte_count + byte_count > MAX_POOLED_BYTE_COUNT {
+        if !self.reserve_bytes(self.byte_count + byte_count) {
             // Evicts from the class with the most bytes, so that sizes no longer in use cannot occupy the pool.
             let get_class_size = |list: &[Box<[CacheLine]>]| list.first().map_or(0, |lines| lines.len() * list.len());
             let largest = (0..self.free_lists.len()).max_by_key(|&index| get_class_size(&self.free_lists[index]));

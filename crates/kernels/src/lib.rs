@@ -20,7 +20,7 @@ mod vector;
 pub use attention::{
     AttentionCache, AttentionInputs, AttentionShape, TreeMask, backpropagate_attention, compute_attention,
 };
-pub use buffer::{Allocator, Buffer};
+pub use buffer::{Allocator, Buffer, limit_buffer_pools};
 pub use dispatch::{InstructionSet, run_on_instruction_set, run_vectorized};
 pub use fused::{BlockShape, FusedBlock, FusedTape, FusedWeightTape, FusedWeights};
 pub use gemm::{

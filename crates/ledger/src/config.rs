@@ -247,7 +247,7 @@ impl RunConfig {
         if self.training.overlap_steps { count } else { 0 }
     }
 
-    fn get_microbatch_tokens(&self) -> usize {
+    pub fn get_microbatch_tokens(&self) -> usize {
         self.training.batch_tokens.min(self.training.microbatch_sequences * self.model.sequence_length)
     }
 

@@ -18,6 +18,7 @@ mod reference_device;
 mod reference_reduction;
 pub mod sampler;
 mod seed;
+mod sizes;
 mod snapshot;
 mod staleness;
 mod state;
@@ -45,7 +46,8 @@ pub use passes::{
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
 pub use reference_device::ReferenceDevice;
 pub use seed::Seed;
-pub use shapeshift_kernels::Buffer;
+pub use shapeshift_kernels::{Buffer, limit_buffer_pools};
+pub use sizes::StageSizes;
 pub use snapshot::read_basis_digest;
 pub use staleness::compute_stage_lag;
 pub use state::StageState;

@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use shapeshift_backend_gpu::{DeviceStatus, GpuBackend};
 use shapeshift_model::compute::{Backend, Garbage};
 use shapeshift_protocol::io::{Input, JobLane, JobPriority, ScheduledJob};
 
@@ -19,7 +20,7 @@ const COMPUTE_NICE_INCREMENT: i32 = 5;
 /// Runs jobs off the event loop and feeds their results back to it. The protocol bounds the queued jobs.
 pub(crate) struct ComputePool {
     lanes: BTreeMap<JobLane, Arc<JobQueue<ScheduledJob>>>,
-    pub backend: Arc<dyn Backend>,
+    pub backend: Arc<GpuBackend>,
     garbage: Garbage,
     garbage_sender: mpsc::Sender<Garbage>,
     thread_count: NonZeroUsize,
@@ -30,7 +31,7 @@ pub(crate) struct ComputePool {
 impl ComputePool {
     /// Each job may use `thread_count` threads, and is stretched to `slowdown` times its CPU time.
     pub fn start(
-        backend: Arc<dyn Backend>,
+        backend: Arc<GpuBackend>,
         thread_count: NonZeroUsize,
         slowdown: f64,
         handle: NodeHandle,
@@ -45,6 +46,10 @@ impl ComputePool {
         })?;
         let (lanes, garbage) = Default::default();
         Ok(Self { lanes, backend, garbage, garbage_sender, thread_count, slowdown, handle })
+    }
+
+    pub fn get_device_status(&self) -> DeviceStatus {
+        self.backend.get_device().get_status()
     }
 
     /// Keeps `buffers` for the next [`Self::free_garbage`].

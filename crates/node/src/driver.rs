@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use shapeshift_model::compute::Backend;
 use shapeshift_model::{Seed, StageState};
 use shapeshift_network::{Incoming, Priority};
 use shapeshift_protocol::Node;
@@ -26,6 +27,7 @@ use crate::error::NodeError;
 use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
 use crate::history::HistoryWriter;
 use crate::machine_claim::build_machine_claim;
+use crate::memory::{MemoryBudget, get_memory_budget_bytes};
 use crate::recording::Recorder;
 use crate::resources::get_peak_memory_bytes;
 use crate::run_log::{RunLog, log_event};
@@ -51,6 +53,7 @@ pub(crate) struct Driver {
     pub inference: Arc<Inference>,
     pub storage: StorageThread,
     pub disk_emulator: DiskEmulator,
+    pub memory_budget: MemoryBudget,
     pub history: HistoryWriter,
     pub breakpoints: Breakpoints,
     pub recorder: Option<Recorder>,
@@ -154,6 +157,7 @@ impl Driver {
             let links;
             (links, self.state.incompatibility) = self.transport.sample_links();
             self.handle_input(links);
+            self.update_memory_limits();
             self.state.run_log.handle_tick(&self.node, self.identity);
             if let Some(ledger) = self.node.get_ledger() {
                 self.transport.network.require_protocol_version(ledger.get_protocol_version());
@@ -222,6 +226,8 @@ impl Driver {
     fn start_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) -> Result<(), NodeError> {
         tracing::info!(stage_index, "admitted");
         check_memory_limits(&genesis.config, stage_index, &self.settings.limits)?;
+        self.memory_budget.set_stage(genesis.clone(), stage_index);
+        self.update_memory_limits();
         self.transport.configure_run(&genesis);
         self.history.set_owner(self.identity, stage_index);
         if !genesis.config.imported_digests.is_empty() {
@@ -236,6 +242,13 @@ impl Driver {
             self.state.stage_zero = Some(StageZero::start(self, genesis)?);
         }
         Ok(())
+    }
+
+    fn update_memory_limits(&mut self) {
+        let has_gpu = self.compute.get_device_status().gpu_name.is_some();
+        if let Some(limits) = self.memory_budget.update_limits(has_gpu) {
+            self.handle_input(Input::MemoryLimits(limits));
+        }
     }
 
     pub fn get_status(&self) -> NodeStatus {
@@ -254,6 +267,8 @@ impl Driver {
             status.activity = "downloading the dataset".into();
             status.download = Some(progress);
         }
+        let device = self.compute.get_device_status();
+        status.warnings.extend(device.fallback.into_iter().chain(self.memory_budget.warning.clone()));
         let traffic = self.transport.network.get_traffic();
         let metrics = NodeMetrics {
             pid: std::process::id(),
@@ -262,6 +277,8 @@ impl Driver {
             control_uplink_bytes: traffic.sent_bytes[Priority::Control as usize],
             connection_count: traffic.connection_count,
             peak_memory_bytes: get_peak_memory_bytes().unwrap_or_default(),
+            memory_budget_bytes: get_memory_budget_bytes(),
+            gpu: device.gpu_name,
         };
         NodeStatus { identity: self.identity, addresses: self.addresses.clone(), status, metrics }
     }

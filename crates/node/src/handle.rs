@@ -49,6 +49,12 @@ pub struct NodeMetrics {
     pub connection_count: usize,
     /// The largest resident set size.
     pub peak_memory_bytes: u64,
+    /// The budget for the resident set size, once the node has a stage.
+    #[serde(default)]
+    pub memory_budget_bytes: Option<u64>,
+    /// The name and the API of the GPU that the node computes on.
+    #[serde(default)]
+    pub gpu: Option<String>,
 }
 
 impl NodeHandle {

@@ -4,7 +4,6 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use shapeshift_backend_gpu::{DeviceSelection, list_adapters};
 use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_matrices};
 use shapeshift_model::get_encoded_byte_count;
 use shapeshift_protocol::RunConfig;
@@ -71,23 +70,13 @@ fn estimate_tokens_per_second(config: &RunConfig, settings: &NodeSettings) -> f6
     let uplink_rate = bytes_per_second * token_count as f64 / sequence_bytes as f64;
 
     let parameter_count = config.count_stage_parameters(config.model.stage_count / 2);
-    if uses_gpu(settings.device, parameter_count) {
+    if settings.device.find_gpu(parameter_count as usize).is_some() {
         return uplink_rate;
     }
     let thread_count = settings.limits.thread_count.or(std::thread::available_parallelism().ok());
     let slowdown = settings.supervision.as_ref().map_or(1.0, |supervision| supervision.compute_slowdown.max(1.0));
     let operations_per_second = measure_core_speed() * thread_count.map_or(1, NonZeroUsize::get) as f64 / slowdown;
     uplink_rate.min(PASS_EFFICIENCY * operations_per_second / (OPERATIONS_PER_PARAMETER * parameter_count as f64))
-}
-
-fn uses_gpu(device: DeviceSelection, parameter_count: u64) -> bool {
-    /// `--device auto` loads no driver for a small stage.
-    const MIN_GPU_PARAMETER_COUNT: u64 = 1 << 22;
-    let has_gpu = || list_adapters().iter().any(|adapter| adapter.properties.is_auto_candidate());
-    match device {
-        DeviceSelection::Auto => parameter_count >= MIN_GPU_PARAMETER_COUNT && has_gpu(),
-        selection => selection != DeviceSelection::Cpu,
-    }
 }
 
 /// Returns one core's floating-point operations per second, from the fastest of some products that are too small to

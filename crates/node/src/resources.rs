@@ -1,10 +1,20 @@
 //! Measurements of this machine and this process.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 /// Returns the largest resident set size that this process has had, or `None` without `/proc`.
 pub fn get_peak_memory_bytes() -> Option<u64> {
     read_kibibyte_field("/proc/self/status", "VmHWM:")
+}
+
+/// Returns the resident set size, or `None` without `/proc`. It does not allocate, so an allocator may call it.
+pub fn read_resident_bytes() -> Option<u64> {
+    let mut buffer = [0; 128];
+    let length = File::open("/proc/self/statm").ok()?.read(&mut buffer).ok()?;
+    let page_count: u64 = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
 }
 
 /// Returns the memory that new allocations can use without swapping, or `None` without `/proc`.

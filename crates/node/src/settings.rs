@@ -64,10 +64,16 @@ pub struct Limits {
     pub thread_count: Option<NonZeroUsize>,
     /// Upload rate.
     pub upload_bits_per_second: Option<u64>,
-    /// Memory for the stage and for forward results.
+    /// The budget for the process's resident memory.
     pub memory_bytes: Option<u64>,
     /// Disk space for the stage's versions.
     pub disk_bytes: Option<u64>,
+}
+
+impl Limits {
+    pub(crate) fn get_thread_count(&self) -> NonZeroUsize {
+        self.thread_count.or_else(|| std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN)
+    }
 }
 
 /// What `local` adds to a node's settings.

@@ -1,7 +1,6 @@
 //! Opens a node's directory and socket, and assembles its event loop.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,7 +15,7 @@ use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 
-use crate::capacity::{check_capacity, get_tape_byte_limit};
+use crate::capacity::check_capacity;
 use crate::compute::ComputePool;
 use crate::control::{Listener, serve_control};
 use crate::directory::NodeDirectory;
@@ -25,6 +24,7 @@ use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 use crate::history::{HistoryWriter, get_unix_seconds};
+use crate::memory::MemoryBudget;
 use crate::protocol_version::get_max_protocol_version;
 use crate::recording::Recorder;
 use crate::serving::Inference;
@@ -61,6 +61,7 @@ impl StartedNode {
             check_capacity(&genesis.config, &settings, &directory.0, &[0])?;
         }
         let backend = Arc::new(GpuBackend::new(GpuDevice::new(settings.device)));
+        let memory_budget = MemoryBudget::new(&settings.limits);
         let supervision = settings.supervision.clone().unwrap_or_default();
         let disk_emulator = DiskEmulator::new(DiskConditions {
             sync_latency: supervision.disk_sync_latency,
@@ -84,7 +85,6 @@ impl StartedNode {
         let (command_sender, commands) = mpsc::unbounded_channel();
         let handle = NodeHandle(command_sender);
         let storage = StorageThread::start(store, &contents, settings.limits.disk_bytes, handle.clone());
-        let thread_count = settings.limits.thread_count.or(std::thread::available_parallelism().ok());
 
         let identity = secret_key.get_public_key();
         let node_options = NodeOptions {
@@ -95,7 +95,6 @@ impl StartedNode {
             entropy: rand::random(),
             max_protocol_version: get_max_protocol_version()?,
             unix_time: Duration::from_secs_f64(get_unix_seconds()),
-            tape_byte_limit: get_tape_byte_limit(&settings.limits),
         };
         let node = Node::new(node_options, contents, Instant::now())?;
         tokio::spawn(transport.clone().route_messages(incoming, message_sender));
@@ -109,7 +108,7 @@ impl StartedNode {
             inference,
             compute: ComputePool::start(
                 backend,
-                thread_count.unwrap_or(NonZeroUsize::MIN),
+                settings.limits.get_thread_count(),
                 supervision.compute_slowdown,
                 handle.clone(),
             )
@@ -124,6 +123,7 @@ impl StartedNode {
             messages,
             transport,
             disk_emulator,
+            memory_budget,
             history,
             addresses,
             state: Default::default(),

@@ -20,6 +20,7 @@ use crate::identity::{PublicKey, SecretKey};
 use crate::inference::{ServingRequest, ServingResponse};
 use crate::ledger::Entry;
 use crate::ledger::admission::{InvitationError, InvitationToken, Proposal};
+use crate::memory_limits::MemoryLimits;
 use crate::message::Message;
 
 /// How often the driver feeds `Input::Tick`, unless `Node::get_max_tick_interval` allows a longer interval.
@@ -40,8 +41,6 @@ pub struct NodeOptions {
     pub entropy: [u8; 32],
     /// Wall-clock time at the start. Safety never depends on it.
     pub unix_time: Duration,
-    /// The memory for forward results that await their backward pass. Beyond it they are recomputed.
-    pub tape_byte_limit: usize,
     /// The newest protocol version that the node accepts, at most [`crate::feature::PROTOCOL_VERSION`].
     pub max_protocol_version: u32,
 }
@@ -104,6 +103,8 @@ pub enum Input {
     Dataset(Arc<Dataset>),
     /// Follows `Output::Admitted`. Without it, a learner that falls far behind loses its pin.
     Spool(TransferSpool),
+    /// Follows `Output::Admitted`, and every change of the device. Without it, memory is unlimited.
+    MemoryLimits(MemoryLimits),
     /// A seed must directly follow `Output::Admitted`. An imported stage may come at any time.
     InitialWeights(InitialWeights),
     /// Passes a founder proposal toward the ledger. It may be lost, so the caller repeats it until it is executed.

@@ -5,7 +5,7 @@
 //!
 //! A module imports only from earlier layers. `tests/layers.rs` checks the source against this list.
 //!
-//! 1. `blob`, `event`, `inference`: plain values
+//! 1. `blob`, `event`, `inference`, `memory_limits`: plain values
 //! 2. `message`: everything that nodes send to each other
 //! 3. `io`, `status`: the interface to the driver
 //! 4. `download`, `stored_records`: helpers of the roles
@@ -24,6 +24,7 @@ pub mod event;
 pub mod feed;
 pub mod inference;
 pub mod io;
+mod memory_limits;
 pub mod message;
 mod node;
 mod participant;
@@ -40,6 +41,7 @@ pub use feed::read_stored_ledger;
 pub use genesis::{Genesis, GenesisContents};
 pub use identity::{PublicKey, SecretKey};
 pub use io::{Input, NodeOptions, Output, StoredContents};
+pub use memory_limits::MemoryLimits;
 pub use message::Message;
 pub use node::{Node, StartError};
 pub use replica::restore_stored_version;

@@ -135,6 +135,7 @@ impl Node {
                 self.environment.uplink_bytes_per_second = uplink_bytes_per_second;
             }
             Input::AddressesChanged(addresses) => self.environment.addresses = addresses,
+            Input::MemoryLimits(limits) => self.environment.memory_limits = limits,
             input => self.dispatch_input(input),
         }
         while let Some(message) = self.environment.outbox.poll_loopback() {

@@ -215,7 +215,7 @@ impl Participant {
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
             Input::ConfirmLedger => context.environment.confirmation.is_requested = true,
-            Input::Links { .. } | Input::AddressesChanged(_) => {}
+            Input::Links { .. } | Input::MemoryLimits(_) | Input::AddressesChanged(_) => {}
         }
         if self.replica.take_urgent_change() || !environment.proposals.is_empty() {
             self.advance_control(environment);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shapeshift_model::compute::Executor;
+use shapeshift_protocol::MemoryLimits;
 use shapeshift_protocol::io::{JobLane, ScheduledJob, StorageRequest};
 use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::version::Version;
@@ -43,7 +44,7 @@ pub(crate) struct Machine {
     pub stage_index: Option<usize>,
     pub job_duration: Duration,
     pub write_duration: Duration,
-    pub tape_byte_limit: usize,
+    pub memory_limits: MemoryLimits,
     pub max_protocol_version: u32,
     /// A fault has destroyed data on the disk, and the node has not yet held a saved version again.
     pub has_damaged_disk: bool,
@@ -66,7 +67,7 @@ impl Machine {
             stage_index: None,
             job_duration: Duration::ZERO,
             write_duration: Duration::ZERO,
-            tape_byte_limit: usize::MAX,
+            memory_limits: MemoryLimits::UNLIMITED,
             max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             has_damaged_disk: false,
             confirmed_versions: Vec::new(),

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shapeshift_model::compute::JobError;
+use shapeshift_protocol::MemoryLimits;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::{
     ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,
@@ -196,7 +197,11 @@ impl World {
         self.machines.push(Machine {
             job_duration: draw_milliseconds(&mut self.rng, 1..8) * slowdown,
             write_duration: draw_milliseconds(&mut self.rng, 1..30) * slowdown,
-            tape_byte_limit: if self.rng.random_bool(0.2) { 0 } else { usize::MAX },
+            memory_limits: if self.rng.random_bool(0.2) {
+                MemoryLimits::MINIMAL_TRAINING
+            } else {
+                MemoryLimits::UNLIMITED
+            },
             max_protocol_version: self.consensus.ledger.get_protocol_version(),
             ..Machine::new(secret_key, invitation)
         });
@@ -213,14 +218,14 @@ impl World {
             addresses: Vec::new(),
             entropy: self.rng.random(),
             unix_time: self.now,
-            tape_byte_limit: machine.tape_byte_limit,
         }
     }
 
     /// Starts a process from the machine's disk, without a tick timer.
     pub fn create_process(&mut self, index: MachineIndex, options: NodeOptions) -> Result<&mut Node, Box<dyn Error>> {
         let (store, contents) = Store::open(self.machines[index].disk.clone())?;
-        let node = Node::new(options, self.mutate_contents(contents.into()), self.get_instant())?;
+        let mut node = Node::new(options, self.mutate_contents(contents.into()), self.get_instant())?;
+        node.handle(self.get_instant(), Input::MemoryLimits(self.machines[index].memory_limits));
         let (backend, job_queues, storage_queue) = Default::default();
         let machine = &mut self.machines[index];
         machine.generation += 1;

@@ -3,14 +3,18 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use cudarc::cublas::sys::{cublasComputeType_t, cublasGemmAlgo_t, cublasHandle_t, cublasOperation_t, cudaDataType};
 use cudarc::driver::sys::{CUdevice_attribute as Attribute, CUfunction_attribute};
 use cudarc::driver::{DriverError, result, sys};
 use cudarc::{cublas, nvrtc};
 
-use super::cuda_compiler::{ENTRY_POINT, compile_program};
-use super::{Adapter, ArgumentBytes, DeviceKind, DeviceProperties, Driver, MatrixUnits, STAGING_BYTE_COUNT};
+use super::cuda_compiler::{ENTRY_POINT, check_compiler, compile_program};
+use super::{
+    Adapter, ArgumentBytes, DeviceApi, DeviceKind, DeviceProperties, Driver, MatrixUnits, QUEUE_TIMEOUT,
+    STAGING_BYTE_COUNT,
+};
 use crate::kernels::OutputMode;
 use crate::shaders::{Program, ProgramKey};
 use crate::tensor::Tensor;
@@ -21,6 +25,9 @@ pub const MIN_ARCHITECTURE: i32 = 80;
 pub const HOPPER_ARCHITECTURE: i32 = 90;
 /// The tiles of `cuda.cuh`.
 pub const MATRIX_UNITS: MatrixUnits = MatrixUnits { element_type: ElementType::Bf16, tile_size: 16, group_size: 32 };
+/// CUDA has no wait with a timeout, so the queue is polled: without sleeping at first, and then at an interval.
+const MAX_SPIN_DURATION: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 impl From<DriverError> for DeviceError {
     fn from(error: DriverError) -> Self {
@@ -50,7 +57,9 @@ pub fn list_adapters() -> Result<Vec<Adapter>, DeviceError> {
         let shared_memory_bytes = get_attribute(Attribute::CU_DEVICE_ATTRIBUTE_MAX_SHARED_MEMORY_PER_BLOCK_OPTIN)?;
         let properties = DeviceProperties {
             name: result::device::get_name(device)?,
-            api: "CUDA",
+            api: DeviceApi::Cuda,
+            uuid: result::device::get_uuid(device)?.bytes.map(|byte| byte as u8),
+            has_f64: true,
             kind: DeviceKind::Discrete,
             // SAFETY: as above.
             memory_bytes: unsafe { result::device::total_mem(device)? },
@@ -76,6 +85,7 @@ struct CudaDriver {
     functions: HashMap<ProgramKey, sys::CUfunction>,
     modules: Vec<sys::CUmodule>,
     blocks: HashSet<u64>,
+    has_timed_out: bool,
 }
 
 // SAFETY: the handles belong to the context, which every method makes current on its thread.
@@ -83,12 +93,22 @@ unsafe impl Send for CudaDriver {}
 
 impl CudaDriver {
     fn open(device: sys::CUdevice, architecture: i32) -> Result<Self, DeviceError> {
-        let (library, staging_memory, functions, modules, blocks) = Default::default();
+        check_compiler(architecture)?;
+        let (library, staging_memory, functions, modules, blocks, has_timed_out) = Default::default();
         // SAFETY: the driver has returned this device, and the staging memory has the size that is zeroed.
         unsafe {
             let context = result::primary_ctx::retain(device)?;
-            let mut driver =
-                Self { device, architecture, context, library, staging_memory, functions, modules, blocks };
+            let mut driver = Self {
+                device,
+                architecture,
+                context,
+                library,
+                staging_memory,
+                functions,
+                modules,
+                blocks,
+                has_timed_out,
+            };
             driver.bind_context()?;
             driver.library = cublas::result::create_handle()?;
             driver.staging_memory = result::malloc_host(STAGING_BYTE_COUNT, sys::CU_MEMHOSTALLOC_DEVICEMAP)?.cast();
@@ -135,6 +155,10 @@ impl Driver for CudaDriver {
             // SAFETY: the block is allocated, and the queue is empty. A failed context also fails its next call.
             let _ = self.bind_context().and_then(|()| unsafe { result::free_sync(address) });
         }
+    }
+
+    fn query_free_bytes(&mut self) -> Option<usize> {
+        Some(self.bind_context().and_then(|()| result::mem_get_info()).ok()?.0)
     }
 
     fn get_staging_memory(&mut self) -> (&mut [u8], u64) {
@@ -207,13 +231,29 @@ impl Driver for CudaDriver {
 
     fn wait_for_queue(&mut self) -> Result<(), DeviceError> {
         self.bind_context()?;
-        Ok(result::ctx::synchronize()?)
+        let start_time = Instant::now();
+        while !self.has_timed_out {
+            // SAFETY: the default stream of the current context always exists.
+            match unsafe { sys::cuStreamQuery(result::stream::null()) } {
+                sys::CUresult::CUDA_ERROR_NOT_READY if start_time.elapsed() < MAX_SPIN_DURATION => {
+                    std::thread::yield_now()
+                }
+                sys::CUresult::CUDA_ERROR_NOT_READY => std::thread::sleep(POLL_INTERVAL),
+                status => return Ok(status.result()?),
+            }
+            self.has_timed_out = start_time.elapsed() > QUEUE_TIMEOUT;
+        }
+        Err(DeviceError::Driver(format!("the kernels did not finish within {QUEUE_TIMEOUT:?}")))
     }
 }
 
 impl Drop for CudaDriver {
     fn drop(&mut self) {
         let _ = self.wait_for_queue();
+        if self.has_timed_out {
+            // Freeing would wait for the kernels.
+            return;
+        }
         self.blocks.clone().into_iter().for_each(|address| self.free_block(address));
         // SAFETY: the queue is empty or the context has failed, and each handle is released once.
         unsafe {

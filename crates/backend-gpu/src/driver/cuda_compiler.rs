@@ -8,6 +8,7 @@ use crate::DeviceError;
 use crate::shaders::Program;
 
 pub const ENTRY_POINT: &CStr = c"run_kernel";
+const MIN_NVRTC_VERSION: i32 = 12;
 const PRELUDE: &str = include_str!("../../shaders/cuda.cuh");
 
 impl From<result::NvrtcError> for DeviceError {
@@ -19,7 +20,7 @@ impl From<result::NvrtcError> for DeviceError {
 /// Makes the source the body of a structure, whose base holds the push constants and whose fields are the variables
 /// that GLSL keeps for each invocation.
 fn translate_source(program: &Program) -> String {
-    let (_, element_type, constants) = program.get_key(false);
+    let (element_type, (_, _, constants)) = (program.element_type, program.get_key(false));
     let declaration = program.kernel.source.split_once("layout(push_constant) uniform Arguments {");
     let (before, rest) = declaration.expect("a kernel has arguments");
     let (arguments, after) = rest.split_once("};").expect("the block of arguments ends");
@@ -38,9 +39,10 @@ fn translate_source(program: &Program) -> String {
     };
     let body: String = before.lines().chain(after.lines()).map(translate_line).collect();
     let (type_name, workgroup_size) = (format!("{element_type:?}").to_uppercase(), program.workgroup_size);
-    let extension = if program.uses_warpgroups { "#define WARPGROUPS\n" } else { "" };
+    let macros = [(program.uses_warpgroups, "#define WARPGROUPS\n"), (program.is_exact, "#define EXACT\n")];
+    let definitions = String::from_iter(macros.into_iter().filter_map(|(is_defined, line)| is_defined.then_some(line)));
     format!(
-        "{extension}#define CUDA\n#define {type_name}\n#define WORKGROUP_SIZE {workgroup_size}u\n{PRELUDE}
+        "{definitions}#define CUDA\n#define {type_name}\n#define WORKGROUP_SIZE {workgroup_size}u\n{PRELUDE}
         struct Arguments {{ {arguments} }};
         struct Kernel : Arguments {{\n{body}}};
         extern \"C\" __global__ __launch_bounds__(WORKGROUP_SIZE) void {}(Arguments arguments) {{
@@ -50,6 +52,27 @@ fn translate_source(program: &Program) -> String {
         }}",
         ENTRY_POINT.to_string_lossy()
     )
+}
+
+/// Fails unless the installed NVRTC accepts C++20 and knows `architecture`.
+pub fn check_compiler(architecture: i32) -> Result<(), DeviceError> {
+    let (mut major, mut minor, mut count) = (0, 0, 0);
+    // SAFETY: the list has the length that NVRTC reports.
+    let architectures = unsafe {
+        sys::nvrtcVersion(&mut major, &mut minor).result()?;
+        if major < MIN_NVRTC_VERSION {
+            return Err(DeviceError::Driver(format!(
+                "NVRTC is {major}.{minor}, but must be {MIN_NVRTC_VERSION}.0 or newer"
+            )));
+        }
+        sys::nvrtcGetNumSupportedArchs(&mut count).result()?;
+        let mut architectures = vec![0; count as usize];
+        sys::nvrtcGetSupportedArchs(architectures.as_mut_ptr()).result()?;
+        architectures
+    };
+    let describe_failure =
+        || DeviceError::Driver(format!("NVRTC {major}.{minor} cannot compile for sm_{architecture}"));
+    architectures.contains(&architecture).then_some(()).ok_or_else(describe_failure)
 }
 
 /// Returns the machine code of `program` for an `architecture` such as 90. NVRTC must be installed.

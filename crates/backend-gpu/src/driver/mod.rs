@@ -7,6 +7,7 @@ pub mod cuda_compiler;
 mod vulkan;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::DeviceError;
 use crate::kernels::OutputMode;
@@ -15,6 +16,10 @@ use crate::tensor::{ElementType, Tensor};
 
 /// The size of the host memory that kernels can address, through which all transfers pass.
 pub const STAGING_BYTE_COUNT: usize = 64 << 20;
+/// Kernels that take longer count as a lost device.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(300);
+/// The f32 operations of one submission: 0.3 s at 1 TFLOP/s, where amdgpu's watchdog resets the GPU after 2 s.
+pub const MAX_SUBMITTED_OPERATION_COUNT: usize = 1 << 38;
 /// The push constants that every Vulkan device has.
 pub type ArgumentBytes = [u8; 128];
 
@@ -37,10 +42,26 @@ pub enum DeviceKind {
     Software,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum DeviceApi {
+    Vulkan,
+    #[serde(rename = "CUDA")]
+    Cuda,
+}
+
+impl std::fmt::Display for DeviceApi {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(if *self == Self::Vulkan { "Vulkan" } else { "CUDA" })
+    }
+}
+
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct DeviceProperties {
     pub name: String,
-    pub api: &'static str,
+    pub api: DeviceApi,
+    /// The same for both APIs of one GPU.
+    #[serde(skip)]
+    pub(crate) uuid: [u8; 16],
     pub kind: DeviceKind,
     pub memory_bytes: usize,
     pub matrix_units: Option<MatrixUnits>,
@@ -49,6 +70,9 @@ pub struct DeviceProperties {
     /// Whether kernels can use Hopper's `wgmma` instruction.
     #[serde(skip)]
     pub(crate) has_warpgroups: bool,
+    /// The kernels that have the CPU's bits need f64.
+    #[serde(skip)]
+    pub(crate) has_f64: bool,
 }
 
 type DriverFactory = dyn Fn() -> Result<Box<dyn Driver>, DeviceError> + Send + Sync;
@@ -62,7 +86,7 @@ pub struct Adapter {
 
 /// Lists the adapters, the most promising first. A GPU that two APIs reach is listed twice.
 pub fn list_adapters() -> Vec<Adapter> {
-    let lists = [cuda::list_adapters(), vulkan::list_adapters()].into_iter();
+    let lists = [vulkan::list_adapters(), cuda::list_adapters()].into_iter();
     let lists = lists.filter_map(|list| list.inspect_err(|error| tracing::debug!(%error, "cannot list GPUs")).ok());
     let mut adapters: Vec<_> = lists.flatten().collect();
     adapters.sort_by_key(|adapter| adapter.properties.kind);
@@ -78,6 +102,11 @@ pub trait Driver: Send {
 
     /// The queue must be empty.
     fn free_block(&mut self, address: u64);
+
+    /// Returns how much more this process can allocate beside other programs, if the driver reports that.
+    fn query_free_bytes(&mut self) -> Option<usize> {
+        None
+    }
 
     /// Returns the staging memory and its device address. The host must not touch a part that a queued kernel uses.
     fn get_staging_memory(&mut self) -> (&mut [u8], u64);

@@ -16,8 +16,12 @@ impl Context {
     pub fn compute_attention(&self, config: &ModelConfig, [queries, keys, values]: [&Tensor; 3]) -> [Tensor; 2] {
         let output = self.allocate_tensor(queries.element_type, queries.get_shape());
         let statistics = self.allocate_tensor(ElementType::F32, [queries.row_count * config.head_count, 2]);
-        let tensors = [queries, keys, values, &output, &statistics];
-        self.launch_attention(&ATTENTION_FORWARD, config, &tensors, config.head_count, 4);
+        if queries.element_type == ElementType::F32 {
+            self.compute_unfused_attention(config, [queries, keys, values], &output);
+        } else {
+            let tensors = [queries, keys, values, &output, &statistics];
+            self.launch_attention(&ATTENTION_FORWARD, config, &tensors, config.head_count, 4);
+        }
         [output, statistics]
     }
 
@@ -30,6 +34,9 @@ impl Context {
         output_gradient: &Tensor,
     ) -> [Tensor; 3] {
         assert_eq!(output_gradient.get_shape(), projections[0].get_shape());
+        if output_gradient.element_type == ElementType::F32 {
+            return self.backpropagate_unfused_attention(config, projections, output_gradient);
+        }
         let gradients = projections.map(|tensor| self.allocate_tensor(tensor.element_type, tensor.get_shape()));
         let tensors = [&projections[..], &results, &[output_gradient], &gradients.each_ref()].concat();
         self.launch_attention(&ATTENTION_QUERY_GRADIENT, config, &tensors, config.head_count, 4);
@@ -54,13 +61,11 @@ impl Context {
             [[row_count, config.width], key_shape, key_shape]
         );
         let MatrixUnits { tile_size, group_size, .. } = self.get_tile_format(element_type);
-        let uses_warpgroups = self.properties.has_warpgroups && group_size > 1 && [64, 128].contains(&shape.head_width);
-        let (group_count, mut stream_tile_count) = match (group_size, self.is_software()) {
+        let uses_warpgroups = self.properties.has_warpgroups && [64, 128].contains(&shape.head_width);
+        let (group_count, mut stream_tile_count) = match self.is_software() {
             _ if uses_warpgroups => (8, 4),
-            (1, true) => (8, 1),
-            (1, false) => (32, 1),
-            (_, true) => (4, 2),
-            (_, false) => (8, max_stream_tile_count),
+            true => (4, 2),
+            false => (8, max_stream_tile_count),
         };
         let padded_width = shape.head_width.next_multiple_of(tile_size);
         let count_shared_vectors = |stream_row_count| {
@@ -84,6 +89,8 @@ impl Context {
             shared_vector_count: count_shared_vectors(stream_row_count),
             constants: [[tile_size, group_size], flags, [padded_width / tile_size, stream_row_count]].concat(),
             uses_warpgroups,
+            // A kernel has up to four products, of which causality leaves half.
+            operation_count: element_type.count_f32_operations(2 * row_count * length * config.width),
             ..Program::new(kernel, element_type)
         };
         let arguments = Arguments {

@@ -6,6 +6,7 @@ mod copy;
 mod muon;
 mod product;
 mod rows;
+mod unfused_attention;
 
 pub use product::OutputMode;
 

@@ -2,9 +2,13 @@
 
 use super::count_block_vectors;
 use crate::context::{Arguments, Context};
+use crate::driver::MAX_SUBMITTED_OPERATION_COUNT;
 use crate::shaders::{PRODUCT, Program};
-use crate::tensor::Tensor;
+use crate::tensor::{Tensor, list_chunks};
 use crate::{ElementType, MatrixUnits};
+
+/// A multiple of every block size.
+const SPLIT_ALIGNMENT: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub enum OutputMode {
@@ -55,6 +59,18 @@ impl Context {
         self.launch_product([output, left, right], mode, true);
     }
 
+    /// Divides the output's longer dimension, so that the parts can be submitted separately.
+    pub fn launch_halves(&self, [output, left, right]: [&Tensor; 3], mode: OutputMode) {
+        let length = output.row_count.max(output.column_count);
+        for part in list_chunks(length, length.div_ceil(2).next_multiple_of(SPLIT_ALIGNMENT)) {
+            if length == output.row_count {
+                self.multiply_tensors(&output.select_rows(part.clone()), &left.select_rows(part), right, mode);
+            } else {
+                self.multiply_tensors(&output.select_columns(part.clone()), left, &right.select_columns(part), mode);
+            }
+        }
+    }
+
     fn launch_product(&self, operands: [&Tensor; 3], mode: OutputMode, skips_upper_triangle: bool) {
         let [output, left, right] = operands;
         let ([row_count, column_count], depth, element_type) =
@@ -70,6 +86,10 @@ impl Context {
         });
         if is_launched {
             return;
+        }
+        let operation_count = element_type.count_f32_operations(row_count * column_count * depth);
+        if operation_count > MAX_SUBMITTED_OPERATION_COUNT && row_count.max(column_count) > SPLIT_ALIGNMENT {
+            return self.launch_halves(operands, mode);
         }
         let MatrixUnits { tile_size, group_size, .. } = self.get_tile_format(element_type);
         let Blocking { block_shape: [height, width], block_depth, tile_counts, buffer_count } =
@@ -97,6 +117,7 @@ impl Context {
             workgroup_size: height * width / (tile_size * tile_size * tile_counts[0] * tile_counts[1]) * group_size,
             shared_vector_count: buffer_count * buffer_length,
             constants: constants.concat(),
+            operation_count,
             ..Program::new(&PRODUCT, element_type)
         };
         let [output_stride, left_stride, right_stride] = operands.map(Tensor::get_major_stride);

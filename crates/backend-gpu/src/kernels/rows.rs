@@ -17,8 +17,7 @@ impl Context {
         row_count: usize,
         arguments: Arguments,
     ) {
-        let workgroup_size =
-            if element_type == ElementType::F32 || self.is_software() { EXACT_LANE_COUNT } else { 256 };
+        let workgroup_size = if self.is_exact(element_type) || self.is_software() { EXACT_LANE_COUNT } else { 256 };
         let program =
             Program { workgroup_size, shared_vector_count: workgroup_size / 4, ..Program::new(kernel, element_type) };
         self.launch_invocations(&program, row_count * workgroup_size, arguments);

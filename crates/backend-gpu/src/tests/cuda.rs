@@ -12,7 +12,7 @@ use crate::{DeviceError, DeviceKind, DeviceProperties, ElementType};
 /// Compiles each kernel once for each element type, and runs nothing. Every value reads as 0.75.
 struct CompilingDriver {
     staging_memory: Vec<f32>,
-    compiled_kernels: HashSet<(&'static str, ElementType, bool)>,
+    compiled_kernels: HashSet<(&'static str, usize, bool)>,
 }
 
 impl Driver for CompilingDriver {
@@ -27,7 +27,7 @@ impl Driver for CompilingDriver {
     }
 
     fn launch_program(&mut self, program: &Program, _: [u32; 2], _: &ArgumentBytes) -> Result<(), DeviceError> {
-        if self.compiled_kernels.insert((program.kernel.name, program.element_type, program.uses_warpgroups)) {
+        if self.compiled_kernels.insert((program.kernel.name, program.get_key(false).1, program.uses_warpgroups)) {
             let architecture = if program.uses_warpgroups { cuda::HOPPER_ARCHITECTURE } else { cuda::MIN_ARCHITECTURE };
             cuda_compiler::compile_program(program, architecture)?;
         }
@@ -58,11 +58,19 @@ fn compile_every_kernel_for_cuda() {
     let mut context = Context::open(&Adapter { properties, open_driver }).unwrap();
     let mut results = Vec::new();
     for example in &list_examples(&context) {
-        results.push(check_passes(&context, example, ElementType::Bf16));
+        results.extend(
+            [ElementType::Bf16, ElementType::F32].map(|operand_type| check_passes(&context, example, operand_type)),
+        );
         results.extend([check_exact_update(&mut context, example), check_exact_inference(&context, example)]);
     }
     for result in results {
         let error = result.unwrap_err();
         assert!(matches!(error, DeviceError::SelfTest(_)), "{error}");
     }
+}
+
+#[test]
+fn name_the_compiler_that_lacks_an_architecture() {
+    cuda_compiler::check_compiler(cuda::HOPPER_ARCHITECTURE).unwrap();
+    assert!(cuda_compiler::check_compiler(990).unwrap_err().to_string().contains("cannot compile for sm_990"));
 }

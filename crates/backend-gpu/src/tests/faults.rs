@@ -4,14 +4,14 @@ use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Instant;
 
 use shapeshift_backend_cpu::CpuDevice;
-use shapeshift_model::{InferenceRequest, OptimizerConfig, TrainingPrecision};
+use shapeshift_model::{InferenceRequest, OptimizerConfig, Seed, StageWeights, TrainingPrecision};
 
 use super::exactness::{run_requests, run_updates};
 use super::*;
 use crate::driver::{ArgumentBytes, Driver};
 use crate::placement::Placed;
 use crate::shaders::Program;
-use crate::{DeviceError, DeviceKind, DeviceSelection};
+use crate::{DeviceError, DeviceKind, DeviceSelection, ElementType};
 
 /// Sees each launch, and `None` for each allocation. It returns whether to carry out the launch.
 type Interceptor = dyn Fn(Option<&Program>) -> Result<bool, DeviceError> + Send + Sync;
@@ -46,9 +46,13 @@ impl Driver for InterceptedDriver {
 }
 
 fn open_intercepted_device(interceptor: Arc<Interceptor>) -> Result<GpuDevice, DeviceError> {
+    GpuDevice::open(intercept_adapter(interceptor))
+}
+
+fn intercept_adapter(interceptor: Arc<Interceptor>) -> Adapter {
     let Adapter { properties, open_driver } = get_test_adapter();
     let open_driver = Arc::new(move || Ok(Box::new(InterceptedDriver(open_driver()?, interceptor.clone())) as _));
-    GpuDevice::open(Adapter { properties, open_driver })
+    Adapter { properties, open_driver }
 }
 
 #[test]
@@ -132,7 +136,10 @@ fn keep_wrong_arithmetic_out_of_results() {
     let open_without_kernel = |name: &'static str| {
         open_intercepted_device(Arc::new(move |program| Ok(program.is_none_or(|program| program.kernel.name != name))))
     };
-    assert!(matches!(open_without_kernel("rope"), Err(DeviceError::SelfTest(_))));
+    // Only the f32 passes use the second kernel.
+    for name in ["rope", "attention_weights"] {
+        assert!(matches!(open_without_kernel(name), Err(DeviceError::SelfTest(_))), "{name}");
+    }
     let (device, state) =
         (open_without_kernel("elimination_panel").unwrap(), create_state(&create_irregular_config(), 0));
     assert!(device.check_exactness().unwrap_err().to_string().contains("an update differs from the CPU's"));
@@ -189,4 +196,62 @@ fn select_hardware_for_large_stages_only() {
         let kind = device.run_job(&state, |session| Ok(session.context.properties.kind)).ok();
         assert!(kind.is_some() == expects_gpu && kind != Some(DeviceKind::Software), "{kind:?}");
     }
+}
+
+#[test]
+fn lower_the_scale_of_gradients_that_exceed_the_range_of_f16() {
+    let config = ModelConfig { boundary_width: None, ..create_irregular_config() };
+    for stage_index in 0..3 {
+        let (device, state) = (GpuDevice::open(get_test_adapter()).unwrap(), create_state(&config, stage_index));
+        // The output matrix amplifies the gradients, and its own result is in f32.
+        let (weights, mut values) = (state.get_weights(), state.get_weights().as_slice().to_vec());
+        let output_matrix = &weights.get_layout().get_matrices()[weights.get_output_index()];
+        values[output_matrix.get_range()].iter_mut().for_each(|value| *value *= 1e5);
+        let weights = StageWeights::new(&config, stage_index, values).unwrap();
+        let state = Arc::new(StageState::from_weights(weights, &Seed::from_bytes([0; 32])));
+        assert_results_match(&run_training(&device, &state).unwrap(), &run_training(&CpuDevice, &state).unwrap(), 0.3);
+        assert_no_fallback(&device);
+        let guard = device.session.lock();
+        let scaling = &guard.session.as_ref().unwrap().scaling;
+        assert_eq!(scaling.gradient_scale < 1.0, scaling.operand_type == ElementType::F16, "stage {stage_index}");
+    }
+}
+
+#[test]
+fn train_without_f64() {
+    let mut adapter = intercept_adapter(Arc::new(|program| {
+        assert!(program.is_none_or(|program| !program.is_exact));
+        Ok(true)
+    }));
+    adapter.properties.has_f64 = false;
+    let (device, state) = (GpuDevice::open(adapter).unwrap(), create_state(&create_irregular_config(), 0));
+    assert_results_match(&run_training(&device, &state).unwrap(), &run_training(&CpuDevice, &state).unwrap(), 5e-2);
+    let optimizer = OptimizerConfig::default();
+    assert_eq!(run_updates(&device, state.clone(), &optimizer), run_updates(&CpuDevice, state, &optimizer));
+    let status = device.get_status();
+    assert!(status.gpu_name.is_some() && status.fallback.unwrap().contains("lacks f64"));
+}
+
+#[test]
+fn find_a_gpu_that_appears_after_the_start() {
+    let listing_count = AtomicIsize::new(0);
+    let list_adapters =
+        move || Ok(Vec::from_iter((listing_count.fetch_add(1, Ordering::Relaxed) > 0).then(get_test_adapter)));
+    let device = GpuDevice::from_source(DeviceSelection::Gpu(0), Box::new(list_adapters));
+    for expects_gpu in [false, true] {
+        device.session.lock().opening_time = Instant::now();
+        device.prepare_weights(&create_state(&create_irregular_config(), 0)).unwrap();
+        assert_eq!(device.get_status().gpu_name.is_some(), expects_gpu);
+    }
+}
+
+#[test]
+fn stored_id_selects_no_other_device() {
+    let id = get_test_adapter().properties.get_id();
+    assert_eq!(
+        id.to_string().parse::<DeviceSelection>().unwrap().list_candidates().unwrap()[0].properties.get_id(),
+        id
+    );
+    let status = GpuDevice::new("vulkan:1".parse().unwrap()).get_status();
+    assert!(status.gpu_name.is_none() && status.fallback.unwrap().contains("there is no GPU vulkan:0"));
 }

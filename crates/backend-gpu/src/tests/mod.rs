@@ -4,6 +4,7 @@
 mod cuda;
 mod exactness;
 mod faults;
+mod memory;
 mod products;
 mod training;
 
@@ -143,5 +144,5 @@ fn assert_no_fallback(device: &GpuDevice) {
     let guard = device.session.lock();
     let session = guard.session.as_ref().expect("the device is open");
     assert!(session.exactness.is_ok(), "{:?}", session.exactness);
-    assert_eq!((guard.failure_count, session.training_type), (0, session.context.properties.get_operand_type()));
+    assert_eq!((guard.failure_count, session.scaling.operand_type), (0, session.context.properties.get_operand_type()));
 }

@@ -17,7 +17,7 @@ fn continue_chains_with_cpu_bits_in_hardware_blocks() {
     context.properties.kind = DeviceKind::Discrete;
     for (row_count, depth, column_count) in [(256, 48, 1280), (1100, 20, 132), (3, 70, 45)] {
         // The smaller scales make the sums and the left operand subnormal.
-        for scale in [1.0, 1e-37, 1e-41] {
+        for scale in [1.0, 0.5, 1e-37, 1e-41] {
             let generate = |count, scale: f32| {
                 Vec::from_iter(generate_values(count, count as u64).iter().map(|value| scale * value))
             };
@@ -26,7 +26,13 @@ fn continue_chains_with_cpu_bits_in_hardware_blocks() {
             let [output, left_tensor, right_tensor] =
                 [(&expected, column_count), (&left, row_count), (&right, column_count)]
                     .map(|(values, width)| context.upload_values(values, width, ElementType::F32));
-            context.multiply_tensors(&output, &left_tensor.transpose(), &right_tensor, OutputMode::ContinueChains);
+            let (left_tensor, mode) = (left_tensor.transpose(), OutputMode::ContinueChains);
+            // The division that a product beyond one submission gets.
+            if scale == 0.5 {
+                context.launch_halves([&output, &left_tensor, &right_tensor], mode);
+            } else {
+                context.multiply_tensors(&output, &left_tensor, &right_tensor, mode);
+            }
             multiply_add_matrices(
                 MatrixViewMut::new(&mut expected, row_count, column_count),
                 MatrixView::new(&left, depth, row_count).transpose(),

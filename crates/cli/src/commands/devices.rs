@@ -31,6 +31,7 @@ enum SelfTestResult {
 #[derive(Serialize)]
 struct DeviceReport {
     device: DeviceSelection,
+    id: DeviceSelection,
     #[serde(flatten)]
     properties: DeviceProperties,
     is_auto_choice: bool,
@@ -50,10 +51,10 @@ fn examine_adapter((index, adapter): (usize, Adapter)) -> DeviceReport {
     let speed = device.and_then(|device| device.measure_block(create_benchmark_stage(divisor).get_weights()));
     let error = speed.as_ref().err().or(self_test_error.as_ref()).map(DeviceError::to_string);
     let (device, teraflops) = (DeviceSelection::Gpu(index), speed.ok().map(|speed| speed.teraflops));
-    DeviceReport { device, properties, is_auto_choice: false, self_test, teraflops, error }
+    DeviceReport { device, id: properties.get_id(), properties, is_auto_choice: false, self_test, teraflops, error }
 }
 
-fn format_report(DeviceReport { device, properties, self_test, teraflops, error, .. }: &DeviceReport) -> String {
+fn format_report(DeviceReport { device, id, properties, self_test, teraflops, error, .. }: &DeviceReport) -> String {
     let DeviceProperties { name, api, kind, memory_bytes, .. } = properties;
     let features = format!("{kind:?}, {:?} products", properties.get_operand_type()).to_lowercase();
     let self_test = match self_test {
@@ -63,6 +64,7 @@ fn format_report(DeviceReport { device, properties, self_test, teraflops, error,
     };
     let mut lines = vec![
         format!("{device}  {name} ({api}, {} GiB, {features})", memory_bytes >> 30),
+        format!("id: {id}"),
         format!("self-test: {self_test}"),
     ];
     if let Some(teraflops) = *teraflops {

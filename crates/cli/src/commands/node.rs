@@ -85,7 +85,8 @@ pub struct Arguments {
     /// The upload rate, such as 20mbit. [default: unlimited]
     #[arg(long, value_name = "RATE", help_heading = "Limits")]
     max_upload: Option<BitRate>,
-    /// The memory for the stage, such as 8GB. [default: what is available]
+    /// The memory budget, such as 8GB. The node recomputes and waits to stay within it. [default: what the stage can
+    /// use of the available memory]
     #[arg(long, value_name = "SIZE", help_heading = "Limits")]
     max_memory: Option<ByteCount>,
     /// The disk space for the stage, such as 20GB. [default: what is free]

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
+use shapeshift_node::NodeMetrics;
 use shapeshift_node::control::ControlClient;
 use shapeshift_protocol::status::Status;
 
@@ -54,6 +55,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         value["is_running"] = json!(reply.is_some());
         print_line(&serde_json::to_string_pretty(&value)?);
     } else {
+        if let Some(reply) = reply.as_ref().filter(|_| is_node) {
+            print_resources(&reply.metrics);
+        }
         print_status(&status, is_node);
     }
     Ok(())
@@ -111,6 +115,12 @@ fn raise_to_stored_progress(status: &mut Status, directory: &Path) -> anyhow::Re
         };
     }
     Ok(())
+}
+
+fn print_resources(metrics: &NodeMetrics) {
+    print_line(&format!("Device: {}", metrics.gpu.as_deref().unwrap_or("CPU")));
+    let budget = metrics.memory_budget_bytes.map(|byte_count| format!(", budget {} MB", byte_count / 1_000_000));
+    print_line(&format!("Memory: peak {} MB{}", metrics.peak_memory_bytes / 1_000_000, budget.unwrap_or_default()));
 }
 
 fn print_status(status: &Status, is_node: bool) {

@@ -62,6 +62,8 @@ fn gpu_and_cpu_nodes_serve_the_same_bits() {
         let probe = wait_for("a probe", || workspace.query_json("probe", "cluster"));
         let text = workspace.run_successfully("generate --data-dir cluster The --max-tokens 12 --temperature 0");
         workspace.read_nodes().iter().filter(|_| device == "gpu").for_each(assert_computes_on_gpu);
+        let status = workspace.query_json("status", &workspace.read_nodes()[0].data_dir).unwrap();
+        assert_eq!(status["gpu"].is_string(), device == "gpu", "{status}");
         crate::harness::send_signal(local.get_id(), rustix::process::Signal::TERM);
         local.wait_for_success();
         (probe, text)

@@ -14,6 +14,7 @@ mod harness;
 mod large_datasets;
 mod large_tensors;
 mod lifecycle;
+mod memory;
 mod operators;
 mod options;
 mod outages;

@@ -59,7 +59,6 @@ async fn run_peer(secret_key: SecretKey, invitation: InvitationToken, mut interc
         addresses: network.get_local_addresses(),
         entropy: rand::random(),
         unix_time: Duration::from_secs_f64(get_unix_seconds()),
-        tape_byte_limit: usize::MAX,
     };
     let mut node = Node::new(options, StoredContents::default(), Instant::now()).unwrap();
     let backend = CpuBackend::default();

@@ -29,6 +29,7 @@ use crate::io::{
 };
 use crate::ledger::admission::AdmissionCommand;
 use crate::ledger::{Command, Ledger, MemberId};
+use crate::memory_limits::MemoryLimits;
 use crate::message::{Message, PublicMessage};
 use crate::version::Position;
 
@@ -69,7 +70,7 @@ pub(crate) struct Environment {
     pub uplink_bytes_per_second: Option<u64>,
     /// Extends failure timeouts while this machine is overloaded.
     pub timeout_margin: Duration,
-    pub tape_byte_limit: usize,
+    pub memory_limits: MemoryLimits,
     pub max_protocol_version: u32,
     pub rejected_message_count: u64,
     pub outbox: Outbox,
@@ -97,7 +98,7 @@ impl Environment {
             last_busy_times: BTreeMap::new(),
             uplink_bytes_per_second: None,
             timeout_margin: Duration::ZERO,
-            tape_byte_limit: options.tape_byte_limit,
+            memory_limits: MemoryLimits::UNLIMITED,
             max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,
             outbox: Outbox::new(options.secret_key.get_public_key()),
@@ -198,6 +199,11 @@ impl Context<'_> {
     /// Whether the ledger names this process. Until then the local ledger may be arbitrarily old.
     pub fn is_registered(&self) -> bool {
         self.ledger.members.get(&self.member_id).is_some_and(|member| member.incarnation == self.incarnation)
+    }
+
+    /// Whether the memory limits allow the version that `step` gives, before more steps are saved.
+    pub fn has_memory_for_update(&self, step: u64) -> bool {
+        step.saturating_sub(self.ledger.get_saved_step()) <= self.environment.memory_limits.unsaved_update_count as u64
     }
 
     /// Sends to a member, which may be this node. Nothing is sent to an identity that was removed, and state,

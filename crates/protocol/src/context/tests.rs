@@ -37,7 +37,6 @@ fn is_sent(ledger: &Ledger, message: Message) -> bool {
         addresses: Vec::new(),
         entropy: [0; 32],
         unix_time: Duration::ZERO,
-        tape_byte_limit: 0,
         max_protocol_version: PROTOCOL_VERSION,
     };
     let (now, expected) = (Instant::now(), message.encode());

@@ -12,7 +12,7 @@ use shapeshift_model::compute::{
     TapeId,
 };
 
-use super::accumulation::{AccumulationBatch, AccumulationLimits, get_weight_tape_limit};
+use super::accumulation::{AccumulationBatch, AccumulationLimits};
 use super::corpus::TrainingCorpus;
 use super::step::{StepJobOutput, StepScope};
 use super::turnaround::{Turnaround, TurnaroundLink};
@@ -94,7 +94,7 @@ pub(super) struct Pipeline {
     running_pass_count: usize,
     /// The backward passes that have started and whose weight tapes are not yet released.
     weight_tape_count: usize,
-    /// Microbatches without a tape whose backward pass waits for `weight_tape_count` to fall.
+    /// Microbatches whose backward pass waits for `weight_tape_count` to fall.
     postponed_indices: BTreeSet<u32>,
     /// Microbatches whose forward pass waits for send credit, by the recipient of its result.
     blocked_indices: BTreeMap<MemberId, BTreeSet<u32>>,
@@ -257,9 +257,7 @@ impl Pipeline {
         };
         let sequences = context.ledger.get_config().get_microbatch_sequences(scope.tag.position.step, index);
         let is_backward = is_last_stage || gradient.is_some();
-        // A tape's memory passes to its weight tape. Any other backward pass needs more.
-        let needs_memory = is_backward && !matches!(batch.progress, Progress::Taped(Some(_)));
-        if needs_memory && self.weight_tape_count >= get_weight_tape_limit(context) {
+        if is_backward && self.weight_tape_count >= context.environment.memory_limits.weight_tape_count {
             self.postponed_indices.insert(index);
             return;
         }
@@ -327,7 +325,7 @@ impl Pipeline {
                 }
             }
         }
-        while self.weight_tape_count < get_weight_tape_limit(context)
+        while self.weight_tape_count < context.environment.memory_limits.weight_tape_count
             && let Some(index) = self.postponed_indices.pop_first()
         {
             self.advance_microbatch(context, scope, index);
@@ -336,7 +334,10 @@ impl Pipeline {
         // A deferred job could not start before the running passes end anyway.
         let min_length = if self.running_pass_count == 0 { 0 } else { self.limits.max_batch_length };
         if let Some(batch) = self.next_batch.take_if(|batch| batch.tapes.len() >= min_length) {
-            batch.submit_job(context, scope);
+            // At the limit, the next backward pass waits for this job to release its weight tapes.
+            let has_memory = self.weight_tape_count < context.environment.memory_limits.weight_tape_count;
+            let priority = if has_memory { JobPriority::Deferred } else { JobPriority::CriticalPath };
+            batch.submit_job(context, scope, priority);
         }
     }
 
@@ -353,7 +354,7 @@ impl Pipeline {
         batch.set_produced(TensorKind::Activation, Some(result.activation));
         batch.set_produced(TensorKind::Targets, result.targets);
         let byte_count = self.tape_byte_count + result.tape_byte_count;
-        let has_memory = byte_count <= context.environment.tape_byte_limit;
+        let has_memory = byte_count <= context.environment.memory_limits.tape_byte_count;
         batch.progress = Progress::Taped(has_memory.then_some((result.tape, result.tape_byte_count)));
         if has_memory {
             self.tape_byte_count = byte_count;

@@ -296,7 +296,7 @@ impl StepWork {
         let StepTag { position, attempt } = self.scope.tag;
         let parent = chain.iter().last().filter(|tip| tip.version.position == get_parent_position(position));
         let Some((parent, reduction)) = parent.zip(self.reduction.as_mut()) else { return };
-        if self.is_update_known || chain.is_deriving() {
+        if self.is_update_known || chain.is_deriving() || !context.has_memory_for_update(position.step) {
             return;
         }
         let Some((shards, loss)) = reduction.get_update(parent.version.digest) else { return };

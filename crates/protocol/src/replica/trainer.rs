@@ -104,6 +104,7 @@ impl Trainer {
         let position = work.scope.tag.position;
         let find_held = |position| chain.iter().find(|held| held.version.position == position);
         let parent = find_held(get_parent_position(position)).filter(|_| chain.is_anchored(context));
+        let parent = parent.filter(|_| context.has_memory_for_update(step));
         let parent = parent.map(|held| (held.version, held.state.clone()));
         if let Some((version, _)) = parent.as_ref().filter(|_| find_held(position).is_some()) {
             work.release_reduction(context);

@@ -18,7 +18,7 @@ pub(super) fn submit_warm_up(context: &mut Context, state: StateId) {
         .get_formation_size(context.stage_index)
         .max(context.ledger.replicas[context.stage_index].len());
     let microbatch_count = (config.get_microbatch_count() as usize).div_ceil(replica_count.max(1));
-    let tape_byte_limit = context.environment.tape_byte_limit;
+    let tape_byte_limit = context.environment.memory_limits.tape_byte_count;
     let job = WarmUpJob { state, token_count, microbatch_count, tape_byte_limit };
     context.submit_job(JobLane::Pipeline, JobPriority::Deferred, job, |result| {
         Box::new(ReplicaJobResult::WarmedUp(result))

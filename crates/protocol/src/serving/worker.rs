@@ -81,6 +81,12 @@ impl Worker {
             Some((version.position, held.cloned().or_else(|| Some((version.digest, find_state(version)?)))?))
         };
         self.states = versions.filter_map(find_held).collect();
+        // Within the memory limits the oldest versions stay, so that their requests finish.
+        let superseded = self.states.keys().filter(|position| Some(**position) < context.ledger.get_saved_position());
+        for position in Vec::from_iter(superseded.skip(context.environment.memory_limits.pinned_version_count).copied())
+        {
+            self.states.remove(&position);
+        }
         self.router.open_connections(context);
         for (sender, batch, arrival_time) in std::mem::take(&mut self.early_batches) {
             self.admit_batch(context, sender, batch, arrival_time);
@@ -256,7 +262,9 @@ impl Worker {
         }
         let config = context.ledger.get_config();
         let cache_bytes = get_cache_bytes(&config.model, chunk.capacity as usize).max(STREAM_OVERHEAD_BYTES);
-        if self.cache_bytes + cache_bytes > config.serving.cache_bytes {
+        if self.cache_bytes + cache_bytes
+            > config.serving.cache_bytes.min(context.environment.memory_limits.cache_byte_count)
+        {
             return Err(Failure::Overloaded { stage_index: context.stage_index });
         }
         self.cache_bytes += cache_bytes;

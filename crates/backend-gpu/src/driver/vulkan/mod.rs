@@ -4,7 +4,6 @@ mod adapter;
 
 use std::collections::HashMap;
 use std::io::Cursor;
-use std::time::Duration;
 
 use ash::vk;
 use gpu_allocator::MemoryLocation;
@@ -12,14 +11,12 @@ use gpu_allocator::vulkan::{Allocation, AllocationCreateDesc, AllocationScheme, 
 
 use self::adapter::PhysicalDevice;
 pub use self::adapter::list_adapters;
-use super::{ArgumentBytes, Driver, STAGING_BYTE_COUNT};
+use super::{ArgumentBytes, Driver, MAX_SUBMITTED_OPERATION_COUNT, QUEUE_TIMEOUT, STAGING_BYTE_COUNT};
 use crate::shaders::{Program, ProgramKey};
 use crate::{DeviceError, ElementType};
 
-/// Short submissions keep the operating system's watchdog from resetting the GPU.
+/// Bounds the duration of a submission whose kernels are bound by memory.
 const MAX_RECORDED_LAUNCH_COUNT: usize = 128;
-/// A submission that takes longer counts as a lost device.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl From<vk::Result> for DeviceError {
     fn from(error: vk::Result) -> Self {
@@ -36,6 +33,8 @@ impl From<gpu_allocator::AllocationError> for DeviceError {
 /// Every handle is null or was created from `device`, and `&mut self` provides Vulkan's external synchronization.
 struct VulkanDriver {
     device: ash::Device,
+    /// Present if it reports a memory budget.
+    budget_source: Option<PhysicalDevice>,
     queue: vk::Queue,
     subgroup_size: u32,
     /// Present from [`Self::open`] until the drop.
@@ -49,6 +48,7 @@ struct VulkanDriver {
     buffers: HashMap<u64, (vk::Buffer, Allocation)>,
     staging_address: u64,
     recorded_launch_count: usize,
+    recorded_operation_count: usize,
     /// Whether a submission has neither finished nor been lost with the device.
     is_submission_pending: bool,
 }
@@ -60,6 +60,7 @@ impl VulkanDriver {
             // SAFETY: the device was created with this queue.
             queue: unsafe { device.get_device_queue(family_index, 0) },
             device: device.clone(),
+            budget_source: Some(physical_device).filter(|device| device.has_extension(ash::ext::memory_budget::NAME)),
             subgroup_size: physical_device.matrix_units.map_or(0, |units| units.group_size as u32),
             allocator: None,
             command_pool: vk::CommandPool::null(),
@@ -70,6 +71,7 @@ impl VulkanDriver {
             buffers: HashMap::new(),
             staging_address: 0,
             recorded_launch_count: 0,
+            recorded_operation_count: 0,
             is_submission_pending: false,
         };
         let pool_flags = vk::CommandPoolCreateFlags::RESET_COMMAND_BUFFER;
@@ -127,7 +129,7 @@ impl VulkanDriver {
         if let Some(pipeline) = self.pipelines.get(&key) {
             return Ok(*pipeline);
         }
-        let code = ash::util::read_spv(&mut Cursor::new(program.kernel.spirv[program.element_type as usize]));
+        let code = ash::util::read_spv(&mut Cursor::new(program.kernel.spirv[key.1]));
         let code = code.expect("the build script writes SPIR-V");
         let create_entry = |constant_id| vk::SpecializationMapEntry { constant_id, offset: 4 * constant_id, size: 4 };
         let entries = Vec::from_iter((0..key.2.len() as u32).map(create_entry));
@@ -167,6 +169,10 @@ impl Driver for VulkanDriver {
         }
     }
 
+    fn query_free_bytes(&mut self) -> Option<usize> {
+        self.budget_source?.query_free_bytes()
+    }
+
     fn get_staging_memory(&mut self) -> (&mut [u8], u64) {
         let memory = self.buffers.get_mut(&self.staging_address).and_then(|buffer| buffer.1.mapped_slice_mut());
         (memory.expect("the staging buffer is mapped"), self.staging_address)
@@ -179,6 +185,10 @@ impl Driver for VulkanDriver {
         arguments: &ArgumentBytes,
     ) -> Result<(), DeviceError> {
         let pipeline = self.get_pipeline(program)?;
+        if self.recorded_operation_count + program.operation_count > MAX_SUBMITTED_OPERATION_COUNT {
+            self.wait_for_queue()?;
+        }
+        self.recorded_operation_count += program.operation_count;
         let (device, commands, compute_stage) = (&self.device, self.commands, vk::PipelineStageFlags::COMPUTE_SHADER);
         let barrier = vk::MemoryBarrier::default()
             .src_access_mask(vk::AccessFlags::SHADER_WRITE)
@@ -208,6 +218,7 @@ impl Driver for VulkanDriver {
     }
 
     fn wait_for_queue(&mut self) -> Result<(), DeviceError> {
+        self.recorded_operation_count = 0;
         if std::mem::take(&mut self.recorded_launch_count) == 0 {
             return Ok(());
         }

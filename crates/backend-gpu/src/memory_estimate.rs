@@ -1,0 +1,52 @@
+//! The device memory that a stage needs if it recomputes every tape.
+
+use shapeshift_model::{Layout, MatrixRole, ModelConfig, StageSizes, StageWeights, TrainingPrecision};
+
+use crate::ElementType;
+use crate::context::Context;
+use crate::training::LOSS_CHUNK_ROW_COUNT;
+
+/// A stage, and how much of its work can be under way at once.
+#[derive(Clone, Copy)]
+pub struct DeviceWorkload<'a> {
+    pub model: &'a ModelConfig,
+    pub stage_index: usize,
+    pub microbatch_tokens: usize,
+    /// The steps whose passes overlap.
+    pub step_count: usize,
+}
+
+impl DeviceWorkload<'_> {
+    /// Returns the bytes on a device whose fastest operands have `operand_type`.
+    pub fn estimate_memory_bytes(&self, operand_type: ElementType) -> usize {
+        let Self { model, stage_index, microbatch_tokens, step_count } = *self;
+        let (sizes, layout) = (StageSizes::new(model, stage_index, microbatch_tokens), Layout::new(model, stage_index));
+        let is_f32 = model.training_precision == TrainingPrecision::F32;
+        let operand_size = if is_f32 { ElementType::F32 } else { operand_type }.get_byte_count();
+        let weight_bytes = operand_size * sizes.operand_count + 4 * (sizes.parameter_count - sizes.operand_count);
+        let weight_tape_bytes = operand_size * sizes.weight_tape_value_count;
+        let step_bytes = weight_bytes + 4 * sizes.trainable_count + weight_tape_bytes;
+        let pass_bytes = match stage_index + 1 == model.stage_count {
+            true => 4 * LOSS_CHUNK_ROW_COUNT.min(microbatch_tokens) * model.vocabulary_size,
+            false => weight_tape_bytes / 2,
+        };
+        let residual_bytes = 3 * 4 * microbatch_tokens * model.width;
+        let matrices = layout.get_trainable_matrices().iter();
+        let muon_matrices = matrices.filter(|matrix| !matches!(matrix.role, MatrixRole::Embedding | MatrixRole::Head));
+        let muon_sizes =
+            muon_matrices.map(|matrix| 4 * StageSizes::count_muon_values(matrix) + 6 * matrix.get_range().len());
+        let job_bytes = muon_sizes.fold(pass_bytes + residual_bytes, usize::max);
+        let byte_count = step_count * step_bytes + job_bytes + 4 * sizes.parameter_count;
+        // The pool rounds a block up by a sixteenth on average.
+        byte_count + byte_count / 16
+    }
+}
+
+impl Context {
+    /// Returns whether keeping more tapes or versions could leave too little memory for the jobs of two steps.
+    pub fn is_memory_scarce(&self, weights: &StageWeights, microbatch_tokens: usize) -> bool {
+        let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
+        let workload = DeviceWorkload { model, stage_index, microbatch_tokens, step_count: 2 };
+        self.count_available_bytes() < workload.estimate_memory_bytes(self.properties.get_operand_type())
+    }
+}

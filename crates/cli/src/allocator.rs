@@ -1,0 +1,68 @@
+//! mimalloc, with a check that the freed memory which it retains does not take a node beyond its budget
+//! (`journal/memory-budget.md`).
+
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use mimalloc::MiMalloc;
+use shapeshift_node::{get_memory_budget_bytes, read_resident_bytes};
+
+/// Smaller allocations mostly reuse the pages of their size class.
+const MIN_COUNTED_BYTES: usize = 32 << 10;
+/// The least that is allocated between two checks, and the part of the budget that is left for it.
+const MIN_CHECK_INTERVAL_BYTES: u64 = 16 << 20;
+
+/// What can be allocated before the next check.
+static REMAINING_BYTES: AtomicU64 = AtomicU64::new(0);
+
+pub struct BudgetedAllocator;
+
+/// Returns freed memory to the kernel if `byte_count` more could exceed the budget.
+#[inline]
+fn reserve_bytes(byte_count: usize) {
+    let subtract_bytes = |remaining_bytes: u64| remaining_bytes.checked_sub(byte_count as u64);
+    if byte_count >= MIN_COUNTED_BYTES
+        && REMAINING_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_bytes).is_err()
+    {
+        check_budget(byte_count as u64);
+    }
+}
+
+#[cold]
+fn check_budget(byte_count: u64) {
+    let Some(budget_bytes) = get_memory_budget_bytes() else {
+        return REMAINING_BYTES.store(MIN_CHECK_INTERVAL_BYTES, Ordering::Relaxed);
+    };
+    // Other threads' new allocations are not resident until they are written.
+    let margin_bytes = MIN_CHECK_INTERVAL_BYTES + budget_bytes / 4;
+    let unused_bytes = budget_bytes.saturating_sub(read_resident_bytes().unwrap_or(0) + byte_count + margin_bytes);
+    REMAINING_BYTES.store((unused_bytes / 2).max(MIN_CHECK_INTERVAL_BYTES), Ordering::Relaxed);
+    if unused_bytes == 0 {
+        // SAFETY: `mi_collect` may be called on any thread outside mimalloc.
+        unsafe { libmimalloc_sys::mi_collect(true) };
+    }
+}
+
+// SAFETY: every method passes its arguments to `MiMalloc`, and `reserve_bytes` does not allocate.
+unsafe impl GlobalAlloc for BudgetedAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        reserve_bytes(layout.size());
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        reserve_bytes(layout.size());
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        reserve_bytes(new_size);
+        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        unsafe { MiMalloc.dealloc(pointer, layout) }
+    }
+}

@@ -1,0 +1,66 @@
+//! Chooses this process's memory budget, and divides it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use shapeshift_protocol::{Genesis, MemoryLimits};
+
+use super::{MemoryModel, Processor};
+use crate::resources::{get_available_memory_bytes, get_cgroup_memory_limit};
+use crate::settings::Limits;
+
+/// 0 until the node has a stage.
+static BUDGET_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the budget for the resident set size, once the node has a stage. It does not allocate.
+pub fn get_memory_budget_bytes() -> Option<u64> {
+    Some(BUDGET_BYTES.load(Ordering::Relaxed)).filter(|byte_count| *byte_count > 0)
+}
+
+pub(crate) struct MemoryBudget {
+    limits: Limits,
+    available_bytes: u64,
+    stage: Option<(Arc<Genesis>, usize)>,
+    /// What the present limits assume.
+    has_gpu: Option<bool>,
+    /// Present if the budget is below the stage's requirement.
+    pub warning: Option<String>,
+}
+
+impl MemoryBudget {
+    /// Call this before the node loads its stage, which lowers the available memory.
+    pub fn new(limits: &Limits) -> Self {
+        let available_bytes = get_available_memory_bytes().unwrap_or(u64::MAX);
+        Self { limits: limits.clone(), available_bytes, stage: None, has_gpu: None, warning: None }
+    }
+
+    pub fn set_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) {
+        (self.stage, self.has_gpu) = (Some((genesis, stage_index)), None);
+    }
+
+    /// After a change of the stage or of `has_gpu`, sets the budget of the allocator and of the buffer pools, and returns
+    /// the new limits of the protocol.
+    pub fn update_limits(&mut self, has_gpu: bool) -> Option<MemoryLimits> {
+        let (genesis, stage_index) = self.stage.as_ref().filter(|_| self.has_gpu != Some(has_gpu))?;
+        self.has_gpu = Some(has_gpu);
+        let model = MemoryModel::new(
+            &genesis.config,
+            *stage_index,
+            Processor::describe_local(&genesis.config, &self.limits, has_gpu),
+        );
+        let required_bytes = model.estimate_required_bytes();
+        // A shortage at the start may be temporary, and must not delay the run's steps permanently.
+        let default_bytes = self.available_bytes.clamp(required_bytes, model.estimate_preferred_bytes());
+        let budget_bytes =
+            self.limits.memory_bytes.unwrap_or(default_bytes).min(get_cgroup_memory_limit().unwrap_or(u64::MAX));
+        let limits = model.select_limits(budget_bytes);
+        self.warning = (budget_bytes < required_bytes).then(|| {
+            let [budget, required] = [budget_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
+            format!("the memory budget is {budget} MB, but the stage can need {required} MB on this device")
+        });
+        tracing::info!(budget_bytes, required_bytes, has_gpu, ?limits, "divided the memory budget");
+        BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
+        shapeshift_model::limit_buffer_pools(limits.pool_byte_count);
+        Some(limits)
+    }
+}

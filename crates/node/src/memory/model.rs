@@ -1,0 +1,245 @@
+//! Bounds the host memory of a replica under given [`MemoryLimits`]. Admission, the budget and `estimate` share it.
+
+use shapeshift_backend_gpu::{DeviceWorkload, ElementType};
+use shapeshift_model::{Layout, MatrixLayout, MatrixRole, ReductionCodec, StageSizes, get_encoded_byte_count};
+use shapeshift_protocol::ledger::disk_budget::{LOG_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER};
+use shapeshift_protocol::ledger::serving::get_cache_bytes;
+use shapeshift_protocol::{MemoryLimits, RunConfig};
+
+use crate::settings::Limits;
+
+/// Code, stacks, connections, the ledger and the tokenizer.
+const BASE_BYTES: usize = 96 << 20;
+/// A GPU's driver, its compiler and the staging memory.
+const GPU_DRIVER_BYTES: usize = 512 << 20;
+const MAX_SCRATCH_BYTES: usize = 128 << 20;
+/// More tapes in a step, or more weight tapes, need an explicit `--max-memory`.
+const DEFAULT_TAPE_BYTES: usize = 1 << 30;
+const MAX_DEFERRED_BYTES: usize = 512 << 20;
+/// Answers and scoring each pin up to two versions.
+const MAX_PINNED_VERSION_COUNT: usize = 4;
+const MIN_CACHE_BYTES: usize = 16 << 20;
+/// The resolution of the limits between the minimal and the preferred ones.
+const LEVEL_COUNT: usize = 256;
+
+/// Where a replica computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Processor {
+    pub thread_count: usize,
+    pub has_gpu: bool,
+    /// Whether passes on the CPU pack the weights in bf16.
+    pub has_bf16: bool,
+}
+
+impl Processor {
+    pub(crate) fn describe_local(config: &RunConfig, limits: &Limits, has_gpu: bool) -> Self {
+        Self { thread_count: limits.get_thread_count().get(), has_gpu, has_bf16: config.model.has_bf16_passes() }
+    }
+}
+
+pub struct MemoryModel<'a> {
+    config: &'a RunConfig,
+    stage_index: usize,
+    processor: Processor,
+    sizes: StageSizes,
+    encoded_gradient_bytes: usize,
+    version_bytes: usize,
+    /// The scratch space of the matrices that are updated at the same time.
+    update_bytes: usize,
+}
+
+impl<'a> MemoryModel<'a> {
+    pub fn new(config: &'a RunConfig, stage_index: usize, processor: Processor) -> Self {
+        let sizes = StageSizes::new(&config.model, stage_index, config.get_microbatch_tokens());
+        let codec = ReductionCodec::new(&config.model, stage_index, &config.codec);
+        let encoded_gradient_bytes = codec.estimate_byte_count() as usize;
+        // Error feedback takes a byte for each value that the replica contributes, and one for each that it sums. The
+        // whitening directions take up to a quarter.
+        let whitening_bytes = match codec {
+            ReductionCodec::Whitened(_) => {
+                let count = sizes.trainable_count;
+                count + count / config.placement.get_formation_size(stage_index) + count / 4
+            }
+            ReductionCodec::FixedWidth(_) => 0,
+        };
+        let version_bytes =
+            4 * sizes.parameter_count + 2 * sizes.trainable_count + whitening_bytes + encoded_gradient_bytes;
+        let count_scratch_values = |matrix: &MatrixLayout| match matrix.role {
+            MatrixRole::Embedding | MatrixRole::Head => matrix.get_range().len(),
+            _ if processor.has_gpu => matrix.get_range().len(),
+            _ => StageSizes::count_muon_values(matrix),
+        };
+        let layout = Layout::new(&config.model, stage_index);
+        let mut scratch_counts = Vec::from_iter(layout.get_trainable_matrices().iter().map(count_scratch_values));
+        scratch_counts.sort_unstable();
+        let update_bytes = 4 * scratch_counts.iter().rev().take(processor.thread_count).sum::<usize>();
+        Self { config, stage_index, processor, sizes, encoded_gradient_bytes, version_bytes, update_bytes }
+    }
+
+    /// Returns the memory with which the replica delays no step, although it recomputes every tape.
+    pub fn estimate_required_bytes(&self) -> u64 {
+        self.estimate_peak_bytes(&self.interpolate_limits(0))
+    }
+
+    /// Returns the memory that the replica may use without `--max-memory`.
+    pub fn estimate_preferred_bytes(&self) -> u64 {
+        self.estimate_peak_bytes(&self.interpolate_limits(LEVEL_COUNT))
+    }
+
+    /// Returns the memory that the stage needs on a GPU whose fastest operands have `operand_type`.
+    pub fn estimate_gpu_bytes(&self, operand_type: ElementType) -> u64 {
+        let (model, microbatch_tokens) = (&self.config.model, self.config.get_microbatch_tokens());
+        let workload = DeviceWorkload {
+            model,
+            stage_index: self.stage_index,
+            microbatch_tokens,
+            step_count: self.count_computing_steps(),
+        };
+        workload.estimate_memory_bytes(operand_type) as u64
+    }
+
+    /// Returns the memory for reading a snapshot and a full log, and for replaying the log.
+    pub fn estimate_restoration_bytes(&self) -> u64 {
+        let bytes_per_parameter = 3 * SNAPSHOT_BYTES_PER_PARAMETER + LOG_BYTES_PER_PARAMETER + 4;
+        (BASE_BYTES / 2) as u64 + bytes_per_parameter * self.sizes.parameter_count as u64
+    }
+
+    /// Bounds the buffer pools of two threads, and likewise the partly used pages of the allocator.
+    fn get_scratch_bytes(&self) -> usize {
+        MAX_SCRATCH_BYTES.min(64 * self.sizes.parameter_count + 8 * self.sizes.weight_tape_value_count)
+    }
+
+    /// Returns the largest limits that fit in `budget_bytes`, or the lowest ones if none do.
+    pub fn select_limits(&self, budget_bytes: u64) -> MemoryLimits {
+        let required = self.interpolate_limits(0);
+        let reduced =
+            (1..required.unsaved_update_count).map(|count| MemoryLimits { unsaved_update_count: count, ..required });
+        let mut candidates = reduced.chain((0..=LEVEL_COUNT).map(|level| self.interpolate_limits(level)));
+        let lowest = candidates.next().unwrap_or(required);
+        let mut limits = candidates.rfind(|limits| self.estimate_peak_bytes(limits) <= budget_bytes).unwrap_or(lowest);
+        let surplus_bytes = budget_bytes.saturating_sub(self.estimate_preferred_bytes());
+        limits.tape_byte_count += surplus_bytes as usize / (2 * self.count_computing_steps());
+        limits
+    }
+
+    /// Level 0 gives the required limits, and `LEVEL_COUNT` the preferred ones.
+    fn interpolate_limits(&self, level: usize) -> MemoryLimits {
+        let Self { config, stage_index, processor, .. } = *self;
+        let interpolate =
+            |required: usize, preferred: usize| required + preferred.saturating_sub(required) * level / LEVEL_COUNT;
+        let weight_tape_bytes = self.get_weight_tape_bytes();
+        let step_bytes = weight_tape_bytes.saturating_mul(config.get_microbatch_count() as usize);
+        let tape_bytes = step_bytes.min(DEFAULT_TAPE_BYTES);
+        let cache_bytes = config.serving.cache_bytes;
+        let required_cache_bytes = 2 * get_cache_bytes(&config.model, config.model.sequence_length);
+        let required_update_count = config.get_max_depth().saturating_sub(config.get_max_lag(stage_index)).max(1);
+        MemoryLimits {
+            tape_byte_count: interpolate(0, tape_bytes),
+            // A GPU holds the weight tapes, and sums them at once.
+            weight_tape_count: if processor.has_gpu { 1 } else { interpolate(1, tape_bytes / weight_tape_bytes) },
+            deferred_byte_count: if processor.has_gpu { 0 } else { interpolate(0, step_bytes.min(MAX_DEFERRED_BYTES)) },
+            unsaved_update_count: interpolate(
+                required_update_count as usize,
+                config.training.max_unsaved_steps as usize,
+            ),
+            pinned_version_count: interpolate(1, MAX_PINNED_VERSION_COUNT),
+            cache_byte_count: interpolate(required_cache_bytes.max(MIN_CACHE_BYTES).min(cache_bytes), cache_bytes),
+            pool_byte_count: interpolate(
+                self.get_scratch_bytes() / 2,
+                self.get_scratch_bytes() * (3 + processor.thread_count) / 4,
+            ),
+        }
+    }
+
+    /// Returns the number of steps whose passes can be under way at the same time.
+    fn count_computing_steps(&self) -> usize {
+        self.config.get_max_lag(self.stage_index) as usize + 1
+    }
+
+    fn get_weight_tape_bytes(&self) -> usize {
+        4 * self.sizes.weight_tape_value_count
+    }
+
+    pub fn estimate_peak_bytes(&self, limits: &MemoryLimits) -> u64 {
+        let parts = [
+            BASE_BYTES + self.get_scratch_bytes() + limits.pool_byte_count,
+            self.count_version_bytes(limits),
+            self.count_pass_bytes(limits),
+            self.count_transition_bytes(),
+            self.count_retained_bytes(limits),
+            limits.cache_byte_count,
+        ];
+        self.estimate_restoration_bytes().max(parts.iter().sum::<usize>() as u64)
+    }
+
+    fn count_version_bytes(&self, limits: &MemoryLimits) -> usize {
+        let ancestor_count = self.config.get_ancestor_count(self.stage_index) as usize;
+        let version_count = ancestor_count + 1 + limits.unsaved_update_count + limits.pinned_version_count;
+        let is_extrapolated = ancestor_count >= self.count_computing_steps();
+        let copy_count = if is_extrapolated { self.count_open_steps(limits) } else { 0 };
+        version_count * self.version_bytes + copy_count * 4 * self.sizes.parameter_count
+    }
+
+    /// Packed weights, tapes and gradient sums.
+    fn count_pass_bytes(&self, limits: &MemoryLimits) -> usize {
+        let (sizes, step_count) = (&self.sizes, self.count_computing_steps());
+        // The buffer pool rounds sizes up by at most an eighth.
+        let tape_bytes = limits.tape_byte_count + limits.tape_byte_count / 8;
+        if self.processor.has_gpu {
+            return GPU_DRIVER_BYTES + step_count * tape_bytes;
+        }
+        let packed_bytes = if self.processor.has_bf16 { 4 } else { 8 } * sizes.operand_count;
+        let operand_bytes = limits.weight_tape_count * self.get_weight_tape_bytes() + limits.deferred_byte_count;
+        let step_bytes = packed_bytes + 4 * sizes.trainable_count + tape_bytes + operand_bytes;
+        let inference_bytes = limits.pinned_version_count * 4 * sizes.operand_count;
+        step_count * step_bytes + self.get_weight_tape_bytes() + inference_bytes
+    }
+
+    /// An update or a fold, besides the version that an update gives.
+    fn count_transition_bytes(&self) -> usize {
+        // The contributions that are sent and received, the sums, a log record and the history for learners.
+        let encoded_bytes = 5 * self.encoded_gradient_bytes;
+        let downloaded_sum_bytes = if self.processor.has_gpu { 4 * self.sizes.trainable_count } else { 0 };
+        encoded_bytes + self.version_bytes.max(self.update_bytes + downloaded_sum_bytes)
+    }
+
+    fn count_open_steps(&self, limits: &MemoryLimits) -> usize {
+        let training = &self.config.training;
+        let max_count = training.max_unsaved_steps.min(training.steps) as usize;
+        max_count.min(limits.unsaved_update_count + self.count_computing_steps())
+    }
+
+    /// A replica keeps the activations and gradients of both its boundaries until their step is saved. The count is for
+    /// an equal share in a stage of the formation size.
+    fn count_retained_bytes(&self, limits: &MemoryLimits) -> usize {
+        let Self { config, stage_index, .. } = *self;
+        let boundary_count = usize::from(stage_index > 0) + usize::from(stage_index + 1 < config.model.stage_count);
+        let row_count = config.training.batch_tokens.div_ceil(config.placement.get_formation_size(stage_index));
+        let count_bytes = |bits| get_encoded_byte_count(row_count, config.model.get_activation_width(), bits);
+        let boundary_bytes = count_bytes(config.codec.activation_bits) + count_bytes(config.codec.gradient_bits);
+        self.count_open_steps(limits) * boundary_count * boundary_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selected_limits_fit_the_budget_and_grow_with_it() {
+        let mut config = RunConfig::default();
+        (config.model.stage_count, config.model.width, config.model.vocabulary_size) = (4, 512, 49_152);
+        (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 4);
+        let model = MemoryModel::new(&config, 3, Processor { thread_count: 4, has_gpu: false, has_bf16: true });
+        let (required_bytes, preferred_bytes) = (model.estimate_required_bytes(), model.estimate_preferred_bytes());
+        let lowest = model.select_limits(0);
+        assert_eq!((lowest.tape_byte_count, lowest.weight_tape_count, lowest.unsaved_update_count), (0, 1, 1));
+        let mut previous_bytes = 0;
+        for budget_bytes in (required_bytes..2 * preferred_bytes).step_by(500 << 20) {
+            let peak_bytes = model.estimate_peak_bytes(&model.select_limits(budget_bytes));
+            assert!(previous_bytes < peak_bytes && peak_bytes <= budget_bytes, "{peak_bytes} of {budget_bytes}");
+            previous_bytes = peak_bytes;
+        }
+        assert_eq!(model.select_limits(preferred_bytes).unsaved_update_count, 4);
+    }
+}

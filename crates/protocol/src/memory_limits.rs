@@ -1,0 +1,42 @@
+//! The bounds that keep a node within its memory budget.
+
+/// The driver derives these from the budget. A node that reaches one waits, recomputes or declines a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemoryLimits {
+    /// The tapes of one step. Further ones are recomputed in the backward pass.
+    pub tape_byte_count: usize,
+    /// The backward passes of one step that have started and whose weight gradients are not yet summed. At least 1.
+    pub weight_tape_count: usize,
+    /// The operands of one step's weight gradients that wait for a striped reduction.
+    pub deferred_byte_count: usize,
+    /// The updates that are computed ahead of the saved step. At least 1.
+    pub unsaved_update_count: usize,
+    /// The superseded versions that are kept for the requests that have pinned them.
+    pub pinned_version_count: usize,
+    /// The key-value caches of all requests.
+    pub cache_byte_count: usize,
+    /// The buffers that all compute threads keep for reuse. The driver applies this bound.
+    pub pool_byte_count: usize,
+}
+
+impl MemoryLimits {
+    /// Leaves only the bounds of the run's configuration.
+    pub const UNLIMITED: Self = Self {
+        tape_byte_count: usize::MAX,
+        weight_tape_count: usize::MAX,
+        deferred_byte_count: usize::MAX,
+        unsaved_update_count: usize::MAX,
+        pinned_version_count: usize::MAX,
+        cache_byte_count: usize::MAX,
+        pool_byte_count: usize::MAX,
+    };
+
+    /// The lowest bounds under which training advances.
+    pub const MINIMAL_TRAINING: Self = Self {
+        tape_byte_count: 0,
+        weight_tape_count: 1,
+        deferred_byte_count: 0,
+        unsaved_update_count: 1,
+        ..Self::UNLIMITED
+    };
+}
