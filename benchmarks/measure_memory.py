@@ -28,7 +28,7 @@ def wait_for_step(local: subprocess.Popen[bytes], program: str, directory: str, 
 
 
 def restart_with_lowest_budget(node: dict[str, Any]) -> subprocess.Popen[bytes]:
-    required_bytes = re.findall(r"required_bytes=(\d+)", (Path(node["data_dir"]) / "node.log").read_text())[-1]
+    required_bytes = re.findall(r'"required_bytes":(\d+)', (Path(node["data_dir"]) / "log.jsonl").read_text())[-1]
     os.kill(node["pid"], signal.SIGKILL)
     time.sleep(2)
     return subprocess.Popen([*node["command"], f"--max-memory={required_bytes}B"], stdout=subprocess.DEVNULL)

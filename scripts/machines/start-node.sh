@@ -4,6 +4,7 @@
 #   HISTORY_DIRECTORY   keeps the event history outside DATA_DIRECTORY, so that it survives a wiped disk
 #   EMULATED_LINK       the link emulator's conditions as JSON, for several nodes on a machine; the voters' addresses
 #                       in the genesis must then start with emulated://
+#   EMULATED_GPU        such as {"teraflops": 30, "memory_bytes": 24000000000}, for a rehearsal; the model learns nothing
 set -euo pipefail
 if (($# < 4)); then
   echo "usage: $0 RUN_DIRECTORY NODE_NUMBER DATA_DIRECTORY IP:PORT [NODE_OPTION...]" >&2
@@ -20,7 +21,7 @@ fi
 
 if [[ ! -d $data_directory ]]; then
   mkdir -m 700 "$data_directory"
-  supervision="{\"seed\": ${INITIAL_SEED:-null}, \"link\": ${EMULATED_LINK:-null}}"
+  supervision="{\"seed\": ${INITIAL_SEED:-null}, \"link\": ${EMULATED_LINK:-null}, \"emulated_gpu\": ${EMULATED_GPU:-null}}"
   echo "{\"format_version\": 1, \"settings\": {\"supervision\": $supervision}}" >"$data_directory/node.json"
   if [[ -n ${HISTORY_DIRECTORY:-} ]]; then
     mkdir -p "$HISTORY_DIRECTORY/$node_number"

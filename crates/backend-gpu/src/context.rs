@@ -130,6 +130,7 @@ impl Context {
     /// Waits for all kernels, and returns the first error since the previous call.
     pub fn finish_work(&self) -> Result<(), DeviceError> {
         self.wait_for_queue();
+        self.allows_rounding_differences.set(false);
         self.error.take().map_or(Ok(()), Err)?;
         let idle_blocks = self.pool.take_idle_blocks(MAX_IDLE_TIME);
         idle_blocks.into_iter().for_each(|address| self.driver.borrow_mut().free_block(address));

@@ -1,13 +1,15 @@
-//! Executes a stage's jobs on a GPU (`docs/gpu.md`).
+//! Executes a stage's jobs on a GPU (`docs/kernels.md`).
 //!
 //! From the bottom up: `driver` reaches Vulkan or CUDA; `context` allocates, launches and transfers; `kernels` launches
 //! the files in `shaders/`; `stage`, `training`, `passes`, `inference` and `update` compute with them; `session` and
 //! `recovery` keep a tested device open; and `placement` and `device` choose between it and the CPU.
 
 mod bases;
+mod busy_time;
 mod context;
 mod device;
 mod driver;
+mod emulation;
 mod error;
 mod gradient_sum;
 mod inference;
@@ -16,6 +18,7 @@ mod memory;
 mod memory_estimate;
 mod passes;
 mod placement;
+mod profile;
 mod recovery;
 mod reference;
 mod scaling;
@@ -31,15 +34,15 @@ mod tests;
 mod training;
 mod update;
 
+pub use busy_time::take_busy_duration;
 pub use driver::{Adapter, DeviceApi, DeviceKind, DeviceProperties, MatrixUnits, list_adapters};
+pub use emulation::EmulatedGpu;
 pub use error::DeviceError;
 pub use memory_estimate::DeviceWorkload;
 pub use placement::GpuDevice;
+pub use profile::GpuProfile;
 pub use recovery::DeviceStatus;
 pub use selection::{DeviceSelection, find_adapter};
 pub use self_test::{compute_relative_error, generate_values};
 pub use speed::{BlockSpeed, create_benchmark_stage};
 pub use tensor::ElementType;
-
-/// The backend of a node that may have a GPU.
-pub type GpuBackend = shapeshift_model::compute::Executor<GpuDevice>;

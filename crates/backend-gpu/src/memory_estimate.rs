@@ -17,6 +17,9 @@ pub struct DeviceWorkload<'a> {
 }
 
 impl DeviceWorkload<'_> {
+    /// The weight tapes of a step. With two, the codecs of one backward pass overlap the kernels of another.
+    pub const WEIGHT_TAPE_COUNT: usize = 2;
+
     /// Returns the bytes on a device whose fastest operands have `operand_type`.
     pub fn estimate_memory_bytes(&self, operand_type: ElementType) -> usize {
         let Self { model, stage_index, microbatch_tokens, step_count } = *self;
@@ -25,7 +28,7 @@ impl DeviceWorkload<'_> {
         let operand_size = if is_f32 { ElementType::F32 } else { operand_type }.get_byte_count();
         let weight_bytes = operand_size * sizes.operand_count + 4 * (sizes.parameter_count - sizes.operand_count);
         let weight_tape_bytes = operand_size * sizes.weight_tape_value_count;
-        let step_bytes = weight_bytes + 4 * sizes.trainable_count + weight_tape_bytes;
+        let step_bytes = weight_bytes + 4 * sizes.trainable_count + Self::WEIGHT_TAPE_COUNT * weight_tape_bytes;
         let pass_bytes = match stage_index + 1 == model.stage_count {
             true => 4 * LOSS_CHUNK_ROW_COUNT.min(microbatch_tokens) * model.vocabulary_size,
             false => weight_tape_bytes / 2,

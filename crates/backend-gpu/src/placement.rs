@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use shapeshift_model::compute::JobError;
 use shapeshift_model::{GradientSum, MatrixUpdate, ModelConfig, StageState, StageWeights};
 
+use crate::busy_time::record_busy_duration;
 use crate::context::MAX_TENSOR_BYTE_COUNT;
 use crate::gradient_sum::DeviceSum;
 use crate::recovery::{AdapterSource, DeviceStatus, RecoveringSession};
@@ -116,7 +117,12 @@ impl GpuDevice {
             return Err(DeviceError::Unavailable);
         }
         self.session.lock().run_job(|session| {
-            let Some(reason) = find_exceeded_limit(state.get_weights()) else { return job(session) };
+            let Some(reason) = find_exceeded_limit(state.get_weights()) else {
+                return record_busy_duration(|| {
+                    let result = job(session);
+                    session.context.finish_work().and(result)
+                });
+            };
             if self.exceeded_limit.set(reason.clone()).is_ok() {
                 tracing::warn!(reason, "the GPU cannot run this stage; computing on the CPU");
             }

@@ -4,6 +4,7 @@
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use mimalloc::MiMalloc;
@@ -40,9 +41,17 @@ fn check_budget(byte_count: u64) {
     let unused_bytes = budget_bytes.saturating_sub(read_resident_bytes().unwrap_or(0) + byte_count + margin_bytes);
     REMAINING_BYTES.store((unused_bytes / 2).max(MIN_CHECK_INTERVAL_BYTES), Ordering::Relaxed);
     if unused_bytes == 0 {
-        // SAFETY: `mi_collect` may be called on any thread outside mimalloc.
-        unsafe { libmimalloc_sys::mi_collect(true) };
+        purge_freed_memory();
     }
+}
+
+/// Returns all freed memory to the kernel.
+pub fn purge_freed_memory() {
+    // mimalloc skips a purge while another thread's is in progress.
+    static PURGE_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = PURGE_LOCK.lock();
+    // SAFETY: `mi_collect` may be called on any thread outside mimalloc.
+    unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
 // SAFETY: every method passes its arguments to `MiMalloc`, and `reserve_bytes` does not allocate.

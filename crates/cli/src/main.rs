@@ -9,6 +9,7 @@ mod commands;
 mod corpus;
 mod data_directory;
 mod device;
+mod estimate;
 mod founder;
 mod import;
 mod inference;

@@ -66,8 +66,7 @@ pub async fn purge_large_heap() {
         tokio::time::sleep(10 * PURGE_INTERVAL).await;
     }
     loop {
-        // SAFETY: `mi_collect` may be called on any thread at any time.
-        let _ = tokio::task::spawn_blocking(|| unsafe { libmimalloc_sys::mi_collect(true) }).await;
+        let _ = tokio::task::spawn_blocking(crate::allocator::purge_freed_memory).await;
         tokio::time::sleep(PURGE_INTERVAL).await;
     }
 }

@@ -2,7 +2,7 @@
 
 use shapeshift_kernels::Precision;
 
-use crate::{Layout, MatrixLayout, MatrixRole, ModelConfig, TrainingPrecision};
+use crate::{BoundaryBases, Layout, MatrixLayout, MatrixRole, ModelConfig, TrainingPrecision};
 
 /// The sizes of one stage and of one microbatch in it.
 #[derive(Clone, Copy, Debug)]
@@ -11,22 +11,55 @@ pub struct StageSizes {
     pub trainable_count: usize,
     /// The weights that are operands of products: all but the embedding.
     pub operand_count: usize,
-    /// Bounds the operands of one microbatch's weight gradients, and thereby its tape.
+    /// The entries of the matrices between the interior and the boundaries.
+    pub basis_value_count: usize,
+    /// Bounds the operands of one microbatch's weight gradients.
     pub weight_tape_value_count: usize,
+    pub tape_value_count: usize,
+    pub forward_operations: f64,
+    /// For the input's gradient.
+    pub backward_operations: f64,
+    pub weight_gradient_operations: f64,
+    /// For one update of all matrices.
+    pub muon_operations: f64,
 }
 
 impl StageSizes {
     pub fn new(model: &ModelConfig, stage_index: usize, microbatch_tokens: usize) -> Self {
         let layout = Layout::new(model, stage_index);
         let operands = layout.get_matrices().iter().filter(|matrix| matrix.role != MatrixRole::Embedding);
-        let block_width = model.get_stage_blocks(stage_index).len() * (8 * model.width + 3 * model.ffn_width);
+        let block_count = model.get_stage_blocks(stage_index).len();
+        let tape_width = block_count * (4 * model.width + 2 * model.get_key_value_width() + 2 * model.ffn_width);
+        let block_width = block_count * (8 * model.width + 3 * model.ffn_width);
         let logit_width = if stage_index + 1 == model.stage_count { model.vocabulary_size } else { 0 };
+        let operand_count: usize = operands.clone().map(|matrix| matrix.get_range().len()).sum();
+        let trainable_operands = operands.filter(|matrix| matrix.is_trainable);
+        let trainable_operand_count = trainable_operands.clone().map(|matrix| matrix.get_range().len()).sum();
+        // The forward pass has two products with half of the sequence, and the backward pass four.
+        let attention_count = block_count * model.sequence_length * model.width;
+        let count_operations = |multiply_add_count: usize| 2.0 * microbatch_tokens as f64 * multiply_add_count as f64;
+        let basis_value_count = BoundaryBases::get_byte_count(model, stage_index) / 4;
         Self {
             parameter_count: layout.get_value_count(),
             trainable_count: layout.get_trainable_value_count(),
-            operand_count: operands.map(|matrix| matrix.get_range().len()).sum(),
+            operand_count,
+            basis_value_count,
             weight_tape_value_count: microbatch_tokens * (block_width + model.width + logit_width),
+            tape_value_count: microbatch_tokens * tape_width,
+            forward_operations: count_operations(operand_count + basis_value_count + attention_count),
+            backward_operations: count_operations(operand_count + basis_value_count + 2 * attention_count),
+            weight_gradient_operations: count_operations(trainable_operand_count),
+            muon_operations: trainable_operands
+                .filter(|matrix| matrix.role != MatrixRole::Head)
+                .map(Self::count_muon_operations)
+                .sum(),
         }
+    }
+
+    /// Counts a Gram matrix, two inversions, and the product with their sum.
+    pub fn count_muon_operations(matrix: &MatrixLayout) -> f64 {
+        let size = matrix.row_count.min(matrix.column_count) as f64;
+        3.0 * matrix.get_range().len() as f64 * size + 2.0 * size.powi(3)
     }
 
     /// Bounds the scratch values of a Muon update: two copies of the gradient, and five Gram matrices.

@@ -25,7 +25,7 @@ pub(crate) fn check_capacity(
     let limits = &settings.limits;
     let count_parameters = |stage_index: &usize| config.count_stage_parameters(*stage_index) as usize;
     let gpu = settings.device.find_gpu(stages.iter().map(count_parameters).max().unwrap_or(0));
-    let processor = Processor::describe_local(config, limits, gpu.is_some());
+    let processor = Processor::describe_local(config, limits, gpu.is_some() || settings.get_emulated_gpu().is_some());
     let models = Vec::from_iter(stages.iter().map(|index| MemoryModel::new(config, *index, processor)));
     if let Some(gpu) = gpu {
         let gpu_bytes = models.iter().map(|model| model.estimate_gpu_bytes(gpu.get_operand_type())).max().unwrap_or(0);
@@ -52,7 +52,7 @@ fn check_fixed_memory_limits(memory_bytes: u64, limits: &Limits) -> Result<(), N
 }
 
 /// Returns the disk space that a replica of the stage needs.
-pub(crate) fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
+pub fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
     BASE_BYTES + config.count_stage_parameters(stage_index) * DISK_BYTES_PER_PARAMETER
 }
 

@@ -1,4 +1,4 @@
-//! Compute threads: one priority queue and one worker for each job lane, and a thread that frees memory.
+//! Compute threads: one priority queue and its workers for each job lane, and a thread that frees memory.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -7,20 +7,24 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use shapeshift_backend_gpu::{DeviceStatus, GpuBackend};
-use shapeshift_model::compute::{Backend, Garbage};
+use shapeshift_backend_gpu::take_busy_duration;
+use shapeshift_model::compute::Garbage;
 use shapeshift_protocol::io::{Input, JobLane, JobPriority, ScheduledJob};
 
+use crate::backend::NodeBackend;
 use crate::handle::NodeHandle;
 
 /// Added to the nice value of compute threads, so that the network thread runs first on a busy machine.
 #[cfg(target_os = "linux")]
 const COMPUTE_NICE_INCREMENT: i32 = 5;
+/// The further workers of a GPU node's pipeline lane. With them, the CPU's codecs overlap the GPU's passes.
+const AUXILIARY_WORKER_COUNT: usize = 2;
 
 /// Runs jobs off the event loop and feeds their results back to it. The protocol bounds the queued jobs.
 pub(crate) struct ComputePool {
     lanes: BTreeMap<JobLane, Arc<JobQueue<ScheduledJob>>>,
-    pub backend: Arc<GpuBackend>,
+    has_auxiliary_workers: bool,
+    pub backend: Arc<dyn NodeBackend>,
     garbage: Garbage,
     garbage_sender: mpsc::Sender<Garbage>,
     thread_count: NonZeroUsize,
@@ -31,7 +35,7 @@ pub(crate) struct ComputePool {
 impl ComputePool {
     /// Each job may use `thread_count` threads, and is stretched to `slowdown` times its CPU time.
     pub fn start(
-        backend: Arc<GpuBackend>,
+        backend: Arc<dyn NodeBackend>,
         thread_count: NonZeroUsize,
         slowdown: f64,
         handle: NodeHandle,
@@ -44,12 +48,8 @@ impl ComputePool {
                 drop(thread_backend.take_garbage());
             }
         })?;
-        let (lanes, garbage) = Default::default();
-        Ok(Self { lanes, backend, garbage, garbage_sender, thread_count, slowdown, handle })
-    }
-
-    pub fn get_device_status(&self) -> DeviceStatus {
-        self.backend.get_device().get_status()
+        let (lanes, has_auxiliary_workers, garbage) = Default::default();
+        Ok(Self { lanes, has_auxiliary_workers, backend, garbage, garbage_sender, thread_count, slowdown, handle })
     }
 
     /// Keeps `buffers` for the next [`Self::free_garbage`].
@@ -69,15 +69,23 @@ impl ComputePool {
     /// Queues `job`. A lane's threads start with its first job.
     pub fn submit_job(&mut self, job: ScheduledJob) -> io::Result<()> {
         if !self.lanes.contains_key(&job.lane) {
-            self.lanes.insert(job.lane, self.start_lane(job.lane)?);
+            self.start_worker(job.lane, |_, _| true)?;
+        }
+        if !self.has_auxiliary_workers && is_gpu_pass(&job, &*self.backend) {
+            self.has_auxiliary_workers = true;
+            (0..AUXILIARY_WORKER_COUNT).try_for_each(|_| self.start_worker(job.lane, is_gpu_pass))?;
         }
         self.lanes[&job.lane].push_job(job.priority, job);
         Ok(())
     }
 
-    fn start_lane(&self, lane: JobLane) -> io::Result<Arc<JobQueue<ScheduledJob>>> {
-        let queue = Arc::new(JobQueue::<ScheduledJob>::default());
-        let (worker_queue, handle, backend) = (queue.clone(), self.handle.clone(), self.backend.clone());
+    fn start_worker(
+        &mut self,
+        lane: JobLane,
+        accepts_job: fn(&ScheduledJob, &dyn NodeBackend) -> bool,
+    ) -> io::Result<()> {
+        let (queue, handle, backend) =
+            (self.lanes.entry(lane).or_default().clone(), self.handle.clone(), self.backend.clone());
         let (thread_count, slowdown) =
             (if lane == JobLane::Chunk { 1 } else { self.thread_count.get() }, self.slowdown);
         std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
@@ -88,7 +96,7 @@ impl ComputePool {
                 .use_current_thread()
                 .build()
                 .inspect_err(|error| tracing::warn!(%error, thread_count, "cannot start compute threads"));
-            while let Some(job) = worker_queue.wait_for_job() {
+            while let Some(job) = queue.wait_for_job(|job| accepts_job(job, &*backend)) {
                 let start_time = Instant::now();
                 let start_cpu_time = (slowdown > 1.0).then(get_thread_cpu_time);
                 let mut result = job.run(&*backend);
@@ -97,11 +105,11 @@ impl ComputePool {
                     let duration = get_thread_cpu_time().saturating_sub(start_cpu_time).mul_f64(slowdown);
                     std::thread::sleep(duration.saturating_sub(start_time.elapsed()));
                 }
-                result.duration = start_time.elapsed();
+                result.duration = take_busy_duration().unwrap_or_else(|| start_time.elapsed());
                 handle.send_input(Input::JobFinished(result));
             }
         })?;
-        Ok(queue)
+        Ok(())
     }
 }
 
@@ -109,6 +117,10 @@ impl Drop for ComputePool {
     fn drop(&mut self) {
         self.lanes.values().for_each(|queue| queue.close());
     }
+}
+
+fn is_gpu_pass(job: &ScheduledJob, backend: &dyn NodeBackend) -> bool {
+    job.is_independent && backend.get_device_status().gpu_name.is_some()
 }
 
 fn get_thread_cpu_time() -> Duration {
@@ -138,13 +150,14 @@ impl<T> JobQueue<T> {
         if let Some(jobs) = self.jobs.lock().as_mut() {
             jobs.entry(priority).or_default().push_back(job);
         }
-        self.changed.notify_one();
+        self.changed.notify_all();
     }
 
-    fn wait_for_job(&self) -> Option<T> {
+    fn wait_for_job(&self, accepts_job: impl Fn(&T) -> bool) -> Option<T> {
+        let take_job = |jobs: &mut VecDeque<T>| jobs.remove(jobs.iter().position(&accepts_job)?);
         let mut jobs = self.jobs.lock();
         loop {
-            if let Some(job) = jobs.as_mut()?.values_mut().find_map(VecDeque::pop_front) {
+            if let Some(job) = jobs.as_mut()?.values_mut().find_map(take_job) {
                 return Some(job);
             }
             self.changed.wait(&mut jobs);
@@ -168,8 +181,10 @@ mod tests {
         for (index, priority) in priorities.into_iter().chain([JobPriority::Interactive]).enumerate() {
             queue.push_job(priority, index);
         }
-        assert_eq!([(); 4].map(|()| queue.wait_for_job().unwrap()), [3, 1, 2, 0]);
+        queue.push_job(JobPriority::CriticalPath, 4);
+        assert_eq!(queue.wait_for_job(|job| *job == 4), Some(4));
+        assert_eq!([(); 4].map(|()| queue.wait_for_job(|_| true).unwrap()), [3, 1, 2, 0]);
         queue.close();
-        assert_eq!(queue.wait_for_job(), None);
+        assert_eq!(queue.wait_for_job(|_| true), None);
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_model::compute::Backend;
 use shapeshift_model::{Seed, StageState};
 use shapeshift_network::{Incoming, Priority};
 use shapeshift_protocol::Node;
@@ -245,7 +244,7 @@ impl Driver {
     }
 
     fn update_memory_limits(&mut self) {
-        let has_gpu = self.compute.get_device_status().gpu_name.is_some();
+        let has_gpu = self.compute.backend.get_device_status().gpu_name.is_some();
         if let Some(limits) = self.memory_budget.update_limits(has_gpu) {
             self.handle_input(Input::MemoryLimits(limits));
         }
@@ -267,7 +266,7 @@ impl Driver {
             status.activity = "downloading the dataset".into();
             status.download = Some(progress);
         }
-        let device = self.compute.get_device_status();
+        let device = self.compute.backend.get_device_status();
         status.warnings.extend(device.fallback.into_iter().chain(self.memory_budget.warning.clone()));
         let traffic = self.transport.network.get_traffic();
         let metrics = NodeMetrics {

@@ -3,6 +3,7 @@
 //! [`StartedNode`] is one node. Its event loop shares a thread with the network, and hands blocking work to one thread
 //! per job lane and one storage thread. [`NodeHandle`] reaches it from the same process, and [`control`] from another.
 
+mod backend;
 mod breakpoint;
 mod capacity;
 mod compute;
@@ -34,6 +35,7 @@ mod stopped;
 mod transport;
 
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
+pub use capacity::estimate_disk_bytes;
 pub use dataset::parse_dataset_url;
 pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
 pub use error::NodeError;
@@ -47,6 +49,6 @@ pub use resources::{get_peak_memory_bytes, read_resident_bytes};
 pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};
 pub use settings::{Limits, NodeSettings, Supervision};
-pub use shapeshift_backend_gpu::DeviceSelection;
+pub use shapeshift_backend_gpu::{DeviceSelection, GpuProfile};
 pub use start::{StartOptions, StartedNode};
 pub use stopped::StoppedNode;

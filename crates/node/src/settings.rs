@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shapeshift_backend_gpu::DeviceSelection;
+use shapeshift_backend_gpu::{DeviceSelection, GpuProfile};
 use shapeshift_network::LinkConditions;
 
 use crate::breakpoint::Breakpoints;
@@ -102,6 +102,10 @@ pub struct Supervision {
     /// extraction audit its coalition. It is off because an honest node must not store seeds, and only
     /// `shapeshift audit` turns it on (`journal/extraction-audit.md`).
     pub recording_byte_limit: Option<u64>,
+    /// Replaces the passes by noise that takes this GPU's time, which lets CPUs rehearse a run at its real size. It is
+    /// off because the model then learns nothing (`journal/rehearsal.md`).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub emulated_gpu: Option<GpuProfile>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,6 +115,10 @@ struct SettingsFile<T> {
 }
 
 impl NodeSettings {
+    pub(crate) fn get_emulated_gpu(&self) -> Option<GpuProfile> {
+        self.supervision.as_ref()?.emulated_gpu
+    }
+
     /// Reads the settings of the node in `directory`.
     pub fn read(directory: &NodeDirectory) -> Result<Self, NodeError> {
         let path = directory.get_settings_path();

@@ -4,7 +4,6 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_backend_gpu::{GpuBackend, GpuDevice};
 use shapeshift_network::{Network, NetworkConfig, is_emulated_address, is_relay_url};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
@@ -15,6 +14,7 @@ use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_storage::{DiskConditions, DiskEmulator, OsFileSystem, Store};
 use tokio::sync::mpsc;
 
+use crate::backend::create_backend;
 use crate::capacity::check_capacity;
 use crate::compute::ComputePool;
 use crate::control::{Listener, serve_control};
@@ -60,7 +60,7 @@ impl StartedNode {
         {
             check_capacity(&genesis.config, &settings, &directory.0, &[0])?;
         }
-        let backend = Arc::new(GpuBackend::new(GpuDevice::new(settings.device)));
+        let backend = create_backend(&settings);
         let memory_budget = MemoryBudget::new(&settings.limits);
         let supervision = settings.supervision.clone().unwrap_or_default();
         let disk_emulator = DiskEmulator::new(DiskConditions {

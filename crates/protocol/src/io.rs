@@ -269,6 +269,8 @@ pub(crate) type Task = Box<dyn FnOnce(&dyn Backend) -> JobOutput + Send>;
 pub struct ScheduledJob {
     pub lane: JobLane,
     pub priority: JobPriority,
+    /// Whether the job may run at the same time as others of its lane.
+    pub is_independent: bool,
     pub(crate) id: Option<u64>,
     pub(crate) task: Task,
 }

@@ -44,6 +44,7 @@ pub use io::{Input, NodeOptions, Output, StoredContents};
 pub use memory_limits::MemoryLimits;
 pub use message::Message;
 pub use node::{Node, StartError};
+pub use planning::{MachineSpeed, UploadSizes, project_step_seconds};
 pub use replica::restore_stored_version;
 pub use shapeshift_formats::{compression, encoding, feature, identity, version};
 use shapeshift_formats::{merkle, migration};

@@ -55,7 +55,7 @@ impl Driver for CappedDriver {
 
 #[test]
 fn keep_only_the_tapes_that_fit_beside_other_programs() {
-    let (model, adapter) = (&create_regular_config(), get_test_adapter());
+    let (model, adapter) = (&ModelConfig { block_count: Some(3), ..create_regular_config() }, get_test_adapter());
     let workload = DeviceWorkload { model, stage_index: 1, microbatch_tokens: 384, step_count: 2 };
     let free_bytes = 3 * workload.estimate_memory_bytes(adapter.properties.get_operand_type()).max(8 << 20);
     let device = GpuDevice::open(CappedDriver::wrap_adapter(adapter, free_bytes)).unwrap();

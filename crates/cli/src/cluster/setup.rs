@@ -105,6 +105,7 @@ impl ClusterOptions {
         let node_count = count_nodes(&config);
         ensure!(node_count <= MAX_NODE_COUNT, "stages and replicas give {node_count} nodes, above {MAX_NODE_COUNT}");
         scenario.validate(config.model.stage_count, node_count).context("invalid --scenario")?;
+        scenario.check_gpu_emulation().context("invalid --scenario")?;
         Ok(config)
     }
 }
@@ -222,6 +223,10 @@ fn get_digest(dataset: &Dataset) -> anyhow::Result<[u8; 32]> {
 fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
     let (manifest, genesis) = (directory.read_manifest()?, read_genesis(&directory.get_genesis_path())?);
     let mut config = options.apply_scenario(options.run.override_config(genesis.config.clone())?, scenario)?;
+    ensure!(
+        !scenario.emulate_gpus,
+        "emulate_gpus needs a new --data-dir, because its noise would destroy the stored model"
+    );
     let mut differences = Vec::new();
     let stored_dataset = Dataset::open(&directory.get_dataset_path())?;
     if options.corpus.is_specified() && !options.get_corpus(directory).matches_dataset(&directory.get_dataset_path())? {

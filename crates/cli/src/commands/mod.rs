@@ -4,6 +4,7 @@ mod audit;
 mod check_history;
 mod completions;
 mod devices;
+mod estimate;
 mod export_stage;
 mod exposure;
 mod generate;
@@ -56,6 +57,8 @@ pub enum Command {
     Import(import::Arguments),
     /// Create a founder's or a volunteer's key.
     Keygen(keygen::Arguments),
+    /// Predict each stage's memory, disk writes and upload, and the run's speed and duration.
+    Estimate(estimate::Arguments),
     /// Write a run's genesis.
     Init(init::Arguments),
     /// Issue invitations, as a founder, a vetter or an operator.
@@ -96,6 +99,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Prepare(arguments) => prepare::run_command(arguments),
         Command::Import(arguments) => import::run_command(arguments),
         Command::Keygen(arguments) => keygen::run_command(arguments),
+        Command::Estimate(arguments) => estimate::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Invite(arguments) => invite::run_command(arguments),
         Command::RevokeMachine(arguments) => revoke_machine::run_command(arguments),

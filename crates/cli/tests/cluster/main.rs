@@ -8,6 +8,7 @@ mod corrupt_files;
 mod devices;
 mod disks;
 mod epoch_mismatch;
+mod estimate;
 mod forks;
 mod founders;
 mod harness;

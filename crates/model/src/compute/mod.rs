@@ -59,13 +59,15 @@ pub type Garbage = Vec<Box<dyn Send>>;
 /// A computation as plain data: handles, encoded bytes and numbers.
 pub trait Job: Send + 'static {
     type Output: Send;
+    /// Whether the job shares no transient resource with others, so that it may run at the same time as any of them.
+    const IS_INDEPENDENT: bool = false;
 
     /// Calls the method of `backend` that executes this kind of job.
     fn run(self, backend: &dyn Backend, config: StageConfig) -> Result<Self::Output, JobError>;
 }
 
 macro_rules! define_backend {
-    ($($method:ident($job:ty) -> $output:ty;)*) => {
+    ($($method:ident($job:ty) -> $output:ty $(, is_independent: $is_independent:literal)?;)*) => {
         /// Executes jobs, from several threads at once, and owns the resources that their handles name.
         ///
         /// A state lasts as long as its handle. Every other resource is transient: a job that fails loses those that it
@@ -82,6 +84,7 @@ macro_rules! define_backend {
 
         $(impl Job for $job {
             type Output = $output;
+            $(const IS_INDEPENDENT: bool = $is_independent;)?
 
             fn run(self, backend: &dyn Backend, config: StageConfig) -> Result<$output, JobError> {
                 backend.$method(config, self)
@@ -96,9 +99,9 @@ define_backend! {
     advance_update(PartialUpdateJob) -> ();
     warm_up_passes(WarmUpJob) -> ();
     prepare_step(PrepareJob) -> ();
-    run_forward(ForwardJob) -> ForwardOutput;
-    run_backward(BackwardJob) -> BackwardOutput;
-    run_loss(LossJob) -> BackwardOutput;
+    run_forward(ForwardJob) -> ForwardOutput, is_independent: true;
+    run_backward(BackwardJob) -> BackwardOutput, is_independent: true;
+    run_loss(LossJob) -> BackwardOutput, is_independent: true;
     accumulate_gradients(AccumulateJob) -> ();
     encode_shards(EncodeJob) -> Vec<EncodedShard>;
     reduce_shard(ReduceJob) -> EncodedShard;

@@ -135,8 +135,11 @@ impl<'a> MemoryModel<'a> {
         let required_update_count = config.get_max_depth().saturating_sub(config.get_max_lag(stage_index)).max(1);
         MemoryLimits {
             tape_byte_count: interpolate(0, tape_bytes),
-            // A GPU holds the weight tapes, and sums them at once.
-            weight_tape_count: if processor.has_gpu { 1 } else { interpolate(1, tape_bytes / weight_tape_bytes) },
+            weight_tape_count: if processor.has_gpu {
+                DeviceWorkload::WEIGHT_TAPE_COUNT
+            } else {
+                interpolate(1, tape_bytes / weight_tape_bytes)
+            },
             deferred_byte_count: if processor.has_gpu { 0 } else { interpolate(0, step_bytes.min(MAX_DEFERRED_BYTES)) },
             unsaved_update_count: interpolate(
                 required_update_count as usize,
@@ -146,7 +149,7 @@ impl<'a> MemoryModel<'a> {
             cache_byte_count: interpolate(required_cache_bytes.max(MIN_CACHE_BYTES).min(cache_bytes), cache_bytes),
             pool_byte_count: interpolate(
                 self.get_scratch_bytes() / 2,
-                self.get_scratch_bytes() * (3 + processor.thread_count) / 4,
+                MAX_SCRATCH_BYTES * (3 + processor.thread_count) / 4,
             ),
         }
     }
@@ -177,7 +180,9 @@ impl<'a> MemoryModel<'a> {
         let version_count = ancestor_count + 1 + limits.unsaved_update_count + limits.pinned_version_count;
         let is_extrapolated = ancestor_count >= self.count_computing_steps();
         let copy_count = if is_extrapolated { self.count_open_steps(limits) } else { 0 };
-        version_count * self.version_bytes + copy_count * 4 * self.sizes.parameter_count
+        // Each version may have bases of its own: encoded, decoded and packed in both directions.
+        let basis_bytes = (version_count + 1) * 16 * self.sizes.basis_value_count;
+        version_count * self.version_bytes + basis_bytes + copy_count * 4 * self.sizes.parameter_count
     }
 
     /// Packed weights, tapes and gradient sums.

@@ -235,7 +235,7 @@ impl Context<'_> {
         let (genesis, stage_index) = (self.ledger.genesis.clone(), self.stage_index);
         let task: Task =
             Box::new(move |backend| build_output(job.run(backend, genesis.config.get_stage_config(stage_index))));
-        self.schedule_task(lane, priority, task);
+        self.schedule_task(lane, priority, J::IS_INDEPENDENT, task);
     }
 
     /// Runs a function of encoded bytes, such as hashing or compression, on a compute thread.
@@ -245,7 +245,7 @@ impl Context<'_> {
         priority: JobPriority,
         task: impl FnOnce() -> JobOutput + Send + 'static,
     ) {
-        self.schedule_task(lane, priority, Box::new(|_| task()));
+        self.schedule_task(lane, priority, false, Box::new(|_| task()));
     }
 
     /// Drops `buffers` outside the event loop.
@@ -253,12 +253,12 @@ impl Context<'_> {
         self.environment.outbox.outputs.push_back(Output::Free(Box::new(buffers)));
     }
 
-    fn schedule_task(&mut self, lane: JobLane, priority: JobPriority, task: Task) {
+    fn schedule_task(&mut self, lane: JobLane, priority: JobPriority, is_independent: bool, task: Task) {
         let environment = &mut *self.environment;
         let id = environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1);
         let id = matches!(lane, JobLane::Pipeline | JobLane::State).then_some(id);
         environment.job_submission_times.extend(id.map(|id| (id, self.now)));
-        environment.outbox.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, id, task }));
+        environment.outbox.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, is_independent, id, task }));
     }
 
     pub fn emit_event(&mut self, event: Event) {

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use shapeshift_model::{ReductionCodec, RowCoding, get_encoded_byte_count};
+
+use crate::config::RunConfig;
 use crate::ledger::{MemberId, StageLoad};
 
 /// The forward pass, the input gradient and the weight gradient each take this fraction of the compute time. The
@@ -10,6 +13,36 @@ pub(super) const PASS_FRACTION: f64 = 1.0 / 3.0;
 
 /// For each stage and microbatch, an index into the stage's replicas.
 pub(super) type Assignment = Vec<Vec<usize>>;
+
+/// The coefficients and scales of whitened rows, in bits a value (`journal/row-codec.md`).
+const WHITENED_ROW_OVERHEAD_BITS: f64 = 0.3;
+
+/// The expected sizes of what a replica of one stage sends.
+pub struct UploadSizes {
+    /// One microbatch's activations, or zero in the last stage.
+    pub forward_bytes: f64,
+    /// One microbatch's input gradient, or zero in stage 0.
+    pub backward_bytes: f64,
+    /// The whole weight gradient.
+    pub gradient_bytes: f64,
+}
+
+impl UploadSizes {
+    pub fn new(config: &RunConfig, stage_index: usize) -> Self {
+        let (row_count, width) = (config.get_microbatch_tokens(), config.model.get_boundary_width());
+        let overhead_bits =
+            if config.codec.row_coding == RowCoding::Whitened { WHITENED_ROW_OVERHEAD_BITS } else { 0.0 };
+        let count_bytes = |bits| {
+            get_encoded_byte_count(row_count, width, bits) as f64 + overhead_bits * (row_count * width) as f64 / 8.0
+        };
+        let is_last_stage = stage_index + 1 == config.model.stage_count;
+        Self {
+            forward_bytes: if is_last_stage { 0.0 } else { count_bytes(config.codec.activation_bits) },
+            backward_bytes: if stage_index == 0 { 0.0 } else { count_bytes(config.codec.gradient_bits) },
+            gradient_bytes: ReductionCodec::new(&config.model, stage_index, &config.codec).estimate_byte_count(),
+        }
+    }
+}
 
 /// Times are for one microbatch unless stated.
 #[derive(Clone)]

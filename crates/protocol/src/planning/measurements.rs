@@ -4,9 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shapeshift_model::{ReductionCodec, get_encoded_byte_count};
-
-use super::cost_model::{CostModel, ReplicaCost};
+use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Performance;
 
@@ -140,16 +138,11 @@ impl MeasurementHistory {
         // Light traffic on fast links measures no uplink, so work would not measure a missing one either.
         let are_uplinks_measurable = 2 * uplinks.measured_values.len() > all_members.len();
         let round_trips = RoundTrips::new(performances);
-        let token_count = config.training.microbatch_sequences * config.model.sequence_length;
-        let get_bytes = |bits| get_encoded_byte_count(token_count, config.model.get_boundary_width(), bits) as f64;
 
         let mut has_compute_times = true;
         let stages = members.iter().enumerate().map(|(stage_index, stage_members)| {
             let next_members = members.get(stage_index + 1).map_or(&[][..], Vec::as_slice);
-            let forward_bytes = if next_members.is_empty() { 0.0 } else { get_bytes(config.codec.activation_bits) };
-            let backward_bytes = if stage_index == 0 { 0.0 } else { get_bytes(config.codec.gradient_bits) };
-            let codec = ReductionCodec::new(&config.model, stage_index, &config.codec);
-            let reduction_bytes = codec.estimate_byte_count();
+            let UploadSizes { forward_bytes, backward_bytes, gradient_bytes } = UploadSizes::new(config, stage_index);
             let compute_times = self.estimate_values(Quantity::MicrobatchSeconds, stage_members, performances);
             has_compute_times &= !compute_times.measured_values.is_empty();
             let replicas = stage_members.iter().map(|&member_id| {
@@ -161,7 +154,7 @@ impl MeasurementHistory {
                     compute_seconds: compute_times.get_value(member_id),
                     forward_upload_seconds: forward_bytes * byte_seconds,
                     backward_upload_seconds: backward_bytes * byte_seconds,
-                    reduction_seconds: reduction_bytes * byte_seconds,
+                    reduction_seconds: gradient_bytes * byte_seconds,
                     links: performances
                         .get(&member_id)
                         .map_or(Vec::new(), |known| round_trips.list_links(known, next_members)),

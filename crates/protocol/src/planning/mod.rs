@@ -8,6 +8,7 @@ mod candidate;
 mod cost_model;
 mod link_survey;
 mod measurements;
+mod projection;
 mod routes;
 mod shards;
 mod simulation;
@@ -20,8 +21,10 @@ use rand::Rng;
 
 use self::candidate::Candidate;
 use self::cost_model::CostModel;
+pub use self::cost_model::UploadSizes;
 pub(crate) use self::link_survey::LinkSurvey;
 use self::measurements::MeasurementHistory;
+pub use self::projection::{MachineSpeed, project_step_seconds};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
 use crate::config::Routing;
 use crate::ledger::{Ledger, MemberId, Plan, StagePlan};

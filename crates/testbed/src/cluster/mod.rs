@@ -128,6 +128,7 @@ impl Cluster {
                     .scenario
                     .get_pinned_stage(&self.genesis.config, self.manifest.nodes[node_index].profile_index),
                 link: profile.link.clone().or(has_emulated_links(&self.genesis).then(Default::default)),
+                emulated_gpu: profile.gpu,
                 compute_slowdown: profile.compute_slowdown,
                 disk_bytes_per_second: profile.disk_bytes_per_second,
                 disk_sync_latency: profile.disk_sync_latency,

@@ -26,6 +26,7 @@ pub struct Scenario {
     regions: Regions,
     links: Vec<LinkClass>,
     compute: Vec<ComputeClass>,
+    pub emulate_gpus: bool,
     disks: Vec<DiskClass>,
     pub churn: Option<Churn>,
     pub faults: Vec<Fault>,

@@ -10,10 +10,13 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use shapeshift_network::LinkConditions;
+use shapeshift_node::GpuProfile;
 
 use super::{Action, Scenario};
 use crate::units::{BitRate, ByteCount};
 
+/// The passes on one core with AVX2 or better.
+const DEFAULT_GIGAFLOPS: f64 = 100.0;
 const MAX_SLOWDOWN: f64 = 1000.0;
 const MAX_REGION_COUNT: usize = 256;
 
@@ -112,6 +115,15 @@ pub(super) struct ComputeClass {
     weight: Option<NonZeroU32>,
     slowdown: Option<f64>,
     threads: Option<NonZeroUsize>,
+    gigaflops: Option<f64>,
+    gpu: Option<GpuClass>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GpuClass {
+    teraflops: f64,
+    memory: ByteCount,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -130,6 +142,9 @@ pub struct NodeProfile {
     pub link: Option<LinkConditions>,
     pub compute_slowdown: f64,
     pub thread_count: Option<NonZeroUsize>,
+    /// What `estimate` assumes for one thread.
+    pub gigaflops: f64,
+    pub gpu: Option<GpuProfile>,
     pub disk_bytes_per_second: Option<NonZeroU64>,
     pub disk_sync_latency: Duration,
 }
@@ -160,12 +175,28 @@ impl Scenario {
         for (index, class) in self.links.iter().enumerate() {
             self.build_link(class, 0).validate().with_context(|| format!("links[{index}]"))?;
         }
+        for class in &self.compute {
+            for (name, speed) in [("gigaflops", class.gigaflops), ("gpu.teraflops", class.gpu.map(|gpu| gpu.teraflops))]
+            {
+                let speed = speed.unwrap_or(1.0);
+                ensure!((1e-3..=1e6).contains(&speed), "compute.{name} = {speed} must be from 0.001 to 1000000");
+            }
+        }
         for slowdown in self.compute.iter().filter_map(|class| class.slowdown) {
             ensure!(
                 (1.0..=MAX_SLOWDOWN).contains(&slowdown),
                 "compute.slowdown = {slowdown} must be from 1 to {MAX_SLOWDOWN}"
             );
         }
+        Ok(())
+    }
+
+    /// Fails if `local` would have to emulate a GPU without `emulate_gpus`.
+    pub fn check_gpu_emulation(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.emulate_gpus || self.compute.iter().all(|class| class.gpu.is_none()),
+            "compute.gpu is for `estimate`; set emulate_gpus = true for a rehearsal in which the model learns nothing"
+        );
         Ok(())
     }
 
@@ -190,6 +221,10 @@ impl Scenario {
             link: self.has_emulated_links().then(|| self.build_link(&links[index], regions[index])),
             compute_slowdown: compute[index].slowdown.unwrap_or(1.0),
             thread_count: compute[index].threads,
+            gigaflops: compute[index].gigaflops.unwrap_or(DEFAULT_GIGAFLOPS),
+            gpu: compute[index]
+                .gpu
+                .map(|GpuClass { teraflops, memory }| GpuProfile { teraflops, memory_bytes: memory.0 }),
             disk_bytes_per_second: disks[index].write_per_second.and_then(|rate| NonZeroU64::new(rate.0)),
             disk_sync_latency: disks[index].sync_latency,
         };

@@ -1,0 +1,210 @@
+//! A device for rehearsals: it takes a GPU's time and returns noise (`journal/rehearsal.md`).
+//!
+//! Codecs, reductions, digests, folds, inference and Adam run for real. Replicas stay bit-identical, but learn nothing.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::Rng;
+use shapeshift_backend_cpu::CpuDevice;
+use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
+use shapeshift_model::{
+    Buffer, FoldKind, GradientSum, InferenceRequest, KeyValueCache, MatrixUpdate, PartialUpdate, Seed, StageInput,
+    StageSizes, StageState,
+};
+
+use crate::busy_time::record_busy_duration;
+use crate::{DeviceWorkload, GpuProfile, generate_values};
+
+/// A prime, so that no two rows of a tensor are equal.
+const NOISE_LENGTH: usize = 4_194_301;
+const ACTIVATION_GRADIENT_RMS: f32 = 1e-9;
+const WEIGHT_GRADIENT_RMS: f32 = 1e-6;
+
+pub struct EmulatedGpu {
+    profile: GpuProfile,
+    /// Held while the GPU is busy.
+    queue: Mutex<()>,
+    /// Each tape that the GPU holds has a clone.
+    tape_marker: Arc<()>,
+    /// Nearly Gaussian with variance 1, which is the distribution that compresses least.
+    noise: Vec<f32>,
+}
+
+pub struct EmulatedTape {
+    row_count: usize,
+    /// Absent if the tape must be recomputed.
+    marker: Option<Arc<()>>,
+}
+
+pub struct EmulatedSum {
+    state: Arc<StageState>,
+    values: Option<GradientSum>,
+}
+
+fn get_sizes(state: &StageState, row_count: usize) -> StageSizes {
+    StageSizes::new(state.get_weights().get_config(), state.get_weights().get_stage_index(), row_count)
+}
+
+impl EmulatedGpu {
+    pub fn new(profile: GpuProfile) -> Self {
+        let mut noise = vec![0.0; NOISE_LENGTH];
+        for seed in 0..12 {
+            noise.iter_mut().zip(generate_values(NOISE_LENGTH, seed)).for_each(|(sum, term)| *sum += term / 2.0);
+        }
+        Self { profile, queue: Mutex::default(), tape_marker: Arc::default(), noise }
+    }
+
+    fn occupy_gpu(&self, seconds: f64) {
+        let _guard = self.queue.lock();
+        record_busy_duration(|| std::thread::sleep(Duration::from_secs_f64(seconds)));
+    }
+
+    fn fill_with_noise(&self, values: &mut [f32], rms: f32) {
+        for chunk in values.chunks_mut(NOISE_LENGTH / 2) {
+            let noise = &self.noise[rand::rng().random_range(..NOISE_LENGTH / 2)..];
+            chunk.iter_mut().zip(noise).for_each(|(value, noise)| *value = rms * noise);
+        }
+    }
+
+    fn create_rows(&self, state: &StageState, row_count: usize, rms: f32) -> Buffer {
+        let mut rows = Buffer::allocate(row_count * state.get_weights().get_config().get_boundary_width());
+        self.fill_with_noise(&mut rows, rms);
+        rows
+    }
+
+    /// Changes every weight and momentum as a function of the gradient, so that digests and snapshots stay realistic.
+    fn update_matrix(&self, update: MatrixUpdate) -> Result<(), JobError> {
+        if !update.is_muon() {
+            update.apply_on_host();
+            return Ok(());
+        }
+        self.occupy_gpu(self.profile.estimate_muon_seconds(StageSizes::count_muon_operations(update.matrix)));
+        for ((weight, momentum), gradient) in update.weights.iter_mut().zip(update.momentum).zip(update.gradient) {
+            (*weight, *momentum) = (*weight - *gradient, (gradient.to_bits() >> 16) as u16);
+        }
+        Ok(())
+    }
+}
+
+impl Device for EmulatedGpu {
+    type State = Arc<StageState>;
+    type Update = PartialUpdate;
+    type Tape = EmulatedTape;
+    /// The row count.
+    type WeightTape = usize;
+    type GradientSum = EmulatedSum;
+    type Cache = KeyValueCache;
+
+    fn create_state(&self, state: StageState) -> Self::State {
+        Arc::new(state)
+    }
+
+    fn get_host_state(state: &Self::State) -> &Arc<StageState> {
+        state
+    }
+
+    fn fold_state(
+        &self,
+        parent: &Self::State,
+        incoming: &Seed,
+        outgoing: Option<&Seed>,
+        kind: FoldKind,
+    ) -> Result<Self::State, JobError> {
+        CpuDevice.fold_state(parent, incoming, outgoing, kind)
+    }
+
+    fn start_update(
+        &self,
+        config: StageConfig,
+        parent: &Self::State,
+        rate_scale: f32,
+    ) -> Result<PartialUpdate, JobError> {
+        CpuDevice.start_update(config, parent, rate_scale)
+    }
+
+    fn apply_prefix(&self, update: &mut PartialUpdate, encoded_prefix: &[u8]) -> Result<(), JobError> {
+        update.apply_prefix_with(encoded_prefix, |update| self.update_matrix(update))
+    }
+
+    fn finish_update(&self, mut update: PartialUpdate, encoded_gradient: &[u8]) -> Result<Self::State, JobError> {
+        self.apply_prefix(&mut update, encoded_gradient)?;
+        CpuDevice.finish_update(update, encoded_gradient)
+    }
+
+    fn warm_up_passes(&self, _: &Self::State, _: &WarmUpJob) -> Result<(), JobError> {
+        Ok(())
+    }
+
+    fn prepare_weights(&self, _: &Self::State) -> Result<(), JobError> {
+        Ok(())
+    }
+
+    fn run_forward(&self, state: &Self::State, input: StageInput) -> Result<(Buffer, EmulatedTape), JobError> {
+        let (weights, row_count) = (state.get_weights(), state.get_weights().check_forward_input(input)?);
+        let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
+        self.occupy_gpu(self.profile.estimate_pass_seconds(get_sizes(state, row_count).forward_operations));
+        let workload = DeviceWorkload { model, stage_index, microbatch_tokens: row_count, step_count: 2 };
+        let has_memory = Arc::strong_count(&self.tape_marker) <= self.profile.count_fitting_tapes(workload);
+        let tape = EmulatedTape { row_count, marker: has_memory.then(|| self.tape_marker.clone()) };
+        Ok((model.append_token_column(self.create_rows(state, row_count, 1.0), &vec![0; row_count]), tape))
+    }
+
+    fn get_tape_byte_count(_: &EmulatedTape) -> usize {
+        0
+    }
+
+    fn run_backward(&self, state: &Self::State, tape: EmulatedTape, _: &[f32]) -> Result<(Buffer, usize), JobError> {
+        let sizes = get_sizes(state, tape.row_count);
+        let repeated_operations = if tape.marker.is_some() { 0.0 } else { sizes.forward_operations };
+        self.occupy_gpu(self.profile.estimate_pass_seconds(repeated_operations + sizes.backward_operations));
+        Ok((self.create_rows(state, tape.row_count, ACTIVATION_GRADIENT_RMS), tape.row_count))
+    }
+
+    fn compute_loss(
+        &self,
+        state: &Self::State,
+        input: StageInput,
+        targets: &[u32],
+        _: f32,
+    ) -> Result<(f64, Buffer, usize), JobError> {
+        let row_count = state.get_weights().check_loss_input(input, targets)?;
+        let sizes = get_sizes(state, row_count);
+        self.occupy_gpu(self.profile.estimate_pass_seconds(sizes.forward_operations + sizes.backward_operations));
+        let uniform_loss = (state.get_weights().get_config().vocabulary_size as f64).ln();
+        Ok((row_count as f64 * uniform_loss, self.create_rows(state, row_count, ACTIVATION_GRADIENT_RMS), row_count))
+    }
+
+    fn create_sum(&self, state: &Self::State, _: usize) -> Result<EmulatedSum, JobError> {
+        Ok(EmulatedSum { state: state.clone(), values: None })
+    }
+
+    fn add_microbatch(&self, sum: &mut EmulatedSum, row_count: usize) -> Result<(), JobError> {
+        self.occupy_gpu(
+            self.profile.estimate_pass_seconds(get_sizes(&sum.state, row_count).weight_gradient_operations),
+        );
+        Ok(())
+    }
+
+    fn complete_values<'a>(&self, sum: &'a mut EmulatedSum, _: Range<usize>) -> Result<&'a GradientSum, JobError> {
+        Ok(sum.values.get_or_insert_with(|| {
+            let mut values = GradientSum::new(sum.state.get_weights());
+            self.fill_with_noise(values.as_mut_slice(), WEIGHT_GRADIENT_RMS);
+            values
+        }))
+    }
+
+    fn create_cache(&self, state: &Self::State) -> KeyValueCache {
+        CpuDevice.create_cache(state)
+    }
+
+    fn retain_path(&self, cache: &mut KeyValueCache, rows: &[u32]) -> Result<usize, JobError> {
+        CpuDevice.retain_path(cache, rows)
+    }
+
+    fn run_inference(&self, state: &Self::State, requests: &mut [InferenceRequest]) -> Result<Vec<Vec<f32>>, JobError> {
+        CpuDevice.run_inference(state, requests)
+    }
+}

@@ -1,0 +1,148 @@
+//! Predicts a run's resources and speed from admission's memory model and the planner's cost model.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use shapeshift_backend_gpu::{DeviceWorkload, GpuProfile};
+use shapeshift_model::{BoundaryBases, StageSizes};
+use shapeshift_node::{MemoryModel, Processor, estimate_disk_bytes};
+use shapeshift_protocol::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
+use shapeshift_protocol::{MachineSpeed, RunConfig, UploadSizes, project_step_seconds};
+use shapeshift_testbed::scenario::{NodeProfile, Scenario};
+
+/// The payload's share of an uplink.
+const LINK_EFFICIENCY: f64 = 0.95;
+/// The rate of a link that the scenario leaves unshaped.
+const UNSHAPED_BITS_PER_SECOND: u64 = 10_000_000_000;
+/// Assumed for the wake-ups and the encryption of a message, at both ends together.
+const MESSAGE_LATENCY: Duration = Duration::from_millis(2);
+const DEFAULT_THREAD_COUNT: usize = 4;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+
+/// The figures are for one replica, with an equal share of the work on the stage's most demanding kind of machine.
+#[derive(Serialize)]
+pub struct StageEstimate {
+    pub stage_index: usize,
+    pub replica_count: usize,
+    pub parameter_count: u64,
+    /// What admission requires.
+    pub memory_bytes: u64,
+    /// What a node may use without `--max-memory`.
+    pub preferred_memory_bytes: u64,
+    /// 0 if no replica has a GPU.
+    pub gpu_memory_bytes: u64,
+    pub disk_bytes: u64,
+    pub disk_write_bytes_per_day: u64,
+    pub upload_bits_per_second: u64,
+    /// The slowest replica's computation in one step.
+    pub compute_seconds: f64,
+}
+
+#[derive(Serialize)]
+pub struct RunEstimate {
+    pub saved_tokens_per_second: f64,
+    pub step_seconds: f64,
+    pub training_seconds: f64,
+    pub stages: Vec<StageEstimate>,
+}
+
+fn get_thread_count(profile: &NodeProfile) -> usize {
+    profile.thread_count.map_or(DEFAULT_THREAD_COUNT, usize::from)
+}
+
+fn count_replica_microbatches(config: &RunConfig, stage_index: usize) -> f64 {
+    f64::from(config.get_microbatch_count()) / config.placement.get_formation_size(stage_index) as f64
+}
+
+fn estimate_speed(config: &RunConfig, stage_index: usize, profile: &NodeProfile) -> MachineSpeed {
+    let (model, microbatch_tokens) = (&config.model, config.get_microbatch_tokens());
+    let sizes = StageSizes::new(model, stage_index, microbatch_tokens);
+    let microbatch_count = count_replica_microbatches(config, stage_index).ceil();
+    let pass_operations = sizes.forward_operations + sizes.backward_operations + sizes.weight_gradient_operations;
+    let update_operations = sizes.muon_operations / microbatch_count;
+    let microbatch_seconds = match profile.gpu {
+        Some(gpu) => {
+            // The forward passes of a step run before most of its backward passes. The last stage keeps no tapes.
+            let tape_count =
+                gpu.count_fitting_tapes(DeviceWorkload { model, stage_index, microbatch_tokens, step_count: 2 });
+            let has_tapes = stage_index + 1 < model.stage_count;
+            let recomputed_share = f64::from(has_tapes) * (1.0 - tape_count as f64 / microbatch_count).max(0.0);
+            gpu.estimate_pass_seconds(pass_operations + recomputed_share * sizes.forward_operations)
+                + gpu.estimate_muon_seconds(update_operations)
+        }
+        None => {
+            let operations_per_second = 1e9 * profile.gigaflops * get_thread_count(profile) as f64;
+            profile.compute_slowdown * (pass_operations + update_operations) / operations_per_second
+        }
+    };
+    let link = profile.link.clone().unwrap_or_default();
+    let uplink_bits_per_second = link.uplink_bits_per_second.unwrap_or(UNSHAPED_BITS_PER_SECOND);
+    MachineSpeed {
+        microbatch_seconds,
+        uplink_bytes_per_second: LINK_EFFICIENCY * uplink_bits_per_second as f64 / 8.0,
+        region_index: link.region.into(),
+    }
+}
+
+/// Returns the bytes a second of logged updates, of the snapshots between them, and of folds.
+fn estimate_write_rate(config: &RunConfig, stage_index: usize, step_seconds: f64) -> f64 {
+    let snapshot_bytes = (SNAPSHOT_BYTES_PER_PARAMETER * config.count_stage_parameters(stage_index)) as f64;
+    let step_bytes = UploadSizes::new(config, stage_index).gradient_bytes
+        + snapshot_bytes / config.compute_segment_update_count(stage_index) as f64;
+    let fold_bytes = BoundaryBases::get_byte_count(&config.model, stage_index) as f64;
+    step_bytes / step_seconds + fold_bytes / config.rotation.interval.as_secs_f64().max(step_seconds)
+}
+
+fn estimate_stage(
+    config: &RunConfig,
+    stage_index: usize,
+    profiles: &[NodeProfile],
+    step_seconds: f64,
+) -> StageEstimate {
+    let models = Vec::from_iter(profiles.iter().map(|profile| {
+        let processor =
+            Processor { thread_count: get_thread_count(profile), has_gpu: profile.gpu.is_some(), has_bf16: false };
+        MemoryModel::new(config, stage_index, processor)
+    }));
+    let has_gpu = profiles.iter().any(|profile| profile.gpu.is_some());
+    let (sizes, microbatch_count) =
+        (UploadSizes::new(config, stage_index), count_replica_microbatches(config, stage_index));
+    let reduction_bytes = 2.0 * (1.0 - 1.0 / profiles.len() as f64) * sizes.gradient_bytes;
+    let upload_bytes = microbatch_count * (sizes.forward_bytes + sizes.backward_bytes) + reduction_bytes;
+    let durations = profiles.iter().map(|profile| estimate_speed(config, stage_index, profile).microbatch_seconds);
+    StageEstimate {
+        stage_index,
+        replica_count: profiles.len(),
+        parameter_count: config.count_stage_parameters(stage_index),
+        memory_bytes: models.iter().map(MemoryModel::estimate_required_bytes).max().unwrap_or(0),
+        preferred_memory_bytes: models.iter().map(MemoryModel::estimate_preferred_bytes).max().unwrap_or(0),
+        gpu_memory_bytes: if has_gpu { models[0].estimate_gpu_bytes(GpuProfile::OPERAND_TYPE) } else { 0 },
+        disk_bytes: estimate_disk_bytes(config, stage_index),
+        disk_write_bytes_per_day: (SECONDS_PER_DAY * estimate_write_rate(config, stage_index, step_seconds)) as u64,
+        upload_bits_per_second: (8.0 * upload_bytes / LINK_EFFICIENCY / step_seconds) as u64,
+        compute_seconds: microbatch_count * durations.fold(0.0, f64::max),
+    }
+}
+
+/// Every stage has its formation size, and machines that the scenario's seed draws.
+pub fn estimate_run(config: &RunConfig, scenario: &Scenario) -> RunEstimate {
+    let replica_counts = (0..config.model.stage_count).map(|index| config.placement.get_formation_size(index));
+    let mut profiles = scenario.assign_profiles(replica_counts.clone().sum()).into_iter();
+    let stages = Vec::from_iter(replica_counts.map(|count| Vec::from_iter(profiles.by_ref().take(count))));
+    let speeds = Vec::from_iter(stages.iter().enumerate().map(|(stage_index, profiles)| {
+        profiles.iter().map(|profile| estimate_speed(config, stage_index, profile)).collect()
+    }));
+    let mut round_trips = stages[0][0].link.clone().unwrap_or_default().round_trip_times;
+    round_trips.resize(round_trips.len().max(1), vec![Duration::ZERO]);
+    let add_latency = |time: &Duration| (*time + 2 * MESSAGE_LATENCY).as_secs_f64();
+    let round_trips = Vec::from_iter(round_trips.iter().map(|row| row.iter().map(add_latency).collect()));
+    let step_seconds = project_step_seconds(config, &speeds, &round_trips);
+    let stages =
+        stages.iter().enumerate().map(|(index, profiles)| estimate_stage(config, index, profiles, step_seconds));
+    RunEstimate {
+        saved_tokens_per_second: config.training.batch_tokens as f64 / step_seconds,
+        step_seconds,
+        training_seconds: config.training.steps as f64 * step_seconds,
+        stages: stages.collect(),
+    }
+}

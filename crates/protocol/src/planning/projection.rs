@@ -1,0 +1,48 @@
+//! Applies the planner to machines that are described instead of measured.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::choose_candidate;
+use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
+use crate::config::RunConfig;
+use crate::ledger::MemberId;
+
+/// One replica.
+pub struct MachineSpeed {
+    /// The computation of a step, divided by the replica's microbatches.
+    pub microbatch_seconds: f64,
+    pub uplink_bytes_per_second: f64,
+    pub region_index: usize,
+}
+
+/// Returns the duration of a step under the plan that the coordinator would choose. `stages` holds the replicas of
+/// each stage, and `round_trip_seconds` is indexed by two regions.
+pub fn project_step_seconds(config: &RunConfig, stages: &[Vec<MachineSpeed>], round_trip_seconds: &[Vec<f64>]) -> f64 {
+    let default_round_trip_seconds = round_trip_seconds.iter().flatten().copied().fold(0.0, f64::max);
+    let describe_stage = |(stage_index, machines): (usize, &Vec<MachineSpeed>)| {
+        let sizes = UploadSizes::new(config, stage_index);
+        let describe_replica = |(machine, index): (&MachineSpeed, _)| {
+            let successors = stages.get(stage_index + 1).into_iter().flatten();
+            let links = successors.map(|next| round_trip_seconds[machine.region_index][next.region_index]).enumerate();
+            ReplicaCost {
+                member_id: MemberId(index),
+                is_measured: true,
+                compute_seconds: machine.microbatch_seconds,
+                forward_upload_seconds: sizes.forward_bytes / machine.uplink_bytes_per_second,
+                backward_upload_seconds: sizes.backward_bytes / machine.uplink_bytes_per_second,
+                reduction_seconds: sizes.gradient_bytes / machine.uplink_bytes_per_second,
+                links: links.filter(|(_, seconds)| *seconds != default_round_trip_seconds).collect(),
+            }
+        };
+        machines.iter().zip(0..).map(describe_replica).collect()
+    };
+    let model = CostModel {
+        stages: stages.iter().enumerate().map(describe_stage).collect(),
+        microbatch_count: config.get_microbatch_count() as usize,
+        default_round_trip_seconds,
+        has_compute_times: true,
+        stale_stage_count: config.get_stale_stage_count(),
+    };
+    choose_candidate(&model, config.training.routing, &mut ChaCha8Rng::seed_from_u64(0)).predict_step_seconds(&model)
+}
