@@ -123,9 +123,7 @@ class Verdicts:
             evidence = summarize_report(status)
             if not status["is_running"]:
                 self.require_condition("a stopped node confirms no save", status["confirmed_step"] is None, evidence)
-            # The JSON of a single running node marks an unconfirmed save only by `confirmed_step`.
-            is_notice_expected = status["source"] == "cluster" or not status["is_running"]
-            if is_notice_expected and (status["confirmed_step"] or 0) < status["step"]:
+            if (status["confirmed_step"] or 0) < status["step"]:
                 has_notice = any(text in str(status["warnings"] + status["wait_reasons"]) for text in STATUS_NOTICES)
                 self.require_condition("an unconfirmed save has a notice", has_notice, evidence)
             if not status["is_confirmed"]:

@@ -4,6 +4,8 @@
 //! vote. Here the voter of rank `r` waits an extra `log2(1 + r)` steps: the first ranks are a round trip apart, yet
 //! the last rank is only a few steps late. The timer counts ticks instead of reading a clock, so a stall of this
 //! process is not mistaken for a silent leader.
+//!
+//! While the leader's messages arrive steadily, the timeout shrinks to twice their largest recent gap.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +13,12 @@ use crate::types::RaftId;
 
 /// Ticks per election timeout.
 pub(crate) const TICKS_PER_TIMEOUT: u32 = 30;
+/// Tolerates one lost heartbeat and its retransmission.
+const MIN_TIMEOUT_TICKS: u32 = 14;
+/// The lease ends this long before the timeout, because voters have their last contacts up to a heartbeat apart.
+const LEASE_OFFSET_TICKS: u32 = 5;
+/// The peak gap halves in eight election timeouts.
+const PEAK_DECAY_PER_TICK: f64 = 0.997;
 const TICKS_PER_STEP: f64 = 5.0;
 const MAX_BACKOFF_FACTOR: u32 = 8;
 
@@ -24,6 +32,9 @@ pub(crate) struct ElectionTimer {
     voters: BTreeSet<RaftId>,
     remaining_ticks: u32,
     ticks_since_leader_contact: u32,
+    leader: Option<RaftId>,
+    /// The largest recent gap between two messages of one leader.
+    peak_gap_ticks: f64,
     /// The countdown starts this many ticks after the last contact with a leader.
     pub margin_ticks: u32,
     term: u64,
@@ -40,6 +51,8 @@ impl ElectionTimer {
             voters,
             remaining_ticks,
             ticks_since_leader_contact: u32::MAX,
+            leader: None,
+            peak_gap_ticks: f64::from(TICKS_PER_TIMEOUT / 2),
             margin_ticks: 0,
             term,
             backoff_factor: 1,
@@ -62,9 +75,23 @@ impl ElectionTimer {
     pub fn record_leader_contact(&mut self, leader: RaftId) {
         let cycle = self.voters.range(leader..).chain(self.voters.range(..leader));
         let rank = cycle.filter(|id| **id != leader).take_while(|id| **id != self.own_id).count();
-        self.remaining_ticks = TICKS_PER_TIMEOUT + compute_delay_ticks(rank);
+        if self.leader.replace(leader) == Some(leader) {
+            self.peak_gap_ticks =
+                self.peak_gap_ticks.max(self.ticks_since_leader_contact.min(TICKS_PER_TIMEOUT).into());
+        }
+        self.remaining_ticks = self.get_timeout_ticks() + compute_delay_ticks(rank);
         self.ticks_since_leader_contact = 0;
         self.backoff_factor = 1;
+    }
+
+    fn get_timeout_ticks(&self) -> u32 {
+        ((2.0 * self.peak_gap_ticks) as u32).clamp(MIN_TIMEOUT_TICKS, TICKS_PER_TIMEOUT)
+    }
+
+    /// Returns whether the leader's last message is so recent that this member supports no other candidate.
+    pub fn has_leader_lease(&self) -> bool {
+        self.ticks_since_leader_contact.saturating_sub(self.margin_ticks)
+            < self.get_timeout_ticks() - LEASE_OFFSET_TICKS
     }
 
     /// Gives a candidate that this member supports time to win.
@@ -79,6 +106,7 @@ impl ElectionTimer {
     /// Advances by one tick and returns whether a campaign is due.
     pub fn advance_tick(&mut self) -> bool {
         self.ticks_since_leader_contact = self.ticks_since_leader_contact.saturating_add(1);
+        self.peak_gap_ticks *= PEAK_DECAY_PER_TICK;
         if self.ticks_since_leader_contact <= self.margin_ticks {
             return false;
         }

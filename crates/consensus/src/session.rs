@@ -10,6 +10,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
 use openraft::{Instant, ServerState};
 use shapeshift_storage::FileSystem;
 use tokio::sync::mpsc;
@@ -58,6 +59,8 @@ struct Session<'a, F> {
     log_store: LogStore,
     floor: VoteFloor,
     timer: ElectionTimer,
+    /// The term in which the timer's lease has replaced openraft's.
+    released_lease_term: Option<u64>,
     is_campaign_cancelled: Arc<AtomicBool>,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
     /// At most one membership change.
@@ -132,6 +135,7 @@ async fn run_raft<F: FileSystem>(
         log_store,
         floor,
         timer: ElectionTimer::new(own_id, voters, term, initial_ticks),
+        released_lease_term: None,
         is_campaign_cancelled,
         replies: FuturesUnordered::new(),
         membership_changes: JoinSet::new(),
@@ -270,9 +274,11 @@ impl<F: FileSystem> Session<'_, F> {
     fn handle_request(&mut self, sender: RaftId, request_id: u64, request: Request) {
         let mut candidate_log_id = None;
         let is_permitted = match &request {
-            Request::Vote { request, .. } => {
+            Request::Vote { request, is_pre_vote } => {
                 candidate_log_id = request.last_log_id;
-                self.permits_candidate(candidate_log_id)
+                let has_lease = self.released_lease_term == Some(self.log_store.read_state(DurableState::get_term))
+                    && self.timer.has_leader_lease();
+                self.permits_candidate(candidate_log_id) && !(*is_pre_vote && has_lease)
             }
             Request::TransferLeader(request) => self.permits_candidate(request.last_log_id().copied()),
             Request::Append(_) | Request::Snapshot(_) => {
@@ -319,6 +325,7 @@ impl<F: FileSystem> Session<'_, F> {
         self.timer.set_voters(voters);
         self.timer.set_term(metrics.current_term);
         let is_leader = metrics.state == ServerState::Leader;
+        self.release_expired_lease(metrics).await?;
         if is_leader {
             self.timer.record_leader_contact(self.own_id);
             self.reconcile_membership(metrics);
@@ -344,6 +351,18 @@ impl<F: FileSystem> Session<'_, F> {
             status.awaited_peers.clear();
             status.lost_voters = lost_voters;
         });
+        Ok(())
+    }
+
+    /// openraft's lease has a fixed length. A transfer from the leader to itself ends it for the rest of the term.
+    async fn release_expired_lease(&mut self, metrics: &Metrics) -> Result<(), ConsensusError> {
+        if let Some(leader) = metrics.current_leader.filter(|leader| *leader != self.own_id)
+            && !self.timer.has_leader_lease()
+            && self.released_lease_term.replace(metrics.current_term) != Some(metrics.current_term)
+        {
+            let request = TransferLeaderRequest::new(metrics.vote, leader, None);
+            self.raft.handle_transfer_leader(request).await.map_err(ConsensusError::from_runtime_error)?.ok();
+        }
         Ok(())
     }
 

@@ -47,6 +47,9 @@ pub enum Feature {
     EmbeddingWidth,
     /// A rotation folds only the boundary bases of each stage, whose interior stays in a private basis.
     BoundaryFolds,
+    /// The ledger records quarantines, voters relay reports and proposals to the coordinator, and vetted candidates
+    /// that a forming run does not need stay queued.
+    Reachability,
 }
 
 impl Feature {

@@ -40,12 +40,8 @@ impl Ledger {
             Command::Register { member_id, registration_count, incarnation, addresses } => {
                 self.register_process(*member_id, *registration_count, *incarnation, addresses.as_deref())
             }
-            Command::SetAvailability { member_id, incarnation, is_available } => {
-                if !self.is_replica(*member_id) || self.members[member_id].incarnation != *incarnation {
-                    return Err(Refusal::UnknownMember(*member_id));
-                }
-                self.set_availability(*member_id, *is_available && self.admission.is_active(*member_id));
-                Ok(())
+            &Command::SetAvailability { member_id, incarnation, is_available, quarantine } => {
+                self.set_replica_state(member_id, incarnation, is_available, quarantine)
             }
             Command::SetReplicas { stage_index, replicas, position, holders, ledger_index } => {
                 self.set_replicas(*stage_index, replicas, *position, holders, *ledger_index)
@@ -85,6 +81,7 @@ impl Ledger {
             registration_count: 0,
             incarnation_index: self.index,
             is_available: false,
+            quarantine: None,
         };
         self.members.insert(member_id, member);
         self.member_ids.insert(public_key, member_id);
@@ -102,7 +99,7 @@ impl Ledger {
     /// A member that becomes unavailable loses its share of every plan. It gets work again only from a new plan.
     pub fn set_availability(&mut self, member_id: MemberId, is_available: bool) {
         let Some(member) = self.members.get_mut(&member_id) else { return };
-        member.is_available = is_available;
+        (member.is_available, member.quarantine) = (is_available, None);
         if !is_available {
             for plan in &mut self.plans {
                 plan.stages[member.stage_index].deactivate_member(member_id, self.index);

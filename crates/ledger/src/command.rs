@@ -26,6 +26,9 @@ pub enum Command {
         member_id: MemberId,
         incarnation: u64,
         is_available: bool,
+        /// Needs `Feature::Reachability`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        quarantine: Option<super::QuarantineCause>,
     },
     /// Replaces a stage's replica set. `holders` held `position` durably when the ledger was at `ledger_index`.
     /// At stage 0 it first collects the voters' signatures, and takes effect when it is repeated after that.

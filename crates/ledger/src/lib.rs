@@ -16,6 +16,7 @@ mod lineage;
 pub mod metering;
 mod overlap;
 mod plan;
+mod quarantine;
 mod quorum;
 pub mod serving;
 pub mod size_limits;
@@ -38,6 +39,7 @@ pub use self::genesis::{Genesis, GenesisContents};
 pub use self::lineage::{DeliveredHistory, Lineage};
 pub use self::overlap::StaleSource;
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
+pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
 use crate::admission::AdmissionState;
 use crate::encoding::{DecodeError, encode_versioned};
@@ -69,8 +71,11 @@ pub struct Member {
     pub registration_count: u64,
     /// The ledger index at which `incarnation` took over.
     pub incarnation_index: u64,
-    /// Whether the member is a reachable replica that follows the saved version.
+    /// Whether the member is a reachable replica that follows the saved version and may get work.
     pub is_available: bool,
+    /// Why a reachable replica that follows the saved version is not available. It still votes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quarantine: Option<QuarantineCause>,
 }
 
 /// The newest version that is durable in every stage.

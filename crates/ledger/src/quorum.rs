@@ -89,7 +89,7 @@ impl Ledger {
     }
 
     pub fn count_available_quorum_replicas(&self, stage_index: usize) -> usize {
-        self.get_quorum_replicas(stage_index).filter(|member_id| self.is_available(*member_id)).count()
+        self.get_quorum_replicas(stage_index).filter(|member_id| self.is_live(*member_id)).count()
     }
 
     pub fn has_available_quorum(&self, stage_index: usize) -> bool {

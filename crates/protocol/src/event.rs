@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::PublicKey;
+pub use crate::ledger::QuarantineCause;
 use crate::ledger::{Command, Ledger};
 use crate::version::{Digest, Position, Version, VersionRecord};
 
@@ -131,18 +132,6 @@ pub enum Event {
         saved: Option<Position>,
         other_saved: Option<Position>,
     },
-}
-
-/// Why the coordinator withholds work from a replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum QuarantineCause {
-    /// Its oldest job is a whole step late, or its heartbeats are delayed or intermittent.
-    Straggler,
-    /// It has reported links as broken, and more of them than peers have reported to it.
-    UnreachablePeers,
-    /// Peers have reported their links to it as broken.
-    UnreachableMember,
 }
 
 /// The phases of a step on one node, in order.

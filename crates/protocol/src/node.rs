@@ -162,7 +162,7 @@ impl Node {
 
     /// How long the driver may postpone the next `Input::Tick`, so that an idle node is woken less often.
     pub fn get_max_tick_interval(&self) -> Duration {
-        let is_follower = self.participant.as_ref().is_some_and(|role| role.is_follower(self.environment.now));
+        let is_follower = self.participant.as_ref().is_some_and(|role| role.is_follower(&self.environment));
         if is_follower { FOLLOWER_TICK_INTERVAL } else { TICK_INTERVAL }
     }
 

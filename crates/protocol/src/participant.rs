@@ -1,6 +1,7 @@
 //! An admitted node: routes inputs to its roles (replica, stage group, coordinator) and tells them when the ledger
 //! changes.
 
+mod control_messages;
 mod fork;
 mod fork_survey;
 mod ledger_updates;
@@ -19,21 +20,23 @@ use self::fork_survey::ForkSurvey;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, StageGroup, WitnessSurvey,
-    describe_handover_wait,
+    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, StageGroup, StandbyLinks, StandbyReports,
+    Subscribers, WitnessSurvey, describe_handover_wait, send_proposals,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
 use crate::io::{ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
-use crate::ledger::{Command, DeliveredHistory, Ledger, MemberId, Registration};
-use crate::message::{AdmissionMessage, ControlMessage, FeedMessage, Message};
+use crate::ledger::{DeliveredHistory, Ledger, MemberId, Registration};
+use crate::message::{AdmissionMessage, FeedMessage, Message};
 use crate::replica::{Replica, ReplicaJobResult};
 use crate::serving::Serving;
 use crate::version::Version;
 
 /// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A learner that has caught up waits this long, because an entry in flight may make it a replica.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Who this process is. It is separate from the roles so that a context can borrow the ledger while they change.
 struct Process {
@@ -64,7 +67,10 @@ pub(crate) struct Participant {
     serving: Serving,
     group: StageGroup,
     broken_links: BrokenLinks,
+    standby_links: StandbyLinks,
     coordinator: Option<Coordinator>,
+    subscribers: Subscribers,
+    standby_reports: StandbyReports,
     is_registered: bool,
     registration: Option<Registration>,
     /// The `registration_count` of each member when its addresses were last given to the transport.
@@ -114,7 +120,10 @@ impl Participant {
             group,
             serving: Serving::default(),
             broken_links: BrokenLinks::default(),
+            standby_links: StandbyLinks::default(),
             coordinator: None,
+            subscribers: Subscribers::default(),
+            standby_reports: StandbyReports::default(),
             is_registered: false,
             registration: None,
             announced_members: BTreeMap::new(),
@@ -138,11 +147,10 @@ impl Participant {
     }
 
     /// Whether this node is a current replica outside stage 0, and has a working lead other than itself.
-    pub fn is_follower(&self, now: Instant) -> bool {
+    pub fn is_follower(&self, environment: &Environment) -> bool {
         self.process.stage_index > 0
             && self.replica.is_current()
-            && !self.group.is_lead()
-            && self.group.has_coordinator_contact(now)
+            && self.group.has_punctual_lead(environment.now, environment.timeout_margin)
     }
 
     pub fn get_saved_state(&self) -> Option<(Version, StateId)> {
@@ -180,6 +188,9 @@ impl Participant {
                 }
                 if has_contact {
                     self.contact_time = context.now;
+                    if let Some(announcement) = self.group.announcements.get_announcement() {
+                        self.standby_links.refresh_connections(context, announcement.member_id);
+                    }
                 }
                 self.group.announcements.renew_announcement(context);
                 self.group.announcements.store_announcement(context);
@@ -278,56 +289,6 @@ impl Participant {
         }
     }
 
-    fn handle_control_message(
-        &mut self,
-        environment: &mut Environment,
-        peer: PublicKey,
-        sender: MemberId,
-        message: ControlMessage,
-    ) {
-        let context = &mut self.process.get_context(environment);
-        let sender_stage = context.ledger.members[&sender].stage_index;
-        match message {
-            ControlMessage::Heartbeat(heartbeat) if sender_stage == context.stage_index => {
-                let peer_index = heartbeat.ledger_index;
-                self.group.handle_heartbeat(context, sender, *heartbeat);
-                self.process.feed.observe_peer_index(environment, peer, peer_index);
-            }
-            ControlMessage::Report(report) if context.stage_index == 0 => {
-                let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue());
-                self.group.announcements.answer_version(context, sender, report.announcement_version);
-                let (ledger_index, announcement_version) =
-                    (context.ledger.index, self.group.announcements.get_version(context));
-                let reply = ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted };
-                context.send(sender, Message::Control(reply));
-                let peer_index = report.ledger_index;
-                if let Some(coordinator) = &mut self.coordinator {
-                    coordinator.handle_report(context, sender, *report);
-                    self.advance_coordinator(environment);
-                }
-                // An index counts as witnessed only once the lead has supplied the endorsed ledger that has it.
-                self.process.feed.observe_peer_index(environment, peer, peer_index);
-            }
-            ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted } if sender_stage == 0 => {
-                self.group.handle_report_reply(context, sender, announcement_version, is_accepted);
-                self.process.feed.observe_peer_index(environment, peer, ledger_index);
-            }
-            ControlMessage::Announcement(announcement) => {
-                self.group.announcements.handle_announcement(context, sender, *announcement)
-            }
-            ControlMessage::Proposals(commands) => {
-                if let Some(coordinator) = &mut self.coordinator {
-                    let unix_time = context.environment.get_unix_time().as_secs();
-                    crate::admission::send_expiry_notice(context, sender, &commands, unix_time);
-                    let is_accepted = |command: &Command| command.accepts_proposer(context.ledger, sender, unix_time);
-                    coordinator.queue_commands(commands.into_iter().filter(is_accepted));
-                    self.advance_coordinator(environment);
-                }
-            }
-            _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this control message")),
-        }
-    }
-
     /// Refreshes this node's report, and lets the lead and the coordinator act.
     fn advance_control(&mut self, environment: &mut Environment) {
         if self.has_exited {
@@ -335,9 +296,13 @@ impl Participant {
         }
         let context = &mut self.process.get_context(environment);
         let is_replica = context.ledger.is_replica(context.member_id);
-        if self.leave_deadline.is_some_and(|deadline| !is_replica || context.now >= deadline)
-            && self.describe_handover_wait(context.now).is_none()
-        {
+        let is_promotable = self.replica.is_current() && context.ledger.admission.is_active(context.member_id);
+        let may_exit = |deadline: Instant| match (is_replica, is_promotable) {
+            (true, _) => context.now >= deadline,
+            (false, true) => context.now + LEAVE_TIMEOUT >= deadline + PROMOTION_TIMEOUT,
+            (false, false) => true,
+        };
+        if self.leave_deadline.is_some_and(may_exit) && self.describe_handover_wait(context.now).is_none() {
             return self.request_exit(environment, ExitReason::Left);
         }
         if let Some(fork) = &mut self.fork {
@@ -361,7 +326,7 @@ impl Participant {
         match (&mut self.coordinator, self.group.announcements.get_announcement()) {
             (Some(coordinator), _) => coordinator.queue_commands(proposals),
             (None, Some(announcement)) if !proposals.is_empty() => {
-                context.send(announcement.member_id, Message::Control(ControlMessage::Proposals(proposals)));
+                send_proposals(context, announcement.member_id, proposals)
             }
             (None, _) => {}
         }

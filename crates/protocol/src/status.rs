@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::event::QuarantineCause;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::ledger::serving::Validation;
@@ -75,7 +76,8 @@ pub struct StageStatus {
     pub stage_index: usize,
     pub replica_count: usize,
     pub available_replica_count: usize,
-    /// The replicas that count toward quorums, which excludes open members, and how many of them are available.
+    /// The replicas that count toward quorums, which excludes open members, and how many of them are available or
+    /// quarantined.
     #[serde(default)]
     pub quorum_replica_count: usize,
     #[serde(default)]
@@ -90,6 +92,9 @@ pub struct MemberStatus {
     /// False for a learner and for an evicted member.
     pub is_replica: bool,
     pub is_available: bool,
+    /// Why a replica that still votes is not available for work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quarantine: Option<QuarantineCause>,
     #[serde(default)]
     pub is_vetted: bool,
     /// The member's part of the next step.
@@ -135,6 +140,7 @@ fn get_stage_status(ledger: &Ledger, stage_index: usize) -> StageStatus {
         identity: member.public_key,
         is_replica: ledger.is_replica(*member_id),
         is_available: member.is_available,
+        quarantine: member.quarantine,
         is_vetted: ledger.admission.is_vetted(*member_id),
         microbatch_count: owners.iter().filter(|owner| *owner == member_id).count() as u32,
     });

@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use shapeshift_consensus::{LogPosition, LogSummary, RaftId};
 use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest};
-use shapeshift_protocol::ledger::Entry;
+use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_protocol::{Input, Ledger};
 
 use crate::checkers::Promise;
@@ -86,6 +86,20 @@ impl Consensus {
         self.members.remove(&index);
         self.leader.take_if(|leader| *leader == index);
     }
+}
+
+/// Returns the schedule under which each save of `entry` was computed: that of `ledger` after the earlier saves.
+fn list_save_schedules(ledger: &Ledger, entry: &Entry) -> VecDeque<StepSchedule> {
+    let mut saves = ledger.decode_entry(&entry.bytes).expect("this build encoded the entry");
+    saves.retain(|command| matches!(command, Command::Save(_)));
+    let later_schedules = (1..saves.len()).map(|save_count| {
+        let mut later = ledger.clone();
+        later
+            .apply_entry(entry.index, &ledger.encode_entry(&saves[..save_count]))
+            .expect("this build encoded the saves");
+        StepSchedule::new(&later)
+    });
+    std::iter::once(StepSchedule::new(ledger)).chain(later_schedules).collect()
 }
 
 impl World {
@@ -263,11 +277,11 @@ impl World {
         let previous_index = self.consensus.ledger.index;
         self.consensus.last_entry.index += 1;
         let entry = Entry { previous_index, index: self.consensus.last_entry.index, bytes };
-        let schedule = StepSchedule::new(&self.consensus.ledger);
+        let schedules = list_save_schedules(&self.consensus.ledger, &entry);
         let results =
             self.consensus.ledger.apply_entry(entry.index, &entry.bytes).expect("this build encoded the entry");
         self.consensus.log.push(entry);
-        self.check_entry(&results, schedule);
+        self.check_entry(&results, schedules);
     }
 
     fn update_follower(&mut self, follower: MachineIndex, leader: MachineIndex) {

@@ -30,6 +30,7 @@ pub(crate) enum Fault {
     Pause,
     Partition,
     BrokenLink,
+    Overload,
     EmptyDisk,
     OldDisk,
     CorruptDisk,
@@ -43,7 +44,7 @@ pub(crate) enum Fault {
     ScheduleChange,
 }
 
-const FAULT_WEIGHTS: [(Fault, u32); 16] = [
+const FAULT_WEIGHTS: [(Fault, u32); 17] = [
     (Fault::Kill, 4),
     (Fault::PowerLoss, 6),
     (Fault::StagePowerLoss, 2),
@@ -51,6 +52,7 @@ const FAULT_WEIGHTS: [(Fault, u32); 16] = [
     (Fault::Pause, 6),
     (Fault::Partition, 4),
     (Fault::BrokenLink, 2),
+    (Fault::Overload, 2),
     (Fault::EmptyDisk, 2),
     (Fault::OldDisk, 2),
     (Fault::CorruptDisk, 2),
@@ -66,6 +68,8 @@ pub(crate) enum Repair {
     /// Restarts or resumes the machine's process, and frees its disk.
     Machine(MachineIndex),
     Network,
+    /// With each machine's slowdown.
+    Overload(Vec<(MachineIndex, u32)>),
     /// Ends a `VettedOutage` by wiping every open member.
     OpenMembers,
 }
@@ -76,6 +80,8 @@ pub(crate) struct Faults {
     /// When the fault phase ends. Its clock starts once the initial weights are saved.
     end_time: Option<Duration>,
     is_over: bool,
+    /// Pairs of a minority's machine and a peer that it does not reach in the liveness phase.
+    pub lasting_cuts: Vec<(MachineIndex, MachineIndex)>,
     /// The processes that were asked to leave, by machine and generation.
     leaving_processes: Vec<(MachineIndex, u64)>,
     pub recovery: Option<Recovery>,
@@ -148,6 +154,7 @@ impl World {
                 affected_machines = all_machines.filter(is_hit).collect();
                 affected_machines.iter().for_each(|target| self.stop_process(*target, true));
             }
+            Fault::Overload => return self.start_overload(),
             Fault::Pause => self.pause_process(index),
             Fault::Partition | Fault::BrokenLink => {
                 if matches!(fault, Fault::Partition) {
@@ -229,6 +236,7 @@ impl World {
     pub(crate) fn repair_fault(&mut self, repair: Repair) {
         let index = match repair {
             Repair::Network => return self.network.restore_links(),
+            Repair::Overload(slowdowns) => return self.end_overload(slowdowns),
             Repair::OpenMembers => return self.wipe_open_members(),
             Repair::Machine(index) if self.faults.dead_machines.iter().any(|dead| dead.contains(&index)) => return,
             Repair::Machine(index)
@@ -287,6 +295,7 @@ impl World {
         } else {
             self.revive_excess_machines()
         }
+        self.apply_lasting_cuts();
         (0..self.machines.len()).for_each(|index| self.repair_fault(Repair::Machine(index)));
     }
 
@@ -306,7 +315,9 @@ impl World {
             dead_machines.extend(self.list_open_machines());
         }
         self.trace(0, format_args!("machines {dead_machines:?} stay dead"));
-        dead_machines.iter().for_each(|index| self.stop_process(*index, true));
+        if !self.cut_minority_links(&dead_machines) {
+            dead_machines.iter().for_each(|index| self.stop_process(*index, true));
+        }
         self.faults.dead_machines = Some(dead_machines);
         self.checkers.restart_liveness_check(&self.consensus.ledger, self.now);
     }

@@ -5,7 +5,8 @@
 //! every fault, so a failure replays exactly.
 //!
 //! A run has two phases. In the first, faults of every kind arrive at random. In the second, the largest possible
-//! minority of every stage stays dead, or several majorities do and the founders recover the run. Training and rotation
+//! minority of every stage stays dead or partly cut off,
+//! or several majorities do and the founders recover the run. Training and rotation
 //! must then continue.
 //!
 //! In [`scripted`], a test controls the same machines instead of a seed.
@@ -25,6 +26,8 @@ mod machine;
 mod mutation;
 mod network;
 mod open_members;
+mod overload;
+mod partial_partitions;
 mod planted_bug;
 mod recoveries;
 mod rollback;
@@ -73,6 +76,8 @@ pub struct Statistics {
     pub false_offer_count: u64,
     /// Transfer files that failed their check at the source.
     pub corruption_count: u64,
+    /// Runs whose minorities kept running behind cut links.
+    pub partial_partition_count: u64,
     /// Restarts of a voter that needed a quorum of witnesses.
     pub witnessed_restart_count: u64,
     pub rejected_message_count: u64,
@@ -104,6 +109,7 @@ impl Statistics {
         self.catch_up_count += other.catch_up_count;
         self.false_offer_count += other.false_offer_count;
         self.corruption_count += other.corruption_count;
+        self.partial_partition_count += other.partial_partition_count;
         self.witnessed_restart_count += other.witnessed_restart_count;
         self.rejected_message_count += other.rejected_message_count;
         self.wrong_result_count += other.wrong_result_count;

@@ -56,6 +56,21 @@ impl Network {
         self.broken_links.clear();
     }
 
+    /// Updates the sender's view of the link, as a dial or a message does. Returns whether the link is intact.
+    pub fn probe_link(
+        &mut self,
+        now: Duration,
+        (sender, recipient): (MachineIndex, MachineIndex),
+        is_recipient_running: bool,
+    ) -> bool {
+        let is_connected = self.is_connected(sender, recipient);
+        let link = self.links.entry((sender, recipient)).or_default();
+        let is_continuous = now - std::mem::replace(&mut link.send_time, now) < LINK_RETENTION;
+        let failing_since = link.failing_since.filter(|_| is_continuous).unwrap_or(now);
+        link.failing_since = (!is_connected || !is_recipient_running).then_some(failing_since);
+        is_connected
+    }
+
     /// Returns when a message that is sent `now` arrives, or `None` if it is lost.
     pub fn route_message(
         &mut self,
@@ -65,16 +80,13 @@ impl Network {
         priority: Priority,
         is_recipient_running: bool,
     ) -> Option<Duration> {
-        let is_connected = self.is_connected(sender, recipient);
-        let link = self.links.entry((sender, recipient)).or_default();
-        let is_continuous = now - std::mem::replace(&mut link.send_time, now) < LINK_RETENTION;
-        let failing_since = link.failing_since.filter(|_| is_continuous).unwrap_or(now);
-        link.failing_since = (!is_connected || !is_recipient_running).then_some(failing_since);
+        let is_connected = self.probe_link(now, (sender, recipient), is_recipient_running);
         if !is_connected || rng.random_bool(self.loss_probability) {
             return None;
         }
         // A rare long delay reorders streams relative to each other and to the ledger.
         let factor = if rng.random_bool(0.005) { rng.random_range(2.0..12.0) } else { rng.random_range(0.8..1.3) };
+        let link = self.links.entry((sender, recipient)).or_default();
         let arrival_time = link.arrival_times.entry(priority).or_default();
         *arrival_time = (now + self.one_way_delay.mul_f64(factor)).max(*arrival_time);
         Some(*arrival_time)

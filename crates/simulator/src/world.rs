@@ -371,6 +371,11 @@ impl World {
             let Some(output) = output else { continue };
             match output {
                 Output::Send { peer, message } => self.send_message(index, peer, message),
+                Output::Connect(peer) => {
+                    if let Some(&peer) = self.machine_indices.get(&peer) {
+                        self.network.probe_link(self.now, (index, peer), self.machines[peer].is_running());
+                    }
+                }
                 Output::RequestCredit(credit) => {
                     let transmission_time = draw_milliseconds(&mut self.rng, 1..20);
                     self.schedule_process(

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
-use shapeshift_node::NodeMetrics;
 use shapeshift_node::control::ControlClient;
+use shapeshift_node::{NodeMetrics, NodeStatus};
 use shapeshift_protocol::status::Status;
 
 use crate::founder::read_key;
@@ -48,11 +48,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         status.warnings.push(format!("too few replicas have confirmed to this node that step {step} is saved"));
     }
     if arguments.json {
-        let mut value = match &reply {
-            Some(reply) if is_node => serde_json::to_value(reply)?,
+        let is_running = reply.is_some();
+        let mut value = match reply {
+            Some(reply) if is_node => serde_json::to_value(NodeStatus { status, ..reply })?,
             _ => serde_json::to_value(&status)?,
         };
-        value["is_running"] = json!(reply.is_some());
+        value["is_running"] = json!(is_running);
         print_line(&serde_json::to_string_pretty(&value)?);
     } else {
         if let Some(reply) = reply.as_ref().filter(|_| is_node) {

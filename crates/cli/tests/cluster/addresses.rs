@@ -99,3 +99,13 @@ fn no_node_connects_to_a_relay_that_only_a_peer_names() {
     assert_eq!(count_connections(3341), 0);
     assert_eq!(status["addresses"], serde_json::json!([relay_url]));
 }
+
+#[test]
+fn spare_volunteer_replaces_one_that_died_during_formation() {
+    let collective = Collective::start(IPV4_HOST, "");
+    let victim = collective.spawn_volunteer("victim", "");
+    collective.workspace.wait_for_available_replica("victim");
+    drop(victim);
+    let _volunteers = ["first", "second", "spare"].map(|name| collective.spawn_volunteer(name, ""));
+    assert_eq!(collective.wait_for_steps("spare")["stage_index"], 1);
+}

@@ -22,6 +22,7 @@ mod outages;
 mod overlap;
 mod placement;
 mod quorums;
+mod reachability;
 mod released_data;
 mod restarts;
 mod resumption;

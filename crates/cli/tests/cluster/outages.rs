@@ -13,7 +13,11 @@ use crate::harness::{NodeEntry, Workspace, copy_directory, is_running, send_sign
 pub const ENDLESS_RUN: &str = "--steps 1000000 --rotation-interval 500ms --link 100mbit,10ms";
 
 fn set_partition(node: &NodeEntry, partition: u32) {
-    let request = ControlRequest::SetLinkConditions(LinkConditions { partition, ..LinkConditions::default() });
+    set_link_conditions(node, LinkConditions { partition, ..LinkConditions::default() });
+}
+
+pub fn set_link_conditions(node: &NodeEntry, conditions: LinkConditions) {
+    let request = ControlRequest::SetLinkConditions(conditions);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(ControlClient::query_node::<()>(Path::new(&node.data_dir), &request)).unwrap();
 }

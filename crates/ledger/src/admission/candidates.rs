@@ -30,6 +30,7 @@ impl Ledger {
         let Some((inputs, randomness, unix_time)) = draw.and_then(|draw| draw.into_outcome()) else { return Ok(()) };
         let candidate_count = inputs.candidate_count.min(self.admission.candidates.len());
         let (mut joiners, mut further_machines, mut new_operators) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut vacancy_count = inputs.vacancy_count;
         for candidate in self.admission.candidates.drain(..candidate_count).collect::<Vec<_>>() {
             let (identity, terms) = (candidate.contact.public_key, candidate.terms);
             let operator = terms.get_operator(identity);
@@ -40,10 +41,14 @@ impl Ledger {
             }
             if let Some(member_id) = self.find_member_id(&identity) {
                 self.replace_invitation(member_id, terms);
-            } else if self.find_operator_stage(operator).is_none() && new_operators.insert(operator) {
-                joiners.push(candidate);
-            } else {
+            } else if self.find_operator_stage(operator).is_some() || new_operators.contains(&operator) {
                 further_machines.push(candidate);
+            } else if terms.is_vetted && vacancy_count == Some(0) {
+                self.admission.candidates.push(candidate);
+            } else {
+                vacancy_count = vacancy_count.map(|count| count - usize::from(terms.is_vetted));
+                new_operators.insert(operator);
+                joiners.push(candidate);
             }
         }
         let (config, is_restricted) = (&self.genesis.config, self.restricts_open_members());

@@ -47,6 +47,9 @@ pub(super) struct DrawInputs {
     pub open_sizes: Vec<usize>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub capacities: Option<StageCapacities>,
+    /// Vetted candidates beyond this count stay queued as spares.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vacancy_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ mod operators;
 mod placement;
 mod proposal;
 mod signatures;
+mod spares;
 mod stage_assignment;
 mod stage_capacities;
 mod stage_sizes;

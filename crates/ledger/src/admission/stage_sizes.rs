@@ -34,13 +34,14 @@ impl Ledger {
         matches!(self.admission.get_status(member_id), Some(AdmissionStatus::Waiting | AdmissionStatus::Active))
     }
 
-    /// Counts the waiting and active vetted members. Once the run has formed, unavailable replicas do not count.
+    /// Counts the waiting and active vetted members, without unavailable replicas.
     pub(super) fn get_vetted_sizes(&self) -> Vec<usize> {
         self.count_stage_members(|member_id| self.is_working_vetted_member(member_id))
     }
 
     fn is_working_vetted_member(&self, member_id: MemberId) -> bool {
-        let is_absent = self.saved.is_some() && !self.is_available(member_id) && self.is_replica(member_id);
+        let is_absent =
+            (self.saved.is_some() || self.retains_spares()) && !self.is_live(member_id) && self.is_replica(member_id);
         self.is_present(member_id) && !is_absent && self.fills_vetted_slot(member_id)
     }
 
@@ -85,7 +86,7 @@ impl Ledger {
 
     /// While a run forms, an absent member keeps its slot until every slot has been assigned once. Otherwise its
     /// return would leave one stage too large and another waiting for a volunteer that was never invited.
-    fn get_vetted_draw_sizes(&self) -> Vec<usize> {
+    pub(super) fn get_vetted_draw_sizes(&self) -> Vec<usize> {
         let assigned_sizes = self.count_stage_members(|member_id| self.fills_vetted_slot(member_id));
         let placement = &self.get_config().placement;
         let has_free_slot =
@@ -110,8 +111,16 @@ impl Ledger {
         let mut stage_sizes = self.get_vetted_draw_sizes();
         stage_sizes.iter_mut().zip(&open_sizes).for_each(|(size, open_size)| *size += open_size);
         let candidate_count = self.admission.candidates.len();
+        let vacancy_count = self.count_formation_vacancies();
         let capacities = self.is_active(Feature::MachineClaims).then(|| self.get_stage_capacities());
-        DrawInputs { candidate_count, stage_sizes, is_forming: self.saved.is_none(), open_sizes, capacities }
+        DrawInputs {
+            candidate_count,
+            stage_sizes,
+            is_forming: self.saved.is_none(),
+            open_sizes,
+            capacities,
+            vacancy_count,
+        }
     }
 
     /// Open identities cost nothing, so their claims do not count.

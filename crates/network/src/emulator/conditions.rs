@@ -41,6 +41,9 @@ pub struct LinkConditions {
     pub receive_delay: Duration,
     /// Datagrams pass only between nodes with the same value.
     pub partition: u32,
+    /// No datagram passes between this node and the peers with these UDP ports.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub blocked_ports: Vec<u16>,
 }
 
 impl Default for LinkConditions {
@@ -57,6 +60,7 @@ impl Default for LinkConditions {
             send_delay: Duration::ZERO,
             receive_delay: Duration::ZERO,
             partition: 0,
+            blocked_ports: Vec::new(),
         }
     }
 }

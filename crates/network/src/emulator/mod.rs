@@ -97,6 +97,9 @@ impl Emulator {
     fn send_datagrams(&self, transmit: &Transmit) -> io::Result<()> {
         let segment_size = transmit.segment_size.unwrap_or(transmit.contents.len()).max(1);
         let conditions = self.conditions.read();
+        if conditions.blocked_ports.contains(&transmit.destination.port()) {
+            return Ok(());
+        }
         let mut uplink = self.uplink.lock();
         let (now, send_time) = (Instant::now(), get_unix_microseconds());
         for departure in uplink.transmit(&conditions, now, transmit.contents.len(), segment_size) {
@@ -157,8 +160,9 @@ impl Receiver {
                 return Ok(());
             };
             let Ok((header, payload)) = postcard::take_from_bytes::<Header>(&self.buffer[..length]) else { continue };
-            if header.version != FORMAT_VERSION || header.partition != conditions.partition || header.segment_size == 0
-            {
+            let is_cut_off =
+                header.partition != conditions.partition || conditions.blocked_ports.contains(&source.port());
+            if header.version != FORMAT_VERSION || is_cut_off || header.segment_size == 0 {
                 continue;
             }
             // On one host the clock is shared, so the time that the datagram spent in the socket can be subtracted.

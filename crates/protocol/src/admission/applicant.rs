@@ -257,7 +257,10 @@ impl Applicant {
                 "joining: waiting for a majority of stage 0 to record the invitation".to_owned()
             }
             Progress::Queued { position: Some(position) } => {
-                format!("joining: at position {position}, waiting for the voters to draw a stage")
+                format!(
+                    "joining: at position {position}, waiting for the voters to draw a stage; spare volunteers \
+                     wait until the run has formed"
+                )
             }
             Progress::NoVacancy { open_limit } => format!("joining: {}", describe_vacancy_wait(*open_limit)),
             Progress::Fetching { .. } => "joining: assigned, copying the ledger".to_owned(),

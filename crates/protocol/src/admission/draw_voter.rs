@@ -44,7 +44,7 @@ impl DrawVoter {
     pub fn cast_due_votes(&mut self, context: &mut Context) {
         let (admission, now) = (&context.ledger.admission, context.now);
         let phase = (admission.draw.round, admission.draw.is_sealed());
-        if admission.candidates.is_empty() || !context.is_registered() {
+        if !context.ledger.is_draw_due() || !context.is_registered() {
             *self = Self::default();
             return;
         }

@@ -1,4 +1,4 @@
-//! Finds peers that the ledger calls available but this node cannot reach.
+//! Finds peers that the ledger calls live but this node cannot reach.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ const MAX_REPORTED_LINK_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct BrokenLinks {
-    /// Since when each process, by member and incarnation, has been both available and unreachable.
+    /// Since when each process, by member and incarnation, has been both live and unreachable.
     start_times: BTreeMap<(MemberId, u64), Instant>,
     probe_time: Option<Instant>,
 }
@@ -27,7 +27,7 @@ impl BrokenLinks {
         }
         let Context { ledger, now, .. } = *context;
         let links = context.environment.links.iter().filter(|(_, link)| !link.unreachable_duration.is_zero());
-        let members = links.filter_map(|(peer, _)| ledger.find_member_id(peer)).filter(|id| ledger.is_available(*id));
+        let members = links.filter_map(|(peer, _)| ledger.find_member_id(peer)).filter(|id| ledger.is_live(*id));
         let processes = members.map(|member_id| (member_id, ledger.members[&member_id].incarnation));
         self.start_times = processes.map(|key| (key, self.start_times.get(&key).copied().unwrap_or(now))).collect();
         // The transport redials only while messages wait, so an idle link would stay unreachable after its repair.

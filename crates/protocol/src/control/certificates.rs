@@ -4,14 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ledger::{Ledger, MemberId, Save, StageSave, Transition};
 use crate::message::VersionCertificate;
-use crate::version::VersionRecord;
+use crate::version::{Version, VersionRecord};
 
-const MAX_RECORDS_PER_STAGE: usize = 64;
+pub(super) const MAX_RECORDS_PER_STAGE: usize = 64;
 
 struct Votes {
     record: VersionRecord,
     /// The incarnation for which each signer's signature was verified.
     signers: BTreeMap<MemberId, u64>,
+}
+
+impl Votes {
+    /// Returns the signers whose votes count in `ledger`, if they are a quorum of `stage_index`.
+    fn find_quorum(&self, ledger: &Ledger, stage_index: usize) -> Option<BTreeSet<MemberId>> {
+        let signers = self.signers.iter().filter(|(member_id, incarnation)| {
+            ledger.is_quorum_replica(**member_id) && ledger.members[member_id].incarnation == **incarnation
+        });
+        let holders: BTreeSet<_> = signers.map(|(member_id, _)| *member_id).collect();
+        (holders.len() >= ledger.get_quorum_size(stage_index)).then_some(holders)
+    }
 }
 
 #[derive(Default)]
@@ -35,6 +46,9 @@ impl CertificatePool {
             pool.push(Votes { record: record.clone(), signers: BTreeMap::new() });
         }
         let Some(votes) = pool.iter_mut().find(|votes| votes.record == record) else { return };
+        if votes.find_quorum(ledger, stage_index).is_some() {
+            return;
+        }
         for (member_id, signature) in signatures {
             if let Some(member) = ledger.members.get(&member_id).filter(|member| member.stage_index == stage_index)
                 && votes.signers.get(&member_id) != Some(&member.incarnation)
@@ -45,13 +59,23 @@ impl CertificatePool {
         }
     }
 
-    /// The commit record for the next position, if every stage has a quorum for it.
-    pub fn build_save(&self, ledger: &Ledger) -> Option<Save> {
-        let transition = ledger.get_transition(ledger.get_saved_position())?;
+    /// The commit records of the consecutive positions for which every stage has a quorum. One entry carries them all,
+    /// so the round trip of a commit does not bound the step rate.
+    pub fn build_saves(&self, ledger: &Ledger) -> impl Iterator<Item = Save> {
+        std::iter::successors(self.build_save(ledger, None), |save| {
+            ledger.saved.as_ref().and_then(|_| self.build_save(ledger, Some(save)))
+        })
+    }
+
+    /// Builds the commit record that follows `previous`, or else the saved version.
+    fn build_save(&self, ledger: &Ledger, previous: Option<&Save>) -> Option<Save> {
+        let transition = ledger.get_transition(previous.map(|save| save.position).or(ledger.get_saved_position()))?;
         let position = transition.get_position();
         let (mut stages, mut training_loss) = (Vec::new(), None);
         for stage_index in 0..ledger.get_stage_count() {
-            let parent = ledger.get_saved_version(stage_index);
+            let parent =
+                previous.map(|save| Version { position: save.position, digest: save.stages[stage_index].digest });
+            let parent = parent.or(ledger.get_saved_version(stage_index));
             let seed_commitments = match transition {
                 Transition::Update(_) => Vec::new(),
                 Transition::Fold(_) => ledger.get_seed_commitments(stage_index)?,
@@ -60,13 +84,8 @@ impl CertificatePool {
                 (record.attempt, record.version.position, record.parent) == (ledger.attempt, position, parent)
                     && record.seed_commitments == seed_commitments
             });
-            let (record, holders) = candidates.find_map(|votes| {
-                let signers = votes.signers.iter().filter(|(member_id, incarnation)| {
-                    ledger.is_quorum_replica(**member_id) && ledger.members[member_id].incarnation == **incarnation
-                });
-                let holders: BTreeSet<_> = signers.map(|(member_id, _)| *member_id).collect();
-                (holders.len() >= ledger.get_quorum_size(stage_index)).then_some((&votes.record, holders))
-            })?;
+            let (record, holders) =
+                candidates.find_map(|votes| Some((&votes.record, votes.find_quorum(ledger, stage_index)?)))?;
             training_loss = record.training_loss;
             let parent_digest = parent.map(|parent| parent.digest);
             stages.push(StageSave { parent_digest, digest: record.version.digest, holders });

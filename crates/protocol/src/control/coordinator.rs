@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::certificates::CertificatePool;
 use super::membership::{Membership, ReceivedReport};
+use super::quarantine::StepTiming;
 use super::schedule::{Schedule, find_running_step};
 use super::succession::Succession;
 use super::upgrade::Upgrade;
@@ -15,16 +16,15 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::PublicKey;
-use crate::io::ConsensusRequest;
+use crate::io::{ConsensusRequest, TICK_INTERVAL};
 use crate::ledger::{Command, Ledger, MemberId, Registration};
 use crate::message::StageReport;
 use crate::planning::Planner;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
+use crate::version::Position;
 
 /// An entry that has not committed by then is considered lost.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A lead that has not reported for this long gets no more entries pushed.
-const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
 /// A longer pause between two calls means that this process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
@@ -34,9 +34,12 @@ pub(crate) struct Coordinator {
     certificates: CertificatePool,
     schedule: Schedule,
     planner: Planner,
+    /// When the planner, which reads every member's report, last ran on the present ledger.
+    planning_time: Option<Instant>,
     upgrade: Upgrade,
     succession: Succession,
-    lead_report_times: BTreeMap<MemberId, Instant>,
+    /// The saved position, and when this coordinator first saw it.
+    last_save: (Option<Position>, Instant),
     registrations: BTreeMap<MemberId, Registration>,
     queued_commands: Vec<Command>,
     proposal_time: Option<Instant>,
@@ -49,13 +52,14 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     pub fn new(ledger: &Ledger, now: Instant, last_rotation_time: Instant) -> Self {
         Self {
-            membership: Membership::new(now),
+            membership: Membership::new(ledger, now),
             certificates: CertificatePool::default(),
             schedule: Schedule::new(ledger, now, last_rotation_time),
             planner: Planner::default(),
+            planning_time: None,
             upgrade: Upgrade::default(),
             succession: Succession::default(),
-            lead_report_times: BTreeMap::new(),
+            last_save: (ledger.get_saved_position(), now),
             registrations: BTreeMap::new(),
             queued_commands: Vec::new(),
             proposal_time: None,
@@ -67,11 +71,6 @@ impl Coordinator {
 
     pub fn is_commit_overdue(&self) -> bool {
         self.is_commit_overdue
-    }
-
-    /// The leads to which this node pushes ledger entries.
-    pub fn get_subscribers(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.lead_report_times.keys().copied()
     }
 
     pub fn handle_report(&mut self, context: &Context, lead_id: MemberId, mut report: StageReport) {
@@ -87,7 +86,6 @@ impl Coordinator {
         if !ledger.is_quorum_member(lead_id) {
             return;
         }
-        self.lead_report_times.insert(lead_id, time);
         for certificate in std::mem::take(&mut report.certificates) {
             self.certificates.add_certificate(ledger, stage_index, certificate);
         }
@@ -100,7 +98,10 @@ impl Coordinator {
     }
 
     pub fn handle_ledger_change(&mut self, context: &Context) {
-        (self.proposal_time, self.is_commit_overdue) = (None, false);
+        (self.proposal_time, self.planning_time, self.is_commit_overdue) = (None, None, false);
+        if self.last_save.0 != context.ledger.get_saved_position() {
+            self.last_save = (context.ledger.get_saved_position(), context.now);
+        }
         self.schedule.observe_ledger(context.ledger, context.now);
     }
 
@@ -108,7 +109,7 @@ impl Coordinator {
     pub fn propose_next_entry(&mut self, context: &mut Context, held_step: u64, is_rotation_requested: bool) {
         let (ledger, now) = (context.ledger, context.now);
         let margin = context.environment.timeout_margin;
-        self.lead_report_times.retain(|_, time| now - *time < SUBSCRIPTION_TIMEOUT + margin);
+        self.membership.timeout_margin = margin;
         if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD || self.is_commit_overdue {
             self.membership.restart_timeouts(now);
         }
@@ -120,22 +121,48 @@ impl Coordinator {
             (self.proposal_time, self.is_commit_overdue) = (None, true);
         }
         let mut commands = Vec::new();
-        if let Some(save) = self.certificates.build_save(ledger) {
-            let is_rotation = ledger.rotation.as_ref().is_some_and(|next| next.epoch == save.position.epoch);
-            context.emit_event(Event::SaveProposed { position: save.position, is_rotation });
-            commands.push(Command::Save(save));
-        } else if self.is_attempt_stalled(ledger, now) {
-            commands.push(Command::Abort { attempt: ledger.attempt });
+        // Consensus drops an oversized entry. Its first save always fits, and proposers repeat whatever else does not.
+        let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
+        let mut reserve_bytes = |command: &Command| {
+            let byte_count = encode_versioned(command).len();
+            byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
+        };
+        let mut saved_step = ledger.get_saved_step();
+        for save in self.certificates.build_saves(ledger) {
+            let (position, command) = (save.position, Command::Save(save));
+            if !commands.is_empty() && !reserve_bytes(&command) {
+                break;
+            }
+            let is_rotation = ledger
+                .rotation
+                .as_ref()
+                .is_some_and(|next| (next.after_step, next.epoch) == (position.step, position.epoch));
+            context.emit_event(Event::SaveProposed { position, is_rotation });
+            commands.push(command);
+            saved_step = position.step;
         }
+        let is_aborted = commands.is_empty() && self.is_attempt_stalled(ledger, now);
         let running_step = find_running_step(ledger, held_step);
-        if commands.is_empty() {
-            commands.extend(self.schedule.decide_rotation(ledger, now, running_step, is_rotation_requested));
+        if is_aborted {
+            commands.push(Command::Abort { attempt: ledger.attempt });
+        } else if let Some(command) = self.schedule.decide_rotation(ledger, now, running_step, is_rotation_requested)
+            && (commands.is_empty()
+                || matches!(command, Command::BeginRotation { after_step, .. } if after_step > saved_step))
+        {
+            commands.push(command);
         }
         // Membership commands name the saved position, so they precede the save.
         let mut entry = Vec::new();
-        self.membership.decide_changes(context, self.schedule.get_step_duration(), &mut entry);
+        let timing = StepTiming {
+            step_duration: self.schedule.get_step_duration(),
+            save_age: now - self.last_save.1,
+            running_step_count: running_step.saturating_sub(ledger.get_saved_step()) as u32,
+        };
+        self.membership.decide_changes(context, timing, &mut entry);
         self.decide_seeds(ledger, now, &mut entry);
-        if entry.is_empty() && ledger.is_training() {
+        let is_planning_due = self.planning_time.is_none_or(|time| now - time >= TICK_INTERVAL);
+        if entry.is_empty() && ledger.is_training() && is_planning_due {
+            self.planning_time = Some(now);
             let next_step = self.schedule.find_plannable_step(ledger, now, running_step);
             let plan = self.planner.decide_plan(
                 ledger,
@@ -150,12 +177,7 @@ impl Coordinator {
         entry.append(&mut commands);
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));
-        // Consensus drops an oversized entry, and with it the save. Proposers repeat whatever does not fit.
-        let mut byte_budget = MAX_QUEUED_BYTES_PER_ENTRY;
-        entry.extend(registrations.chain(self.queued_commands.drain(..)).filter(|command| {
-            let byte_count = encode_versioned(command).len();
-            byte_budget.checked_sub(byte_count).inspect(|remaining| byte_budget = *remaining).is_some()
-        }));
+        entry.extend(registrations.chain(self.queued_commands.drain(..)).filter(reserve_bytes));
         // The other commands were decided under the present rules, so the activation comes last.
         let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
         entry.extend(self.upgrade.decide_version(ledger, now, members).map(Command::ActivateProtocolVersion));

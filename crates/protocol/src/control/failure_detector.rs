@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+/// Covers the interval between heartbeats and its jitter. The round trip is added for a retransmission.
+const BASE_TIMEOUT: Duration = Duration::from_millis(600);
 const MIN_TIMEOUT: Duration = Duration::from_millis(850);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// At four heartbeats a second, the peak gap halves in about 17 s.
@@ -12,11 +14,12 @@ const PEAK_DECAY: f64 = 0.99;
 pub(super) struct FailureDetector {
     last_arrival: Instant,
     peak_gap: Duration,
+    is_failure_confirmed: bool,
 }
 
 impl FailureDetector {
     pub fn new(now: Instant) -> Self {
-        Self { last_arrival: now, peak_gap: Duration::ZERO }
+        Self { last_arrival: now, peak_gap: Duration::ZERO, is_failure_confirmed: false }
     }
 
     pub fn record_arrival(&mut self, now: Instant) {
@@ -24,7 +27,12 @@ impl FailureDetector {
         // A much longer gap is an outage or a change of lead, not jitter.
         let is_jitter = gap < 2 * self.get_timeout();
         self.peak_gap = self.peak_gap.mul_f64(PEAK_DECAY).max(if is_jitter { gap } else { Duration::ZERO });
-        self.last_arrival = now;
+        (self.last_arrival, self.is_failure_confirmed) = (now, false);
+    }
+
+    /// Ends the wait for an overdue heartbeat, because another observer has given up on the peer.
+    pub fn confirm_suspicion(&mut self, now: Instant, margin: Duration) {
+        self.is_failure_confirmed |= now.saturating_duration_since(self.last_arrival) > BASE_TIMEOUT + margin;
     }
 
     /// Does not hold `duration` against the peer, because the observer itself was not running.
@@ -36,8 +44,9 @@ impl FailureDetector {
         (2 * self.peak_gap).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }
 
-    pub fn is_alive(&self, now: Instant, round_trip_time: Duration) -> bool {
-        now.saturating_duration_since(self.last_arrival) <= self.get_timeout() + round_trip_time.min(MAX_TIMEOUT)
+    pub fn is_alive(&self, now: Instant, round_trip_time: Duration, margin: Duration) -> bool {
+        let timeout = self.get_timeout().max(BASE_TIMEOUT + round_trip_time.min(MAX_TIMEOUT));
+        !self.is_failure_confirmed && now.saturating_duration_since(self.last_arrival) <= timeout + margin
     }
 }
 
@@ -52,7 +61,7 @@ mod tests {
             now += Duration::from_millis(*gap);
             detector.record_arrival(now);
         }
-        detector.is_alive(now + Duration::from_millis(silence_ms), Duration::from_millis(80))
+        detector.is_alive(now + Duration::from_millis(silence_ms), Duration::from_millis(80), Duration::ZERO)
     }
 
     #[test]

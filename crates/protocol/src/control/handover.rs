@@ -11,7 +11,7 @@ pub(crate) fn describe_handover_wait(ledger: &Ledger, member_id: MemberId, is_le
         return Some(format!("no coordinator confirms that other replicas hold step {step} of stage {stage_index}"));
     }
     let holders = saved.stages[stage_index].holders.iter();
-    let holder_count = ledger.count_quorum_members(holders.filter(|id| **id != member_id && ledger.is_available(**id)));
+    let holder_count = ledger.count_quorum_members(holders.filter(|id| **id != member_id && ledger.is_live(**id)));
     let quorum_size = ledger.get_quorum_size(stage_index);
     (holder_count < quorum_size).then(|| {
         format!(

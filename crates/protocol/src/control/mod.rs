@@ -1,11 +1,13 @@
 //! The two-level control plane: members report to their stage lead, and leads report to the coordinator.
 
+mod acknowledgements;
 mod announcement;
 mod broken_links;
 mod certificates;
 mod clone_detector;
 mod confirmation;
 mod coordinator;
+mod coordinator_route;
 mod delay_monitor;
 mod failure_detector;
 mod handover;
@@ -13,10 +15,13 @@ mod lead;
 mod lead_monitor;
 mod membership;
 mod outage;
+mod quarantine;
+mod relay;
 mod responsiveness;
 mod schedule;
-mod slow_members;
 mod stage_group;
+mod stage_summary;
+mod standby_links;
 mod succession;
 mod upgrade;
 mod witnesses;
@@ -29,10 +34,13 @@ pub(crate) use self::broken_links::BrokenLinks;
 pub(crate) use self::clone_detector::CloneDetector;
 pub(crate) use self::confirmation::LedgerConfirmer;
 pub(crate) use self::coordinator::Coordinator;
+pub(crate) use self::coordinator_route::send_proposals;
 pub(crate) use self::delay_monitor::DelayMonitor;
 pub(crate) use self::handover::describe_handover_wait;
-pub(crate) use self::outage::describe_outage;
+pub(crate) use self::outage::{describe_broken_links, describe_outage, describe_quarantine};
+pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
 pub(crate) use self::stage_group::StageGroup;
+pub(crate) use self::standby_links::StandbyLinks;
 pub(crate) use self::witnesses::WitnessSurvey;
 
 /// The period of heartbeats and stage reports. A change that a commit waits for is sent at once.

@@ -1,7 +1,9 @@
-//! What `status` says while no coordinator is reachable.
+//! What `status` says while no coordinator is reachable, a link is broken, or this node is quarantined.
 
 use std::time::Duration;
 
+use super::quarantine::is_link_planned;
+use crate::ledger::{Ledger, MemberId, QuarantineCause};
 use crate::status::Status;
 
 /// An election takes less time than this.
@@ -27,4 +29,26 @@ pub(crate) fn describe_outage(status: &mut Status, duration: Duration) {
     let advice = "the run resumes when the missing voters return; if they or their disks are lost for good, the \
                   founders can continue it with `shapeshift propose recover`";
     status.wait_reasons.push(advice.to_owned());
+}
+
+/// Names the `peers` that the member `own_id` cannot reach. A link that a step needs is a reason for waiting.
+pub(crate) fn describe_broken_links(status: &mut Status, ledger: &Ledger, own_id: MemberId, peers: &[MemberId]) {
+    for (peer_id, peer) in peers.iter().filter_map(|peer_id| ledger.members.get_key_value(peer_id)) {
+        let text = format!("this node cannot connect to replica {} of stage {}", peer.public_key, peer.stage_index);
+        if is_link_planned(ledger, own_id, *peer_id) { &mut status.wait_reasons } else { &mut status.warnings }
+            .push(text);
+    }
+}
+
+/// Tells a node that has published `addresses` why it gets no work.
+pub(crate) fn describe_quarantine(cause: QuarantineCause, addresses: &[String]) -> String {
+    let reason = match cause {
+        QuarantineCause::Straggler => "it computes or answers much more slowly than its peers".to_owned(),
+        QuarantineCause::UnreachablePeers | QuarantineCause::UnreachableMember => {
+            let is_outgoing = cause == QuarantineCause::UnreachablePeers;
+            let failure = if is_outgoing { "it cannot connect to peers" } else { "peers cannot connect to it" };
+            format!("{failure}; check the firewall, and that its addresses {addresses:?} accept UDP (--advertise)")
+        }
+    };
+    format!("this node is quarantined and gets no work, because {reason}")
 }

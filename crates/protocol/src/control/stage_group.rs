@@ -8,15 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::HEARTBEAT_INTERVAL;
+use super::acknowledgements::{restore_omitted_votes, select_unsent_votes};
 use super::announcement::AnnouncementTracker;
 use super::failure_detector::FailureDetector;
-use super::lead::{Lead, StageView};
+use super::lead::Lead;
 use super::lead_monitor::LeadMonitor;
 use super::responsiveness::{CONFIRMATION_DURATION, LinkMonitor, OutageFraction, find_outliers};
+use super::stage_summary::StageView;
 use crate::context::Context;
 use crate::event::Event;
 use crate::ledger::MemberId;
 use crate::message::{AnnouncementVersion, ControlMessage, Heartbeat, MemberReport, Message};
+use crate::version::Acknowledgement;
 
 /// A longer pause between two calls means that this process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(250);
@@ -57,7 +60,9 @@ pub(crate) struct StageGroup {
     /// Since when this node has been too slow to lead.
     slowness_start_time: Option<Instant>,
     pub announcements: AnnouncementTracker,
-    own_report: MemberReport,
+    pub own_report: MemberReport,
+    /// The acknowledgements that the present lead has had.
+    sent_votes: Vec<Acknowledgement>,
     heartbeat_time: Option<Instant>,
     poll_time: Instant,
     start_time: Instant,
@@ -77,6 +82,7 @@ impl StageGroup {
             slowness_start_time: None,
             announcements: AnnouncementTracker::default(),
             own_report: MemberReport::default(),
+            sent_votes: Vec::new(),
             heartbeat_time: None,
             poll_time: now,
             start_time: now,
@@ -100,6 +106,14 @@ impl StageGroup {
             || self.own_reporter.as_ref().is_some_and(|reporter| reporter.has_coordinator_contact(now))
     }
 
+    /// Whether this node follows a lead that reaches the coordinator and whose latest heartbeat is not overdue.
+    pub fn has_punctual_lead(&self, now: Instant, margin: Duration) -> bool {
+        let lead = self.lead_id.and_then(|lead_id| self.peers.get(&lead_id));
+        lead.is_some_and(|peer| {
+            peer.heartbeat.is_established_lead && now - peer.arrival_time < 2 * HEARTBEAT_INTERVAL + margin
+        })
+    }
+
     /// The members to which this node relays ledger entries.
     pub fn get_followers(&self, context: &Context) -> Vec<MemberId> {
         if self.is_lead() { self.get_live_peers(context).map(|(id, _)| id).collect() } else { Vec::new() }
@@ -108,10 +122,10 @@ impl StageGroup {
     fn get_live_peers<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (MemberId, &'a Peer)> {
         let peers = self.peers.iter().map(|(member_id, peer)| (*member_id, peer));
         let margin = context.environment.timeout_margin;
-        peers.filter(move |(id, peer)| peer.detector.is_alive(context.now, context.get_round_trip_time(*id) + margin))
+        peers.filter(move |(id, peer)| peer.detector.is_alive(context.now, context.get_round_trip_time(*id), margin))
     }
 
-    pub fn handle_heartbeat(&mut self, context: &mut Context, sender: MemberId, heartbeat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, context: &mut Context, sender: MemberId, mut heartbeat: Heartbeat) {
         self.extend_deadlines_after_pause(context.now);
         self.announcements.answer_version(context, sender, heartbeat.announcement_version);
         // A fenced process must not hide the state of its successor.
@@ -119,10 +133,16 @@ impl StageGroup {
         if !is_recorded && heartbeat.report.registration.is_none() {
             return;
         }
+        if heartbeat.ping.is_some() && context.ledger.is_quorum_replica(sender) {
+            self.observe_other_lead(context, sender, &heartbeat);
+        }
         let previous = self.peers.remove(&sender);
+        previous.iter().for_each(|peer| restore_omitted_votes(&mut heartbeat.report, &peer.heartbeat.report));
         let is_urgent =
             previous.as_ref().is_none_or(|peer| has_urgent_change(&peer.heartbeat.report, &heartbeat.report));
-        let is_returning = previous.as_ref().is_none_or(|peer| !peer.detector.is_alive(context.now, Duration::ZERO));
+        let is_returning = previous.as_ref().is_none_or(|peer| {
+            !peer.detector.is_alive(context.now, Duration::ZERO, context.environment.timeout_margin)
+        });
         let has_timed_out_as_lead = previous.as_ref().is_some_and(|peer| peer.has_timed_out_as_lead);
         let mut link = previous.as_ref().map(|peer| peer.link).unwrap_or_default();
         let mut detector = previous.map_or_else(|| FailureDetector::new(context.now), |peer| peer.detector);
@@ -143,6 +163,26 @@ impl StageGroup {
         }
     }
 
+    /// Adjusts the ranking to the `heartbeat` of `sender`, a replica that acts as lead.
+    fn observe_other_lead(&mut self, context: &Context, sender: MemberId, heartbeat: &Heartbeat) {
+        let is_returning = !context.is_registered() || !context.ledger.is_available(context.member_id);
+        // A takeover delays saves, so a returning replica does not displace a working lead.
+        if is_returning
+            && heartbeat.is_established_lead
+            && context.member_id < sender
+            && !self.peers.contains_key(&sender)
+        {
+            self.demotion_count = self.demotion_count.max(heartbeat.demotion_count.saturating_add(1));
+        }
+        let Some(lead) = self.lead_id.and_then(|lead_id| self.peers.get_mut(&lead_id)) else { return };
+        if self.lead_id != Some(sender) {
+            lead.detector.confirm_suspicion(context.now, context.environment.timeout_margin);
+        } else if heartbeat.demotion_count > lead.heartbeat.demotion_count {
+            // The lead asks for a successor, so former leads are candidates again.
+            self.peers.values_mut().for_each(|peer| peer.has_timed_out_as_lead = false);
+        }
+    }
+
     pub fn handle_report_reply(
         &mut self,
         context: &mut Context,
@@ -152,7 +192,7 @@ impl StageGroup {
     ) {
         self.announcements.answer_version(context, sender, announcement_version);
         if let Some(lead) = self.lead.as_mut().or(self.own_reporter.as_mut()).filter(|_| is_accepted) {
-            lead.record_coordinator_contact(context.now);
+            lead.record_coordinator_contact(context.now, sender);
         }
     }
 
@@ -188,7 +228,10 @@ impl StageGroup {
         let margin = context.environment.timeout_margin;
         self.lead.iter_mut().for_each(|lead| lead.timeout_margin = margin);
         self.lead_monitor.timeout_margin = margin;
-        if self.lead.as_mut().is_some_and(|lead| lead.take_demotion(context.now)) {
+        let is_stage_split = self
+            .get_live_peers(context)
+            .any(|(id, peer)| peer.heartbeat.has_second_lead && context.ledger.is_quorum_replica(id));
+        if self.lead.as_mut().is_some_and(|lead| lead.take_demotion(context.now, is_stage_split)) {
             self.demotion_count = self.demotion_count.saturating_add(1);
         }
         let followed = self.lead_id.and_then(|id| Some((id, self.peers.get(&id)?.heartbeat.demotion_count)));
@@ -312,9 +355,10 @@ impl StageGroup {
         }
         if let Some(previous) = self.lead_id.and_then(|member_id| self.peers.get_mut(&member_id)) {
             previous.has_failed_as_lead = true;
-            previous.has_timed_out_as_lead |= !previous.detector.is_alive(context.now, Duration::ZERO);
+            previous.has_timed_out_as_lead |=
+                !previous.detector.is_alive(context.now, Duration::ZERO, context.environment.timeout_margin);
         }
-        (self.lead_id, self.heartbeat_time) = (lead_id, None);
+        (self.lead_id, self.heartbeat_time, self.sent_votes) = (lead_id, None, Vec::new());
         self.lead = (lead_id == Some(context.member_id)).then(|| Lead::new(context.now));
         if self.is_lead() {
             context.emit_event(Event::BecameLead);
@@ -340,19 +384,31 @@ impl StageGroup {
         // The other members may still follow a suspected lead, which then needs this node's acknowledgements.
         recipients.extend(self.lead_monitor.get_suspected_members());
         recipients.remove(&context.member_id);
+        let votes = &self.own_report.acknowledgements;
+        let sent_votes = std::mem::replace(&mut self.sent_votes, votes.clone());
         let heartbeat = Heartbeat {
             ledger_index: context.ledger.index,
             announcement_version: self.announcements.get_version(context),
             is_established_lead: self.is_established_lead(context.now),
+            has_second_lead: self.get_live_peers(context).any(|(id, peer)| {
+                peer.heartbeat.ping.is_some() && Some(id) != self.lead_id && context.ledger.is_quorum_replica(id)
+            }),
             demotion_count: self.demotion_count,
             ping: self.is_lead().then(|| (context.now - self.start_time).as_millis() as u64),
             pong: None,
             pause_percent: self.own_pauses.to_percent(),
-            report: self.own_report.clone(),
+            report: MemberReport { acknowledgements: Vec::new(), ..self.own_report.clone() },
         };
         for recipient in recipients {
-            let pong = self.peers.get(&recipient).map(|peer| peer.heartbeat.ping.unwrap_or(0));
-            let heartbeat = Box::new(Heartbeat { pong, ..heartbeat.clone() });
+            let peer_ping = self.peers.get(&recipient).map(|peer| peer.heartbeat.ping);
+            let pong = peer_ping.map(Option::unwrap_or_default);
+            let mut heartbeat = Box::new(Heartbeat { pong, ..heartbeat.clone() });
+            if Some(recipient) == self.lead_id {
+                heartbeat.report.acknowledgements = select_unsent_votes(votes, &sent_votes);
+            } else if peer_ping != Some(None) {
+                // Only a recipient that may lead needs votes.
+                heartbeat.report.acknowledgements.clone_from(votes);
+            }
             context.send(recipient, Message::Control(ControlMessage::Heartbeat(heartbeat)));
         }
     }
@@ -361,29 +417,36 @@ impl StageGroup {
         let mut reports = BTreeMap::from([(context.member_id, &self.own_report)]);
         let live_ids: Vec<_> = self.get_live_peers(context).map(|(member_id, _)| member_id).collect();
         reports.extend(live_ids.into_iter().map(|member_id| (member_id, &self.peers[&member_id].heartbeat.report)));
-        // A lead that does not hear the coordinator either may itself be the one that receives nothing.
+        let slow_members = self.slow_members.iter().copied().collect();
+        let view = StageView { reports, silent_members: Vec::new(), slow_members };
+        // A lead that hears neither the coordinator nor a quorum may itself be the one that receives nothing.
+        let is_receiving = lead.has_recent_reply(context.now) || view.has_quorum(context);
         let is_silent = |member_id: &MemberId| {
-            !reports.contains_key(member_id)
-                && lead.has_coordinator_contact(context.now)
+            !view.reports.contains_key(member_id)
+                && is_receiving
                 && (lead.get_age(context.now) > TAKEOVER_GRACE_PERIOD + context.environment.timeout_margin
                     || self.peers.get(member_id).is_some_and(|peer| peer.has_failed_as_lead))
         };
         let silent_members = context.ledger.replicas[context.stage_index].iter().copied().filter(is_silent).collect();
-        StageView { reports, silent_members, slow_members: self.slow_members.iter().copied().collect() }
+        StageView { silent_members, ..view }
     }
 }
 
-/// The stage's vetted replicas, or before it has any, its first members that may lead.
+/// The stage's vetted replicas, and while none of them is live, its first other members that may lead.
 fn find_lead_candidates(context: &Context) -> BTreeSet<MemberId> {
     let ledger = context.ledger;
-    let mut replicas = ledger.replicas[context.stage_index].clone();
-    replicas.retain(|member_id| ledger.is_quorum_member(*member_id));
-    if !replicas.is_empty() {
-        return replicas;
+    let mut candidates = ledger.replicas[context.stage_index].clone();
+    candidates.retain(|member_id| ledger.is_quorum_member(*member_id));
+    if !candidates.iter().any(|member_id| ledger.is_live(*member_id)) {
+        let members = ledger.members.iter().filter(|(_, member)| member.stage_index == context.stage_index);
+        let learners = members.map(|(member_id, _)| *member_id).filter(|member_id| {
+            !ledger.is_replica(*member_id)
+                && ledger.is_quorum_member(*member_id)
+                && ledger.admission.is_active(*member_id)
+        });
+        candidates.extend(learners.take(FIRST_LEAD_CANDIDATE_COUNT));
     }
-    let members = ledger.members.iter().filter(|(_, member)| member.stage_index == context.stage_index);
-    let member_ids = members.map(|(member_id, _)| *member_id).filter(|member_id| ledger.is_quorum_member(*member_id));
-    member_ids.take(FIRST_LEAD_CANDIDATE_COUNT).collect()
+    candidates
 }
 
 /// Whether `current` says something that the coordinator may be waiting for.

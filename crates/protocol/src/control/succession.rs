@@ -31,14 +31,14 @@ impl Succession {
             *id != own_id
                 && ledger.is_consensus_member(*id)
                 && ledger.is_available(*id)
-                && !membership.slow_members.is_suspected(*id, now)
+                && !membership.quarantines.is_suspected(*id, now)
         });
         let candidates = candidates.map(|(member_id, uplink)| (member_id, uplink.unwrap_or(0.0)));
         let (successor, best_uplink) = candidates.max_by(|left, right| left.1.total_cmp(&right.1))?;
         let weak_limit = SUFFICIENT_UPLINK_BYTES_PER_SECOND.min(best_uplink / MIN_UPLINK_RATIO);
         let is_weak = uplinks.any(|(id, uplink)| id == own_id && uplink.is_some_and(|uplink| uplink < weak_limit));
         self.weak_uplink_start_time = is_weak.then(|| self.weak_uplink_start_time.unwrap_or(now));
-        let is_due = membership.slow_members.is_quarantined(own_id, now)
+        let is_due = membership.quarantines.has_late_heartbeats(own_id, now)
             || self.weak_uplink_start_time.is_some_and(|time| now - time >= UPLINK_CONFIRMATION_DURATION);
         if !is_due || self.transfer_time.is_some_and(|time| now - time < RETRY_INTERVAL) {
             return None;

@@ -48,7 +48,7 @@ impl Upgrade {
 /// Returns the newest version that one more than a quorum of the stage's replicas support, or all of a smaller stage.
 fn get_stage_version(ledger: &Ledger, stage_index: usize, get_version: impl Fn(MemberId) -> u32) -> u32 {
     let replicas = ledger.get_quorum_replicas(stage_index);
-    let mut versions: Vec<_> = replicas.map(|id| if ledger.is_available(id) { get_version(id) } else { 0 }).collect();
+    let mut versions: Vec<_> = replicas.map(|id| if ledger.is_live(id) { get_version(id) } else { 0 }).collect();
     versions.sort_unstable();
     versions.into_iter().rev().take(ledger.get_quorum_size(stage_index) + 1).min().unwrap_or(u32::MAX)
 }

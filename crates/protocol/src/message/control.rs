@@ -25,6 +25,12 @@ pub enum ControlMessage {
     Announcement(Box<CoordinatorAnnouncement>),
     /// Commands for the coordinator to propose.
     Proposals(Vec<Command>),
+    /// From a voter to the coordinator: the report of a lead that does not reach the coordinator itself.
+    RelayedReport { lead_id: MemberId, report: Box<StageReport> },
+    /// The coordinator's answer to a `RelayedReport` that it has accepted.
+    RelayedReply { lead_id: MemberId },
+    /// From a voter to the coordinator.
+    RelayedProposals { proposer: MemberId, commands: Vec<Command> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +40,9 @@ pub struct Heartbeat {
     pub announcement_version: AnnouncementVersion,
     /// The sender leads and reaches the coordinator.
     pub is_established_lead: bool,
+    /// The sender also hears a lead other than the one that it follows, so those two may not reach each other.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_second_lead: bool,
     /// How often the sender has given up the lead. The live replica with the lowest count, then ID, leads.
     pub demotion_count: u32,
     /// A lead's clock, in milliseconds since its start.
@@ -56,7 +65,7 @@ pub struct MemberReport {
     pub registration: Option<Registration>,
     /// The oldest held version, if it is on disk.
     pub durable_version: Option<Version>,
-    /// Votes for the unsaved versions on disk.
+    /// Votes for the unsaved versions on disk. A heartbeat has the oldest, and those that the recipient has not had.
     pub acknowledgements: Vec<Acknowledgement>,
     pub seeds: Vec<SeedName>,
     /// The epoch of a rotation whose agreed seed no peer has supplied.
@@ -123,6 +132,10 @@ pub struct StageReport {
     pub stalled_attempt: Option<u64>,
     /// Pairs of a member of this stage and a member that it cannot reach.
     pub broken_links: Vec<(MemberId, MemberId)>,
+    /// The holders of versions after `saved_position`, which may be saved by the time that this report arrives. Empty
+    /// unless the replica set may need to change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsaved_holders: Vec<(Version, Vec<MemberId>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason};
 use crate::ledger::{Command, DeliveredHistory, Entry, Ledger, MemberId};
-use crate::message::{Endorsement, EntryBatch, FeedMessage, Message, Snapshot, WitnessReport};
+use crate::message::{AdmissionMessage, Endorsement, EntryBatch, FeedMessage, Message, Snapshot, WitnessReport};
 
 impl Participant {
     pub(super) fn handle_feed_message(
@@ -98,6 +98,11 @@ impl Participant {
                     environment.emit_event(Event::BecameCoordinator { term });
                     Coordinator::new(ledger, environment.now, self.last_rotation.1)
                 });
+                if self.coordinator.is_some() {
+                    for (lead_id, report) in self.standby_reports.take_reports(environment.now) {
+                        self.handle_report(environment, lead_id, report);
+                    }
+                }
                 self.advance_control(environment);
             }
         }
@@ -144,7 +149,7 @@ impl Participant {
             return self.request_exit(environment, reason);
         }
         let mut recipients = self.group.get_followers(&self.process.get_context(environment));
-        recipients.extend(self.coordinator.iter().flat_map(Coordinator::get_subscribers));
+        recipients.extend(self.subscribers.list_members(environment.now));
         // Consensus delivers the entry to voters. One that it misses pulls the entry after the lead's next heartbeat.
         recipients.retain(|recipient| !self.get_ledger().is_consensus_member(*recipient));
         if !recipients.is_empty()
@@ -216,6 +221,10 @@ fn announce_addresses(context: &mut Context, announced_members: &mut BTreeMap<Me
     for (member_id, member) in &context.ledger.members {
         if announced_members.insert(*member_id, member.registration_count) != Some(member.registration_count) {
             context.environment.outbox.set_addresses(member.public_key, member.addresses.clone());
+            // A connection to the member's previous process loses its next message, which should not be a tensor.
+            if member.registration_count > 1 && context.get_link(*member_id).is_some() {
+                context.send(*member_id, AdmissionMessage::CertificateRequest.into());
+            }
         }
     }
 }

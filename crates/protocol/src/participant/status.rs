@@ -2,7 +2,7 @@
 
 use super::Participant;
 use crate::context::Environment;
-use crate::control::describe_outage;
+use crate::control::{describe_broken_links, describe_outage, describe_quarantine};
 use crate::status::Status;
 
 impl Participant {
@@ -28,6 +28,9 @@ impl Participant {
             status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
             describe_outage(&mut status, environment.now - self.contact_time);
         }
+        let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
+        status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
+        describe_broken_links(&mut status, ledger, self.process.member_id, &self.group.own_report.unreachable_members);
         let (run_version, max_version) = (ledger.get_protocol_version(), environment.max_protocol_version);
         if run_version < max_version {
             status.warnings.push(format!(

@@ -123,9 +123,12 @@ impl SeedExchange {
         let turn = ((now - fold.start_time).as_millis() / (PROPOSER_TIMEOUT + margin).as_millis()) as usize;
         let is_backup = turn > 0 && proposers.clone().nth(turn % proposers.count().max(1)) == Some(context.member_id);
         let must_propose = (is_lead || is_backup) && get_agreed_commitment(ledger, context.stage_index).is_none();
+        let outgoing_index = context.stage_index + 1;
+        let must_forward =
+            turn > 0 && (is_lead || is_backup) && get_agreed_commitment(ledger, outgoing_index).is_none();
         fold.missing_since = (!missing_boundaries.is_empty()).then(|| fold.missing_since.unwrap_or(now));
         let is_due = fold.resend_time.is_none_or(|time| now - time >= RESEND_INTERVAL + margin / 4);
-        if !is_due || (!must_propose && missing_boundaries.is_empty()) {
+        if !is_due || (!must_propose && !must_forward && missing_boundaries.is_empty()) {
             return;
         }
         fold.resend_time = Some(now);
@@ -138,6 +141,23 @@ impl SeedExchange {
         }
         if must_propose {
             self.propose_seed(context, epoch);
+        }
+        if must_forward {
+            self.forward_seed(context, epoch, outgoing_index);
+        }
+    }
+
+    /// Passes a seed of the next stage on to this one, some of whose replicas its proposer may not reach.
+    fn forward_seed(&self, context: &mut Context, epoch: u64, boundary_index: usize) {
+        let ledger = context.ledger;
+        let proposal = self.seeds.iter().find(|((held_epoch, held_index, sender), _)| {
+            (*held_epoch, *held_index) == (epoch, boundary_index)
+                && ledger.get_member_stage(*sender) == Some(boundary_index)
+                && ledger.is_quorum_replica(*sender)
+        });
+        let Some((_, (_, seed))) = proposal else { return };
+        for &recipient in &ledger.replicas[context.stage_index] {
+            context.send(recipient, Message::Seed(SeedMessage::Seed { epoch, boundary_index, seed: seed.clone() }));
         }
     }
 

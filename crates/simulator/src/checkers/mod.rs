@@ -7,7 +7,7 @@ mod gradients;
 mod inference;
 mod progress;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -99,9 +99,13 @@ impl World {
         }
     }
 
-    /// Called at the moment an entry commits, before any node knows of it. `schedule` is the one before the
-    /// entry, under which a step that it saves was computed; a later command of the entry may extend the run.
-    pub(crate) fn check_entry(&mut self, results: &[(Command, Result<(), Refusal>)], schedule: StepSchedule) {
+    /// Called at the moment an entry commits, before any node knows of it. `schedules` are those under which
+    /// its saves were computed; a later command of the entry may extend the run.
+    pub(crate) fn check_entry(
+        &mut self,
+        results: &[(Command, Result<(), Refusal>)],
+        mut schedules: VecDeque<StepSchedule>,
+    ) {
         for (command, result) in results {
             self.trace(0, format_args!("COMMIT {} {command:?}: {result:?}", self.consensus.ledger.index));
             match command {
@@ -111,8 +115,8 @@ impl World {
                 }
                 Command::ActivateProtocolVersion(_) if result.is_ok() => self.statistics.activation_count += 1,
                 Command::Save(save) if result.is_ok() => {
-                    if let Some(stages) = self.check_durability(save) {
-                        self.check_consistency(save.position, schedule.clone(), &stages);
+                    if let Some((stages, schedule)) = self.check_durability(save).zip(schedules.pop_front()) {
+                        self.check_consistency(save.position, schedule, &stages);
                         self.checkers.saved_models.insert(save.position, stages);
                         self.checkers.save_indices.insert(self.consensus.ledger.index, save.position);
                     }

@@ -117,6 +117,7 @@ impl LedgerDriver {
                 member_id,
                 incarnation: 0,
                 is_available: true,
+                quarantine: None,
             }));
         }
         commands.extend(leavers.iter().map(|member_id| AdmissionCommand::ExpireLearner(*member_id).into()));

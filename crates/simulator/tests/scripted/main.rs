@@ -16,6 +16,7 @@ mod ledger_driver;
 mod open_members;
 mod operators;
 mod placement;
+mod reachability;
 mod recovery;
 mod relaying;
 mod resources;

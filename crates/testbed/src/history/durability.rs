@@ -10,6 +10,9 @@ use super::{Findings, History, Promise};
 /// The digest of each saved position, by stage index.
 pub type SavedDigests = BTreeMap<usize, BTreeMap<Position, Digest>>;
 
+/// The positions that each ledger entry has saved, by its index.
+type EntryPositions = BTreeMap<u64, BTreeSet<Position>>;
+
 /// The number of copies that a save needs. It does not call the ledger's function, which is under test.
 fn get_required_copy_count(replica_count: usize) -> usize {
     (replica_count / 2 + 1).max(2)
@@ -17,11 +20,12 @@ fn get_required_copy_count(replica_count: usize) -> usize {
 
 pub fn check_durability(histories: &[History], findings: &mut Findings) -> SavedDigests {
     let mut digests = SavedDigests::new();
-    let mut positions = BTreeMap::new();
+    let mut positions = EntryPositions::new();
     let mut required_counts = BTreeMap::new();
     let mut copies = BTreeMap::<(usize, Version), BTreeSet<PublicKey>>::new();
     for history in histories {
         let (name, stage_index) = (&history.name, history.owner.stage_index);
+        let mut entry_positions = EntryPositions::new();
         for event in history.list_events() {
             if let &Event::VersionDurable { version } = event {
                 copies.entry((stage_index, version)).or_default().insert(history.owner.identity);
@@ -44,27 +48,39 @@ pub fn check_durability(histories: &[History], findings: &mut Findings) -> Saved
             if first_digest != digest {
                 report(format!("{name} has digest {digest:?} at {position:?}, but its stage has {first_digest:?}"));
             }
-            let first_position = *positions.entry(ledger_index).or_insert(position);
-            if first_position != position {
-                report(format!("ledger entry {ledger_index} saved both {first_position:?} and {position:?}"));
-            }
+            entry_positions.entry(ledger_index).or_default().insert(position);
             required_counts.insert((stage_index, Version { position, digest }), (holders, required_count));
         }
+        merge_entry_positions(&mut positions, entry_positions, findings);
         check_own_votes(history, findings);
     }
-    for ((earlier_index, earlier), (later_index, later)) in positions.iter().zip(positions.iter().skip(1)) {
+    let saves = positions.iter().flat_map(|(index, saved)| saved.iter().map(|position| (*index, *position)));
+    for ((earlier_index, earlier), (later_index, later)) in saves.clone().zip(saves.clone().skip(1)) {
         if later <= earlier {
             let text = format!("entry {later_index} saved {later:?} after entry {earlier_index} saved {earlier:?}");
             findings.report_violation(Promise::P1, text);
         }
     }
-    histories.iter().for_each(|history| check_resumptions(history, &positions, findings));
+    let last_positions = saves.collect();
+    histories.iter().for_each(|history| check_resumptions(history, &last_positions, findings));
     let is_confirmed = |(key, (holders, count)): &(&_, &(BTreeSet<_>, usize))| {
         copies.get(*key).is_some_and(|writers| writers.intersection(holders).count() >= *count)
     };
     findings.coverage.confirmed_stage_version_count = required_counts.iter().filter(is_confirmed).count();
     findings.coverage.stage_version_count = required_counts.len();
     digests
+}
+
+/// Adds one node's view. A crash or a rolled file can hide some saves of an entry, but two views never contradict.
+fn merge_entry_positions(merged: &mut EntryPositions, view: EntryPositions, findings: &mut Findings) {
+    for (ledger_index, mut positions) in view {
+        let known = merged.entry(ledger_index).or_default();
+        if !positions.is_subset(known) && !positions.is_superset(known) {
+            let text = format!("ledger entry {ledger_index} saved both {known:?} and {positions:?}");
+            findings.report_violation(Promise::P1, text);
+        }
+        known.append(&mut positions);
+    }
 }
 
 /// A node that a commit record names as a holder must have written that version before.

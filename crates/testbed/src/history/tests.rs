@@ -115,7 +115,11 @@ fn catches_lost_durability() {
         open_holders.push(holders[0]);
     });
     assert_caught(Promise::P1, "its stage has", change_save(|_, digest, _| *digest = Digest([9; 32])));
-    assert_caught(Promise::P1, "saved both", change_save(|ledger_index, _, _| *ledger_index = 30));
+    assert_caught(Promise::P1, "after entry 20", change_save(|ledger_index, _, _| *ledger_index = 30));
+    assert_caught(Promise::P1, "saved both", |records| {
+        records.truncate(7);
+        change_save(|ledger_index, _, _| *ledger_index = 30)(records);
+    });
     assert_caught(Promise::P1, "after entry 40", change_save(|ledger_index, _, _| *ledger_index = 50));
     assert_caught(Promise::P1, "resumed from", |records| {
         records.truncate(1);

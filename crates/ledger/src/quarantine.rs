@@ -1,0 +1,46 @@
+//! Replicas that vote but get no work.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, MemberId, Refusal};
+
+/// Why the coordinator withholds work from a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QuarantineCause {
+    /// Its oldest job is a whole step late, or its heartbeats are delayed or intermittent.
+    Straggler,
+    /// It has reported links as broken, and more of them than peers have reported to it.
+    UnreachablePeers,
+    /// Peers have reported their links to it as broken.
+    UnreachableMember,
+}
+
+impl Ledger {
+    pub fn get_quarantine_cause(&self, member_id: MemberId) -> Option<QuarantineCause> {
+        self.members.get(&member_id)?.quarantine
+    }
+
+    /// Whether `member_id` is a reachable replica that follows the saved version, with or without work.
+    pub fn is_live(&self, member_id: MemberId) -> bool {
+        self.members.get(&member_id).is_some_and(|member| member.is_available || member.quarantine.is_some())
+    }
+
+    /// Applies `Command::SetAvailability`.
+    pub(super) fn set_replica_state(
+        &mut self,
+        member_id: MemberId,
+        incarnation: u64,
+        is_available: bool,
+        quarantine: Option<QuarantineCause>,
+    ) -> Result<(), Refusal> {
+        if !self.is_replica(member_id) || self.members[&member_id].incarnation != incarnation {
+            return Err(Refusal::UnknownMember(member_id));
+        }
+        let is_active = self.admission.is_active(member_id);
+        self.set_availability(member_id, is_available && is_active);
+        let quarantine = quarantine.filter(|_| is_active && !is_available);
+        self.members.entry(member_id).and_modify(|member| member.quarantine = quarantine);
+        Ok(())
+    }
+}

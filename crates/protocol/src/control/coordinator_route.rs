@@ -1,0 +1,59 @@
+//! Chooses the voters through which reports and proposals reach the coordinator.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use crate::context::Context;
+use crate::feature::Feature;
+use crate::ledger::{Command, Ledger, MemberId};
+use crate::message::{ControlMessage, Message};
+
+/// How many voters a lead without contact asks at a time.
+const ALTERNATE_COUNT: usize = 2;
+/// How long it asks the same ones, which covers a handshake and a relayed report.
+const ALTERNATE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this long, reports also go to the members of stage 0 that are not voters.
+const VOTER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the other voters in the order in which they campaign when `coordinator` fails, live ones first.
+fn list_successors(ledger: &Ledger, coordinator: Option<MemberId>) -> Vec<MemberId> {
+    let get_key = |member_id: MemberId| ledger.members.get(&member_id).map(|member| member.public_key);
+    let coordinator_key = coordinator.and_then(get_key);
+    let mut voters: Vec<_> = ledger.get_voter_ids().filter(|voter| Some(*voter) != coordinator).collect();
+    voters.sort_by_cached_key(|voter| (!ledger.is_live(*voter), get_key(*voter) < coordinator_key, get_key(*voter)));
+    voters
+}
+
+/// Returns the further recipients of the reports of a lead that has searched for `duration`. They name the coordinator
+/// or relay to it. The first are its likely successors, which thereby have every stage's report when they are elected.
+pub(super) fn choose_alternates(
+    context: &mut Context,
+    coordinator: Option<MemberId>,
+    duration: Duration,
+) -> Vec<MemberId> {
+    let (ledger, margin) = (context.ledger, context.environment.timeout_margin);
+    let voters = list_successors(ledger, coordinator);
+    let first_index = ALTERNATE_COUNT * duration.div_duration_f64(ALTERNATE_TIMEOUT + margin) as usize;
+    let indices = first_index..first_index + ALTERNATE_COUNT.min(voters.len());
+    let mut alternates: Vec<_> = indices.map(|index| voters[index % voters.len()]).collect();
+    // Every voter of an old ledger may be gone, and another member of stage 0 may have become one since.
+    if duration > VOTER_SEARCH_TIMEOUT + margin {
+        let learners =
+            ledger.members.iter().filter(|(id, member)| member.stage_index == 0 && !ledger.is_consensus_member(**id));
+        alternates.extend(learners.map(|(member_id, _)| *member_id).choose(&mut context.environment.rng));
+    }
+    alternates
+}
+
+/// Sends `commands` to `coordinator`, and also to a random other voter while that link is broken.
+pub(crate) fn send_proposals(context: &mut Context, coordinator: MemberId, commands: Vec<Command>) {
+    let message = Message::Control(ControlMessage::Proposals(commands));
+    let is_broken = context.get_link(coordinator).is_some_and(|link| !link.unreachable_duration.is_zero());
+    if is_broken && context.ledger.is_active(Feature::Reachability) {
+        let (ledger, own_id) = (context.ledger, context.member_id);
+        let relays = ledger.get_voter_ids().filter(|id| ![coordinator, own_id].contains(id) && ledger.is_live(*id));
+        relays.choose(&mut context.environment.rng).into_iter().for_each(|relay| context.send(relay, message.clone()));
+    }
+    context.send(coordinator, message);
+}

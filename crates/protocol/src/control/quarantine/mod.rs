@@ -1,0 +1,159 @@
+//! The one place that decides which live replicas get no work (`journal/quarantine.md`).
+//!
+//! A *suspect* is a straggler or one end of a broken link. It is quarantined only if that shortens the step. A
+//! quarantined replica still follows the saved version and votes.
+
+mod links;
+mod prediction;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+pub(super) use self::links::is_link_planned;
+pub(super) use self::prediction::StepTiming;
+use self::prediction::{find_late_member, predict_busy_duration};
+use super::responsiveness::CONFIRMATION_DURATION;
+use crate::ledger::{Ledger, MemberId, QuarantineCause};
+use crate::message::StageReport;
+
+/// How long after the last evidence a member with late heartbeats stays a suspect. Each recurrence doubles it.
+const MIN_DURATION: Duration = Duration::from_secs(5);
+/// The same for late jobs and broken links, whose recurrence stalls a step for seconds.
+const MIN_DURATION_AFTER_STALL: Duration = Duration::from_secs(30);
+const MAX_DURATION: Duration = Duration::from_secs(160);
+/// A later suspicion does not count as a recurrence.
+const RECURRENCE_WINDOW: Duration = Duration::from_secs(300);
+
+struct Suspicion {
+    cause: QuarantineCause,
+    /// The step cannot finish at all while the member has work.
+    is_blocking: bool,
+    duration: Duration,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Quarantines {
+    /// Since when each member's heartbeats have been reported as late without interruption.
+    slowness_start_times: BTreeMap<MemberId, Instant>,
+    suspicions: BTreeMap<MemberId, Suspicion>,
+}
+
+impl Quarantines {
+    /// Continues the quarantines that earlier coordinators have recorded in `ledger`.
+    pub fn from_ledger(ledger: &Ledger, now: Instant) -> Self {
+        let mut quarantines = Self::default();
+        for (member_id, cause) in ledger.members.iter().filter_map(|(id, member)| Some((*id, member.quarantine?))) {
+            quarantines.record_suspicion(now, member_id, cause, MIN_DURATION);
+        }
+        quarantines
+    }
+
+    fn find_suspicion(&self, member_id: MemberId, now: Instant) -> Option<&Suspicion> {
+        self.suspicions.get(&member_id).filter(|suspicion| now < suspicion.deadline)
+    }
+
+    /// Starts or extends a suspicion that lasts for at least `min_duration`.
+    fn record_suspicion(
+        &mut self,
+        now: Instant,
+        member_id: MemberId,
+        cause: QuarantineCause,
+        min_duration: Duration,
+    ) -> &mut Suspicion {
+        self.suspicions.retain(|_, suspicion| now < suspicion.deadline + RECURRENCE_WINDOW);
+        let first = Suspicion { cause, is_blocking: false, duration: Duration::ZERO, deadline: now };
+        let suspicion = self.suspicions.entry(member_id).or_insert(first);
+        if now >= suspicion.deadline {
+            (suspicion.is_blocking, suspicion.duration) = (false, 2 * suspicion.duration);
+        }
+        if !suspicion.is_blocking {
+            (suspicion.cause, suspicion.is_blocking) = (cause, cause != QuarantineCause::Straggler);
+        }
+        suspicion.duration = suspicion.duration.clamp(min_duration, MAX_DURATION);
+        suspicion.deadline = now + suspicion.duration;
+        suspicion
+    }
+
+    fn record_late_heartbeats(&mut self, now: Instant, member_id: MemberId, is_late: bool) {
+        if !is_late {
+            self.slowness_start_times.remove(&member_id);
+            return;
+        }
+        self.slowness_start_times.entry(member_id).or_insert(now);
+        if self.has_late_heartbeats(member_id, now) || self.find_suspicion(member_id, now).is_some() {
+            self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION);
+        }
+    }
+
+    /// Records the stragglers in one stage's `report`.
+    pub fn record_stragglers(&mut self, ledger: &Ledger, now: Instant, report: &StageReport, timing: StepTiming) {
+        let member_ids = report.members.iter().map(|member| &member.member_id).chain(&report.silent_members);
+        member_ids.for_each(|id| self.record_late_heartbeats(now, *id, report.slow_members.contains(id)));
+        if let Some((member_id, is_hung)) = find_late_member(ledger, report, timing) {
+            let suspicion = self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION_AFTER_STALL);
+            suspicion.is_blocking |= is_hung;
+        }
+    }
+
+    pub fn has_late_heartbeats(&self, member_id: MemberId, now: Instant) -> bool {
+        self.slowness_start_times.get(&member_id).is_some_and(|time| now - *time >= CONFIRMATION_DURATION)
+    }
+
+    /// Whether the member must not be given work or a role that it does not have yet.
+    pub fn is_suspected(&self, member_id: MemberId, now: Instant) -> bool {
+        self.slowness_start_times.contains_key(&member_id) || self.find_suspicion(member_id, now).is_some()
+    }
+
+    /// Selects those of `live_replicas`, the live replicas of the stage of `report`, that get no work.
+    pub fn select_members(
+        &self,
+        ledger: &Ledger,
+        now: Instant,
+        report: &StageReport,
+        timing: StepTiming,
+        live_replicas: &BTreeSet<MemberId>,
+    ) -> BTreeMap<MemberId, QuarantineCause> {
+        let suspects = live_replicas.iter().filter_map(|&id| match self.find_suspicion(id, now) {
+            Some(suspicion) => Some((id, suspicion.cause, suspicion.is_blocking)),
+            None if self.is_suspected(id, now) && !ledger.is_available(id) => {
+                Some((id, QuarantineCause::Straggler, false))
+            }
+            None => None,
+        });
+        let mut suspects: Vec<_> = suspects.collect();
+        suspects.sort_by_key(|(member_id, _, is_blocking)| (!is_blocking, ledger.is_available(*member_id)));
+        let mut selected = BTreeMap::new();
+        for (member_id, cause, is_blocking) in suspects {
+            let others = live_replicas.iter().copied().filter(|id| *id != member_id && !selected.contains_key(id));
+            let others: BTreeSet<_> = others.collect();
+            // A save that needs a straggler's vote waits for it with or without work.
+            let has_gain = || {
+                ledger.count_quorum_members(&others) >= ledger.get_quorum_size(ledger.members[&member_id].stage_index)
+                    && (!ledger.is_available(member_id)
+                        || predict_busy_duration(ledger, report, &others) <= timing.get_save_interval())
+            };
+            if (is_blocking && !others.is_empty()) || has_gain() {
+                selected.insert(member_id, cause);
+            }
+        }
+        selected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stop_readmitting_a_member_that_is_slow_every_20_seconds() {
+        let (mut quarantines, start_time) = (Quarantines::default(), Instant::now());
+        let start_seconds = (0..600).filter(|second| {
+            let now = start_time + Duration::from_secs(*second);
+            let was_suspected = quarantines.find_suspicion(MemberId(0), now).is_some();
+            quarantines.record_late_heartbeats(now, MemberId(0), second % 20 < 3);
+            !was_suspected && quarantines.find_suspicion(MemberId(0), now).is_some()
+        });
+        assert_eq!(start_seconds.collect::<Vec<_>>(), [1, 21, 41]);
+    }
+}

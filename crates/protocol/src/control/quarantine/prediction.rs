@@ -1,0 +1,56 @@
+//! Compares the present step time with the one that a stage would have without a straggler.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::ledger::{Ledger, MemberId};
+use crate::message::{MemberSummary, StageReport};
+
+/// A shorter delay is never worth a repair.
+const MIN_STRAGGLER_DELAY: Duration = Duration::from_secs(2);
+/// A job that exceeds the straggler's limit by this factor is not expected to finish.
+const HUNG_JOB_FACTOR: u32 = 15;
+/// A peer whose delay is this many times shorter than the straggler's shows that the stage is not overloaded.
+const PROMPT_PEER_FACTOR: u32 = 4;
+
+#[derive(Clone, Copy)]
+pub(in crate::control) struct StepTiming {
+    /// The recent time between two saved steps.
+    pub step_duration: Option<Duration>,
+    /// The time since the last save.
+    pub save_age: Duration,
+    /// The number of steps in flight, whose jobs share each replica's queue.
+    pub running_step_count: u32,
+}
+
+impl StepTiming {
+    pub fn get_save_interval(self) -> Duration {
+        self.step_duration.unwrap_or_default().max(self.save_age)
+    }
+}
+
+/// Returns the replica whose oldest job is older than all steps in flight while its peers keep up, and whether that job
+/// seems to hang.
+pub(super) fn find_late_member(ledger: &Ledger, report: &StageReport, timing: StepTiming) -> Option<(MemberId, bool)> {
+    let limit = MIN_STRAGGLER_DELAY.max(timing.step_duration? * timing.running_step_count);
+    let get_delay = |member: &MemberSummary| Duration::from_millis(member.performance.job_delay_milliseconds.into());
+    let members = report.members.iter().filter(|member| ledger.is_available(member.member_id));
+    let latest = members.clone().max_by_key(|member| get_delay(member)).filter(|member| get_delay(member) > limit)?;
+    let prompt_count = members.clone().filter(|peer| PROMPT_PEER_FACTOR * get_delay(peer) < get_delay(latest)).count();
+    (2 * prompt_count >= members.count()).then_some((latest.member_id, get_delay(latest) > HUNG_JOB_FACTOR * limit))
+}
+
+/// Returns the time for which `workers` would compute or upload in each step, or zero if none has a measured speed.
+pub(super) fn predict_busy_duration(ledger: &Ledger, report: &StageReport, workers: &BTreeSet<MemberId>) -> Duration {
+    let config = ledger.get_config();
+    let get_rate = |MemberSummary { performance, .. }: &MemberSummary| {
+        let upload_seconds =
+            performance.uplink_bytes_per_second.map(|rate| config.get_activation_bytes() as f32 / rate);
+        Some(1.0 / performance.microbatch_seconds?.max(upload_seconds.unwrap_or(0.0)))
+    };
+    let members = report.members.iter().filter(|member| workers.contains(&member.member_id));
+    let rates: Vec<f32> = members.filter_map(get_rate).collect();
+    // A worker without a measurement is assumed to have the mean rate.
+    let total_rate = rates.iter().sum::<f32>() * workers.len() as f32 / rates.len() as f32;
+    Duration::try_from_secs_f32(config.get_microbatch_count() as f32 / total_rate).unwrap_or_default()
+}

@@ -1,0 +1,112 @@
+//! Passes heartbeats to the stage group, and reports and proposals to the coordinator, here or on another voter.
+
+use super::Participant;
+use crate::context::Environment;
+use crate::control::relay_message;
+use crate::identity::PublicKey;
+use crate::ledger::{Command, MemberId};
+use crate::message::{ControlMessage, Message, StageReport};
+
+impl Participant {
+    pub(super) fn handle_control_message(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        sender: MemberId,
+        message: ControlMessage,
+    ) {
+        let context = &mut self.process.get_context(environment);
+        let (ledger, sender_stage) = (context.ledger, context.ledger.members[&sender].stage_index);
+        // A relay is trusted no further than a coordinator, which any voter can become.
+        let may_relay = |member_id: MemberId| {
+            ledger.is_voter(sender)
+                && ledger.members.contains_key(&member_id)
+                && !ledger.admission.is_removed(member_id)
+        };
+        match message {
+            ControlMessage::Heartbeat(heartbeat) if sender_stage == context.stage_index => {
+                let peer_index = heartbeat.ledger_index;
+                self.group.handle_heartbeat(context, sender, *heartbeat);
+                self.process.feed.observe_peer_index(environment, peer, peer_index);
+            }
+            ControlMessage::Report(report) if context.stage_index == 0 => {
+                let peer_index = report.ledger_index;
+                self.handle_report(environment, sender, *report);
+                self.advance_coordinator(environment);
+                // An index counts as witnessed only once the lead has supplied the endorsed ledger that has it.
+                self.process.feed.observe_peer_index(environment, peer, peer_index);
+            }
+            ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted } if sender_stage == 0 => {
+                self.group.handle_report_reply(context, sender, announcement_version, is_accepted);
+                self.process.feed.observe_peer_index(environment, peer, ledger_index);
+            }
+            ControlMessage::Announcement(announcement) => {
+                self.group.announcements.handle_announcement(context, sender, *announcement)
+            }
+            ControlMessage::Proposals(commands) if self.coordinator.is_none() => {
+                let message = ControlMessage::RelayedProposals { proposer: sender, commands };
+                relay_message(context, self.group.announcements.get_announcement(), message);
+            }
+            ControlMessage::Proposals(commands) => self.queue_proposals(environment, sender, commands),
+            ControlMessage::RelayedProposals { proposer, commands } if sender_stage == 0 => {
+                if may_relay(proposer) {
+                    self.queue_proposals(environment, proposer, commands);
+                }
+            }
+            ControlMessage::RelayedReport { lead_id, report } if sender_stage == 0 => {
+                let Some(coordinator) = self.coordinator.as_mut().filter(|_| may_relay(lead_id)) else { return };
+                self.group.announcements.answer_version(context, sender, report.announcement_version);
+                if !coordinator.is_commit_overdue() {
+                    context.send(sender, Message::Control(ControlMessage::RelayedReply { lead_id }));
+                }
+                coordinator.handle_report(context, lead_id, *report);
+                self.advance_coordinator(environment);
+            }
+            ControlMessage::RelayedReply { lead_id } if sender_stage == 0 && context.stage_index == 0 => {
+                if may_relay(lead_id) {
+                    self.subscribers.renew_subscription(context, lead_id);
+                    self.send_report_reply(environment, lead_id, true);
+                }
+            }
+            _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this control message")),
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, environment: &mut Environment, lead_id: MemberId, report: StageReport) {
+        let context = &mut self.process.get_context(environment);
+        let Some(lead) = context.ledger.members.get(&lead_id).map(|member| member.public_key) else { return };
+        self.group.announcements.answer_version(context, lead_id, report.announcement_version);
+        let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue());
+        if let Some(coordinator) = &mut self.coordinator {
+            let lead_index = report.ledger_index;
+            coordinator.handle_report(context, lead_id, report);
+            // A successor lacks the entries that went to the failed lead, and a request would cost a round trip.
+            if self.subscribers.renew_subscription(context, lead_id) && context.ledger.is_available(lead_id) {
+                self.process.feed.answer_request(environment, lead, Some(lead_index));
+            }
+        } else {
+            self.standby_reports.insert_report(context, lead_id, report.clone());
+            let message = ControlMessage::RelayedReport { lead_id, report: Box::new(report) };
+            relay_message(context, self.group.announcements.get_announcement(), message);
+        }
+        self.send_report_reply(environment, lead_id, is_accepted);
+    }
+
+    fn send_report_reply(&self, environment: &mut Environment, lead_id: MemberId, is_accepted: bool) {
+        let context = &mut self.process.get_context(environment);
+        let (ledger_index, announcement_version) =
+            (context.ledger.index, self.group.announcements.get_version(context));
+        let reply = ControlMessage::ReportReply { ledger_index, announcement_version, is_accepted };
+        context.send(lead_id, Message::Control(reply));
+    }
+
+    fn queue_proposals(&mut self, environment: &mut Environment, proposer: MemberId, commands: Vec<Command>) {
+        let Some(coordinator) = &mut self.coordinator else { return };
+        let context = &mut self.process.get_context(environment);
+        let unix_time = context.environment.get_unix_time().as_secs();
+        crate::admission::send_expiry_notice(context, proposer, &commands, unix_time);
+        let is_accepted = |command: &Command| command.accepts_proposer(context.ledger, proposer, unix_time);
+        coordinator.queue_commands(commands.into_iter().filter(is_accepted));
+        self.advance_coordinator(environment);
+    }
+}

@@ -1,0 +1,111 @@
+//! Broken links, overload and deaths during formation cost time, but stop nothing.
+
+use std::time::Duration;
+
+use shapeshift_protocol::io::{LinkState, TICK_INTERVAL};
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::{Input, RunConfig};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+fn create_rotating_config(stage_count: usize, replica_count: usize) -> RunConfig {
+    let mut config = create_config(stage_count, replica_count);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    config.rotation.interval = Duration::from_secs(3);
+    config.training.microbatch_sequences = 1;
+    config
+}
+
+/// Drops the messages between each pair in `links`, and shows both ends that link as broken.
+fn cut_links(cluster: &mut TestCluster, links: &[(usize, usize)]) {
+    let links: Vec<_> = links.iter().flat_map(|&(first, second)| [(first, second), (second, first)]).collect();
+    let state = LinkState { unreachable_duration: Duration::from_secs(1), ..LinkState::default() };
+    for index in 0..cluster.nodes.len() {
+        let peers = links.iter().filter(|link| link.0 == index).map(|link| (cluster.nodes[link.1].identity, state));
+        cluster.handle_input(index, Input::Links { peers: peers.collect(), uplink_bytes_per_second: None });
+    }
+    cluster.interceptor = Box::new(move |sender, recipient, _| !links.contains(&(sender, recipient)));
+}
+
+#[track_caller]
+fn wait_for_progress(cluster: &mut TestCluster) {
+    let rotation_count = cluster.ledger.rotation_count;
+    cluster.wait_for_steps(15);
+    cluster.wait_until(|cluster| cluster.ledger.rotation_count >= rotation_count + 2);
+}
+
+fn list_unavailable_nodes(cluster: &TestCluster) -> Vec<usize> {
+    (0..cluster.nodes.len()).filter(|index| !cluster.is_serving(*index)).collect()
+}
+
+#[test]
+fn relay_a_stage_although_no_voter_reaches_all_stages() {
+    let mut cluster = TestCluster::form(create_rotating_config(6, 3));
+    let cut_stage = |voter: usize| cluster.list_replicas(2 + voter).into_iter().map(move |peer| (voter, peer));
+    let links: Vec<_> = (0..3).flat_map(cut_stage).collect();
+    cut_links(&mut cluster, &links);
+    wait_for_progress(&mut cluster);
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(list_unavailable_nodes(&cluster), [0; 0], "no step needs a cut link");
+    cluster.execute_action(cluster.list_replicas(2 + cluster.leader.unwrap())[1], FounderAction::Pause);
+}
+
+#[test]
+fn move_the_lead_to_the_only_replica_that_reaches_a_quorum() {
+    let mut cluster = TestCluster::form(create_rotating_config(2, 5));
+    let replicas = cluster.list_replicas(1);
+    replicas[3..].iter().for_each(|index| cluster.stop_node(*index));
+    cut_links(&mut cluster, &[(replicas[0], replicas[1])]);
+    wait_for_progress(&mut cluster);
+}
+
+#[test]
+fn quarantined_replica_votes_until_its_link_is_repaired() {
+    let mut cluster = TestCluster::form(create_rotating_config(3, 2));
+    let target = cluster.list_replicas(1)[1];
+    let links: Vec<_> = cluster.list_replicas(2).into_iter().map(|peer| (target, peer)).collect();
+    cut_links(&mut cluster, &links);
+    wait_for_progress(&mut cluster);
+    for _ in 0..80 {
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(list_unavailable_nodes(&cluster), [target]);
+    }
+    assert!(cluster.get_status(0).wait_reasons.is_empty());
+    assert!(cluster.get_status(target).activity.contains("quarantined"));
+    cut_links(&mut cluster, &[]);
+    cluster.wait_until(|cluster| cluster.is_serving(target));
+}
+
+#[test]
+fn successive_stragglers_leave_a_working_quorum() {
+    let mut cluster = TestCluster::form(create_rotating_config(2, 5));
+    cluster.wait_for_steps(5);
+    let mut min_available_count = usize::MAX;
+    for index in cluster.list_replicas(1) {
+        cluster.set_job_duration(index, Duration::from_secs(5));
+        cluster.run_for(Duration::from_millis(500));
+        cluster.set_job_duration(index, Duration::ZERO);
+        for _ in 0..120 {
+            cluster.run_round(TICK_INTERVAL);
+            let quarantined_count = cluster.ledger.members.values().filter(|it| it.quarantine.is_some()).count();
+            assert!(quarantined_count <= 2, "{quarantined_count} of 5 replicas are quarantined");
+        }
+        min_available_count = min_available_count.min(cluster.ledger.get_available_replicas(1).count());
+    }
+    assert_eq!(min_available_count, 3);
+    wait_for_progress(&mut cluster);
+}
+
+#[test]
+fn spare_volunteer_replaces_a_member_that_dies_during_formation() {
+    for dies_as_replica in [false, true] {
+        let mut cluster = TestCluster::start(create_rotating_config(8, 2));
+        let victim = cluster.invite_node(true);
+        cluster
+            .wait_until(|it| if dies_as_replica { it.is_serving(victim) } else { it.get_member_id(victim).is_some() });
+        cluster.stop_node(victim);
+        let volunteer_count = cluster.run.count_formation_volunteers() + 1;
+        (0..volunteer_count).for_each(|_| _ = cluster.invite_node(true));
+        cluster.wait_for_steps(1);
+        cluster.wait_until(|cluster| list_unavailable_nodes(cluster) == [victim]);
+    }
+}
