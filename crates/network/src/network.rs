@@ -257,7 +257,9 @@ impl Network {
 
 async fn run_maintenance(shared: Arc<Shared>) {
     let create_timer = || {
-        let [earliest, latest] = MAINTENANCE_INTERVALS.map(|interval| Instant::now() + interval);
+        // A check visits every connection, and an overloaded node's timeouts need less precision.
+        let start_time = Instant::now() + shared.timers.get_timeout_margin() / 8;
+        let [earliest, latest] = MAINTENANCE_INTERVALS.map(|interval| start_time + interval);
         shared.timers.create_timer(earliest, latest)
     };
     while shared.cancellation.run_until_cancelled(create_timer()).await.is_some() {

@@ -38,6 +38,7 @@ use crate::transport::{Transport, decode_protocol_message};
 
 /// Link statistics and addresses are sampled on the first tick after this interval.
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(220);
+const MARGIN_PER_TICK_DELAY: u32 = 20;
 
 pub(crate) struct Driver {
     pub node: Node,
@@ -68,6 +69,8 @@ pub(crate) struct DriverState {
     incompatibility: Option<String>,
     malformed_message_count: u64,
     link_sample_time: Option<Instant>,
+    /// Postpones each tick while the node is overloaded.
+    tick_delay: Duration,
     run_log: RunLog,
 }
 
@@ -108,7 +111,7 @@ impl Driver {
                 Some(incoming) = self.messages.recv() => self.handle_message(incoming),
                 () = &mut tick_timer => {
                     self.handle_tick();
-                    let now = Instant::now();
+                    let now = Instant::now() + self.state.tick_delay;
                     tick_timer.set_window(now + TICK_INTERVAL, now + self.node.get_max_tick_interval());
                 }
             }
@@ -148,10 +151,14 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
-        let timeout_margin = self.transport.network.get_timeout_margin();
-        self.node.set_timeout_margin(timeout_margin);
+        let timeout_margin = self.node.set_timeout_margin(self.transport.network.get_timeout_margin());
+        self.state.tick_delay = timeout_margin / MARGIN_PER_TICK_DELAY;
         self.state.stage_zero.iter().for_each(|stage_zero| stage_zero.consensus.set_timeout_margin(timeout_margin));
-        if self.state.link_sample_time.is_none_or(|time| time.elapsed() >= LINK_SAMPLE_INTERVAL) {
+        if self
+            .state
+            .link_sample_time
+            .is_none_or(|time| time.elapsed() >= LINK_SAMPLE_INTERVAL + 3 * self.state.tick_delay)
+        {
             self.state.link_sample_time = Some(Instant::now());
             let links;
             (links, self.state.incompatibility) = self.transport.sample_links();

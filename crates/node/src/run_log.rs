@@ -62,12 +62,11 @@ impl RunLog {
     fn log_replica_changes(&mut self, ledger: &Ledger, identity: PublicKey) {
         let own_stage = ledger.find_member_id(&identity).and_then(|member_id| ledger.get_member_stage(member_id));
         let mut replicas = BTreeMap::new();
-        for (member_id, member) in &ledger.members {
-            if own_stage.is_some_and(|index| index == 0 || index == member.stage_index) && ledger.is_replica(*member_id)
-            {
-                let state = if member.is_available { ReplicaState::Available } else { ReplicaState::Unavailable };
-                replicas.insert((member.stage_index, member.public_key), state);
-            }
+        let stages =
+            ledger.replicas.iter().enumerate().filter(|(index, _)| [Some(0), Some(*index)].contains(&own_stage));
+        for member in stages.flat_map(|(_, member_ids)| member_ids).map(|member_id| &ledger.members[member_id]) {
+            let state = if member.is_available { ReplicaState::Available } else { ReplicaState::Unavailable };
+            replicas.insert((member.stage_index, member.public_key), state);
         }
         let previous_replicas = self.replicas.as_ref().unwrap_or(&replicas);
         let log_change = |&(stage_index, replica): &(usize, PublicKey), change: &str| {

@@ -113,9 +113,13 @@ impl Node {
         self.applicant.iter_mut().for_each(|(applicant, _)| applicant.claim = claim);
     }
 
-    /// Extends the timeouts after which this node suspects or replaces a peer.
-    pub fn set_timeout_margin(&mut self, margin: Duration) {
-        self.environment.timeout_margin = margin;
+    /// Extends the timeouts after which this node suspects a peer or repeats a message by `machine_margin`, or by its
+    /// stage's margin if that is longer. Returns the margin in effect.
+    pub fn set_timeout_margin(&mut self, machine_margin: Duration) -> Duration {
+        let stage_margin = self.participant.as_ref().map_or(Duration::ZERO, Participant::get_stage_margin);
+        self.environment.machine_margin = machine_margin;
+        self.environment.timeout_margin = machine_margin.max(stage_margin);
+        self.environment.timeout_margin
     }
 
     /// Handles one input. `now` never decreases. Afterwards the driver drains `poll_output`.

@@ -153,6 +153,10 @@ impl Participant {
             && self.group.has_punctual_lead(environment.now, environment.timeout_margin)
     }
 
+    pub fn get_stage_margin(&self) -> Duration {
+        self.group.get_stage_margin()
+    }
+
     pub fn get_saved_state(&self) -> Option<(Version, StateId)> {
         let version = self.get_ledger().get_saved_version(self.process.stage_index)?;
         Some((version, self.replica.find_state(version)?))

@@ -195,14 +195,15 @@ impl Context<'_> {
 
     /// Repeats unanswered certificate requests and drops what has waited too long.
     pub fn retry_certificate_requests(&mut self) {
-        let (gate, now) = (&mut self.environment.gate, self.now);
-        while let Some(expired) = gate.held_messages.pop_front_if(|held| now - held.hold_time >= HOLD_TIMEOUT) {
+        let (gate, now, margin) = (&mut self.environment.gate, self.now, self.environment.timeout_margin);
+        while let Some(expired) = gate.held_messages.pop_front_if(|held| now - held.hold_time >= HOLD_TIMEOUT + margin)
+        {
             gate.held_byte_count -= expired.byte_count;
         }
-        gate.requests.retain(|_, request| now < request.deadline);
+        gate.requests.retain(|_, request| now < request.deadline + margin);
         let mut recipients = Vec::new();
         for (member_id, request) in
-            gate.requests.iter_mut().filter(|(_, request)| now - request.send_time >= REQUEST_INTERVAL)
+            gate.requests.iter_mut().filter(|(_, request)| now - request.send_time >= REQUEST_INTERVAL + margin)
         {
             request.send_time = now;
             recipients.push(*member_id);

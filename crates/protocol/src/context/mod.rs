@@ -68,8 +68,10 @@ pub(crate) struct Environment {
     /// When tensors were last seen queued for each peer that is in `links`.
     last_busy_times: BTreeMap<PublicKey, Instant>,
     pub uplink_bytes_per_second: Option<u64>,
-    /// Extends failure timeouts while this machine is overloaded.
+    /// Extends timeouts and retry intervals while this machine or its stage is overloaded.
     pub timeout_margin: Duration,
+    /// The margin that this machine's own load calls for.
+    pub machine_margin: Duration,
     pub memory_limits: MemoryLimits,
     pub max_protocol_version: u32,
     pub rejected_message_count: u64,
@@ -98,6 +100,7 @@ impl Environment {
             last_busy_times: BTreeMap::new(),
             uplink_bytes_per_second: None,
             timeout_margin: Duration::ZERO,
+            machine_margin: Duration::ZERO,
             memory_limits: MemoryLimits::UNLIMITED,
             max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,
@@ -304,6 +307,9 @@ impl Context<'_> {
         let busy_time = member.and_then(|member| self.environment.last_busy_times.get(&member.public_key));
         let idle_duration = self.now - busy_time.map_or(send_time, |busy_time| send_time.max(*busy_time));
         idle_duration
-            >= Duration::from_millis(700) + 4 * self.get_round_trip_time(recipient) + self.environment.timeout_margin
+            >= Duration::from_millis(700)
+                + self.environment.timeout_margin
+                + 4 * self.get_round_trip_time(recipient)
+                + self.environment.timeout_margin
     }
 }

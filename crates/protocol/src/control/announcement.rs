@@ -97,7 +97,10 @@ impl AnnouncementTracker {
     pub fn renew_announcement(&mut self, context: &Context) {
         let Some((term, member_id)) = self.consensus_leader else { return };
         let (current, is_leader) = (self.get_version(context), member_id == context.member_id);
-        let is_due = is_leader && self.renewal_time.is_none_or(|time| context.now - time >= RENEWAL_INTERVAL);
+        let is_due = is_leader
+            && self
+                .renewal_time
+                .is_none_or(|time| context.now - time >= RENEWAL_INTERVAL + context.environment.timeout_margin / 4);
         let sequence = match term.cmp(&current.term) {
             Ordering::Greater => u64::from(is_leader),
             Ordering::Equal if is_due => current.sequence.saturating_add(1),

@@ -36,7 +36,7 @@ impl BrokenLinks {
             let peers = self.start_times.keys().map(|(member_id, _)| ledger.members[member_id].public_key);
             context.environment.outbox.connect_peers(peers);
         }
-        let timeout = BROKEN_LINK_TIMEOUT + context.environment.timeout_margin;
+        let timeout = BROKEN_LINK_TIMEOUT + 2 * context.environment.timeout_margin;
         let broken = self.start_times.iter().filter(|(_, start_time)| now - **start_time > timeout);
         broken.map(|((member_id, _), _)| *member_id).take(MAX_REPORTED_LINK_COUNT).collect()
     }

@@ -134,7 +134,8 @@ impl LedgerConfirmer {
                 context.send(*replica, Message::Feed(FeedMessage::DurabilityRequest(round.state)));
             }
         }
-        (round.attempt_count, round.next_attempt_time) = (round.attempt_count + 1, now + REQUEST_INTERVAL);
+        (round.attempt_count, round.next_attempt_time) =
+            (round.attempt_count + 1, now + REQUEST_INTERVAL + context.environment.timeout_margin);
     }
 }
 

@@ -110,7 +110,7 @@ impl Coordinator {
         let (ledger, now) = (context.ledger, context.now);
         let margin = context.environment.timeout_margin;
         self.membership.timeout_margin = margin;
-        if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD || self.is_commit_overdue {
+        if now - std::mem::replace(&mut self.poll_time, now) > STALL_THRESHOLD + margin / 4 || self.is_commit_overdue {
             self.membership.restart_timeouts(now);
         }
         self.request_voters(context);

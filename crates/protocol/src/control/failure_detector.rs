@@ -22,8 +22,8 @@ impl FailureDetector {
         Self { last_arrival: now, peak_gap: Duration::ZERO, is_failure_confirmed: false }
     }
 
-    pub fn record_arrival(&mut self, now: Instant) {
-        let gap = now.saturating_duration_since(self.last_arrival);
+    pub fn record_arrival(&mut self, now: Instant, margin: Duration) {
+        let gap = now.saturating_duration_since(self.last_arrival + margin / 2);
         // A much longer gap is an outage or a change of lead, not jitter.
         let is_jitter = gap < 2 * self.get_timeout();
         self.peak_gap = self.peak_gap.mul_f64(PEAK_DECAY).max(if is_jitter { gap } else { Duration::ZERO });
@@ -59,7 +59,7 @@ mod tests {
         let mut detector = FailureDetector::new(now);
         for gap in gaps_ms {
             now += Duration::from_millis(*gap);
-            detector.record_arrival(now);
+            detector.record_arrival(now, Duration::ZERO);
         }
         detector.is_alive(now + Duration::from_millis(silence_ms), Duration::from_millis(80), Duration::ZERO)
     }

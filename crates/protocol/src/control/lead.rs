@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::HEARTBEAT_INTERVAL;
 use super::announcement::AnnouncementTracker;
 use super::coordinator_route::choose_alternates;
 use super::responsiveness::LinkMonitor;
 use super::stage_summary::{StageView, summarize_stage};
+use super::{HEARTBEAT_INTERVAL, decode_margin, get_heartbeat_interval};
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::message::{ControlMessage, MemberSummary, Message, StageReport, VersionCertificate};
@@ -75,12 +75,13 @@ impl Lead {
         let is_direct = self.last_coordinator.is_some_and(|(_, member_id)| member_id == sender);
         (self.contact_time, self.relay_id) = (Some(now), (!is_direct).then_some(sender));
         self.demotion_deadline = now + DEMOTION_TIMEOUT;
-        self.coordinator_link.record_arrival(now);
+        self.coordinator_link.record_arrival(now, self.timeout_margin);
     }
 
     /// The score of the link to the coordinator, whose `round_trip_time` the transport has measured.
     pub fn get_coordinator_score(&self, now: Instant, round_trip_time: Duration) -> f64 {
-        self.coordinator_link.get_score(round_trip_time.max(now - self.contact_time.unwrap_or(self.start_time)))
+        let delay = round_trip_time.max(now - self.contact_time.unwrap_or(self.start_time));
+        self.coordinator_link.get_score(delay.saturating_sub(self.timeout_margin))
     }
 
     pub fn has_coordinator_contact(&self, now: Instant) -> bool {
@@ -131,10 +132,12 @@ impl Lead {
         });
         report.certificates.retain(|certificate| !self.certificate_times.contains_key(&get_key(certificate)));
         let elapsed = self.report_time.map_or(Duration::MAX, |time| now - time);
-        let is_due = elapsed >= HEARTBEAT_INTERVAL
+        let is_due = elapsed
+            >= get_heartbeat_interval(self.timeout_margin.min(decode_margin(self.last_report.margin_milliseconds)))
             || !report.certificates.is_empty()
             || report.seeds.iter().any(|seed| !self.last_report.seeds.contains(seed))
-            || (elapsed >= MIN_MEMBERSHIP_REPORT_INTERVAL && has_membership_changed(&self.last_report, &report));
+            || (elapsed >= MIN_MEMBERSHIP_REPORT_INTERVAL + self.timeout_margin / 8
+                && has_membership_changed(&self.last_report, &report));
         if !is_due {
             return;
         }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::HEARTBEAT_INTERVAL;
 use super::quarantine::{Quarantines, StepTiming};
+use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
 use crate::feature::Feature;
@@ -81,7 +81,7 @@ impl Membership {
             let is_preferred = previous.lead_id == received.lead_id
                 || (vote_count, report.members.len(), has_previous_lead)
                     > (previous_count, previous.report.members.len(), false);
-            !self.is_recent(age) || is_takeover || (is_current && is_preferred)
+            !self.is_recent(previous, received.time) || is_takeover || (is_current && is_preferred)
         });
         if supersedes {
             self.reports.insert(stage_index, received);
@@ -89,13 +89,14 @@ impl Membership {
         }
     }
 
-    fn is_recent(&self, report_age: Duration) -> bool {
-        report_age < REPORT_PRECEDENCE + self.timeout_margin
+    fn is_recent(&self, received: &ReceivedReport, now: Instant) -> bool {
+        now - received.time
+            < REPORT_PRECEDENCE + self.timeout_margin.max(decode_margin(received.report.margin_milliseconds))
     }
 
     pub fn get_reports(&self, now: Instant) -> impl Iterator<Item = (usize, &ReceivedReport)> {
         let reports = self.reports.iter().map(|(stage_index, received)| (*stage_index, received));
-        reports.filter(move |(_, received)| self.is_recent(now - received.time))
+        reports.filter(move |(_, received)| self.is_recent(received, now))
     }
 
     pub fn get_performances(&self) -> BTreeMap<MemberId, &Performance> {
@@ -116,7 +117,7 @@ impl Membership {
             if age > REPORT_TIMEOUT + self.timeout_margin {
                 let live_replicas = ledger.replicas[stage_index].iter().filter(|member_id| ledger.is_live(**member_id));
                 commands.extend(live_replicas.map(|member_id| set_availability(ledger, *member_id, false, None)));
-            } else if let Some(received) = received.filter(|received| self.is_recent(now - received.time))
+            } else if let Some(received) = received.filter(|received| self.is_recent(received, now))
                 && undecided_stages.contains(&stage_index)
             {
                 self.quarantines.record_stragglers(ledger, now, &received.report, timing);
@@ -148,7 +149,7 @@ impl Membership {
         let timeout = self.get_eviction_timeout(ledger);
         self.contact_times.retain(|_, time| now - *time <= timeout);
         let is_silent = |id: &MemberId| {
-            !ledger.is_replica(*id) && self.contact_times.get(id).is_none_or(|time| !self.is_recent(now - *time))
+            !ledger.is_replica(*id) && self.contact_times.get(id).is_none_or(|time| now - *time > REPORT_PRECEDENCE)
         };
         let learners = ledger.members.keys().copied().filter(|id| ledger.admission.is_active(*id) && is_silent(id));
         self.learner_silence_times =

@@ -45,3 +45,14 @@ pub(crate) use self::witnesses::WitnessSurvey;
 
 /// The period of heartbeats and stage reports. A change that a commit waits for is sent at once.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(240);
+/// Bounds the timeout margin that a peer can claim.
+const MAX_TIMEOUT_MARGIN: Duration = Duration::from_secs(10);
+
+/// An overloaded stage tolerates longer gaps, so it also sends fewer heartbeats and reports.
+fn get_heartbeat_interval(timeout_margin: Duration) -> Duration {
+    HEARTBEAT_INTERVAL + timeout_margin / 4
+}
+
+fn decode_margin(milliseconds: u16) -> Duration {
+    Duration::from_millis(milliseconds.into()).min(MAX_TIMEOUT_MARGIN)
+}

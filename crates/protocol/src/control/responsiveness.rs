@@ -52,9 +52,9 @@ pub(super) struct LinkMonitor {
 }
 
 impl LinkMonitor {
-    pub fn record_arrival(&mut self, now: Instant) {
+    pub fn record_arrival(&mut self, now: Instant, timeout_margin: Duration) {
         if let Some(gap) = self.last_arrival.replace(now).map(|time| now.saturating_duration_since(time)) {
-            self.outages.record_interval(gap, gap > MAX_MESSAGE_GAP);
+            self.outages.record_interval(gap, gap > MAX_MESSAGE_GAP + timeout_margin);
         }
     }
 
@@ -100,7 +100,7 @@ mod tests {
             let (mut monitor, mut now) = (LinkMonitor::default(), Instant::now());
             for gap in gaps_ms {
                 now += Duration::from_millis(*gap);
-                monitor.record_arrival(now);
+                monitor.record_arrival(now, Duration::ZERO);
             }
             monitor.get_score(Duration::ZERO)
         };

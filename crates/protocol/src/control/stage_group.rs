@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::HEARTBEAT_INTERVAL;
 use super::acknowledgements::{restore_omitted_votes, select_unsent_votes};
 use super::announcement::AnnouncementTracker;
 use super::failure_detector::FailureDetector;
@@ -15,6 +14,7 @@ use super::lead::Lead;
 use super::lead_monitor::LeadMonitor;
 use super::responsiveness::{CONFIRMATION_DURATION, LinkMonitor, OutageFraction, find_outliers};
 use super::stage_summary::StageView;
+use super::{HEARTBEAT_INTERVAL, decode_margin, get_heartbeat_interval};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ledger::MemberId;
@@ -55,6 +55,10 @@ pub(crate) struct StageGroup {
     demotion_count: u32,
     lead_monitor: LeadMonitor,
     own_pauses: OutageFraction,
+    /// While this node leads, the median margin of its followers' machines.
+    median_margin: Duration,
+    /// The margin in the last heartbeat, by which peers time the next.
+    announced_margin: Duration,
     /// Empty unless this node leads.
     slow_members: BTreeSet<MemberId>,
     /// Since when this node has been too slow to lead.
@@ -78,6 +82,8 @@ impl StageGroup {
             demotion_count: 0,
             lead_monitor: LeadMonitor::default(),
             own_pauses: OutageFraction::default(),
+            median_margin: Duration::ZERO,
+            announced_margin: Duration::ZERO,
             slow_members: BTreeSet::new(),
             slowness_start_time: None,
             announcements: AnnouncementTracker::default(),
@@ -114,6 +120,12 @@ impl StageGroup {
         })
     }
 
+    /// The timeout margin that the stage's other members call for. All use the lead's, which sets their heartbeat rate.
+    pub fn get_stage_margin(&self) -> Duration {
+        let lead = self.lead_id.and_then(|lead_id| self.peers.get(&lead_id));
+        lead.map_or(self.median_margin, |peer| decode_margin(peer.heartbeat.margin_milliseconds))
+    }
+
     /// The members to which this node relays ledger entries.
     pub fn get_followers(&self, context: &Context) -> Vec<MemberId> {
         if self.is_lead() { self.get_live_peers(context).map(|(id, _)| id).collect() } else { Vec::new() }
@@ -126,7 +138,7 @@ impl StageGroup {
     }
 
     pub fn handle_heartbeat(&mut self, context: &mut Context, sender: MemberId, mut heartbeat: Heartbeat) {
-        self.extend_deadlines_after_pause(context.now);
+        self.extend_deadlines_after_pause(context);
         self.announcements.answer_version(context, sender, heartbeat.announcement_version);
         // A fenced process must not hide the state of its successor.
         let is_recorded = context.ledger.members[&sender].incarnation == heartbeat.report.incarnation;
@@ -147,8 +159,8 @@ impl StageGroup {
         let mut link = previous.as_ref().map(|peer| peer.link).unwrap_or_default();
         let mut detector = previous.map_or_else(|| FailureDetector::new(context.now), |peer| peer.detector);
         let arrival_time = context.now;
-        detector.record_arrival(arrival_time);
-        link.record_arrival(arrival_time);
+        detector.record_arrival(arrival_time, context.environment.timeout_margin);
+        link.record_arrival(arrival_time, context.environment.timeout_margin);
         let peer = Peer { detector, link, heartbeat, arrival_time, has_failed_as_lead: false, has_timed_out_as_lead };
         self.peers.insert(sender, peer);
         // An immediate reply carries the transport's acknowledgement, and the lead reads all replies in one wakeup.
@@ -209,10 +221,11 @@ impl StageGroup {
     }
 
     /// Extends every deadline by a pause of this process, during which it could not receive heartbeats.
-    fn extend_deadlines_after_pause(&mut self, now: Instant) {
-        let pause = now - std::mem::replace(&mut self.poll_time, now);
-        self.own_pauses.record_interval(pause, pause > STALL_THRESHOLD);
-        if pause > STALL_THRESHOLD {
+    fn extend_deadlines_after_pause(&mut self, context: &Context) {
+        let pause = context.now - std::mem::replace(&mut self.poll_time, context.now);
+        let is_stalled = pause > STALL_THRESHOLD + context.environment.timeout_margin / 4;
+        self.own_pauses.record_interval(pause, is_stalled);
+        if is_stalled {
             for peer in self.peers.values_mut() {
                 peer.detector.extend_deadline(pause);
                 peer.link.discount_pause(pause);
@@ -223,7 +236,7 @@ impl StageGroup {
     }
 
     fn update_group(&mut self, context: &mut Context) {
-        self.extend_deadlines_after_pause(context.now);
+        self.extend_deadlines_after_pause(context);
         self.peers.retain(|_, peer| context.now - peer.arrival_time < PEER_RETENTION);
         let margin = context.environment.timeout_margin;
         self.lead.iter_mut().for_each(|lead| lead.timeout_margin = margin);
@@ -243,9 +256,20 @@ impl StageGroup {
         );
         self.choose_lead(context);
         let is_follower = self.lead_id.is_some() && !self.is_lead();
-        let interval = if is_follower { MAX_REPLY_INTERVAL } else { HEARTBEAT_INTERVAL };
+        let interval = if is_follower {
+            MAX_REPLY_INTERVAL + self.get_stage_margin() / 3
+        } else {
+            get_heartbeat_interval(margin.min(self.announced_margin))
+        };
         let may_report = self.lead.as_ref().is_some_and(|lead| self.may_report(context, lead));
         if self.heartbeat_time.is_none_or(|time| context.now - time >= interval) {
+            if self.is_lead() {
+                let mut margins: Vec<_> =
+                    self.get_live_peers(context).map(|(_, peer)| peer.heartbeat.margin_milliseconds).collect();
+                margins.sort_unstable();
+                self.median_margin =
+                    decode_margin(margins.get(margins.len().saturating_sub(1) / 2).copied().unwrap_or(0));
+            }
             self.update_slow_members(context);
             self.send_heartbeats(context, may_report);
         }
@@ -260,14 +284,16 @@ impl StageGroup {
     /// As lead, flags the slow members, and ranks itself below another replica if it is slow itself.
     fn update_slow_members(&mut self, context: &Context) {
         let Context { ledger, now, member_id: own_id, .. } = *context;
-        let Some(lead) = self.lead.as_ref().filter(|_| ledger.saved.is_some()) else {
+        // If most machines are overloaded, lateness says nothing about a member.
+        let Some(lead) = self.lead.as_ref().filter(|_| ledger.saved.is_some() && self.median_margin.is_zero()) else {
             (self.slow_members, self.slowness_start_time) = Default::default();
             return;
         };
         // The round trip at `time` is the age of the newest ping that the peer has answered.
         let get_link_score = |peer: &Peer, time: Instant| {
             let ping_time = peer.heartbeat.pong.map_or(Duration::MAX, Duration::from_millis);
-            peer.link.get_score((time - self.start_time).saturating_sub(ping_time).min(lead.get_age(time)))
+            let round_trip_time = (time - self.start_time).saturating_sub(ping_time).min(lead.get_age(time));
+            peer.link.get_score(round_trip_time.saturating_sub(context.environment.timeout_margin))
         };
         let get_pause_score = |peer: &Peer| OutageFraction::from_percent(peer.heartbeat.pause_percent).get_score();
         let find_slow_members = |own_score: f64, get_score: &dyn Fn(&Peer) -> f64| {
@@ -346,7 +372,7 @@ impl StageGroup {
             .map(|rank| rank.1);
         // A new learner first looks for its lead. If every joiner led, the coordinator would feed each the ledger.
         let is_searching = lead_id == Some(context.member_id)
-            && context.now - self.start_time < TAKEOVER_GRACE_PERIOD
+            && context.now - self.start_time < TAKEOVER_GRACE_PERIOD + context.environment.timeout_margin
             && !context.ledger.is_replica(context.member_id)
             && find_lead_candidates(context).first() != Some(&context.member_id);
         let lead_id = lead_id.filter(|_| !is_searching);
@@ -386,7 +412,10 @@ impl StageGroup {
         recipients.remove(&context.member_id);
         let votes = &self.own_report.acknowledgements;
         let sent_votes = std::mem::replace(&mut self.sent_votes, votes.clone());
+        self.announced_margin =
+            if self.is_lead() { context.environment.timeout_margin } else { context.environment.machine_margin };
         let heartbeat = Heartbeat {
+            margin_milliseconds: self.announced_margin.as_millis() as u16,
             ledger_index: context.ledger.index,
             announcement_version: self.announcements.get_version(context),
             is_established_lead: self.is_established_lead(context.now),

@@ -42,6 +42,7 @@ pub(super) fn summarize_stage(context: &mut Context, view: &StageView) -> StageR
     let mut summary = StageReport {
         ledger_index: ledger.index,
         saved_position: ledger.get_saved_position(),
+        margin_milliseconds: context.environment.timeout_margin.as_millis() as u16,
         silent_members: view.silent_members.clone(),
         slow_members: view.slow_members.clone(),
         ..StageReport::default()

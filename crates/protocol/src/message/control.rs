@@ -54,6 +54,9 @@ pub struct Heartbeat {
     /// The recent share of time in which the sender's process was not running.
     #[serde(default, skip_serializing_if = "is_default")]
     pub pause_percent: u8,
+    /// The timeout margin of the sender's machine, or from a lead, that of its stage.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub margin_milliseconds: u16,
     pub report: MemberReport,
 }
 
@@ -117,6 +120,9 @@ pub struct StageReport {
     #[serde(rename = "hint_version")]
     pub announcement_version: AnnouncementVersion,
     pub saved_position: Option<Position>,
+    /// The stage's timeout margin.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub margin_milliseconds: u16,
     /// The registered members whose heartbeats reach the lead.
     pub members: Vec<MemberSummary>,
     /// Replicas whose heartbeats have timed out.

@@ -218,6 +218,10 @@ impl Participant {
 
 /// Gives the transport the addresses of members that are new or have registered again.
 fn announce_addresses(context: &mut Context, announced_members: &mut BTreeMap<MemberId, u64>) {
+    let counts = context.ledger.members.iter().map(|(member_id, member)| (member_id, &member.registration_count));
+    if counts.eq(announced_members.iter()) {
+        return;
+    }
     for (member_id, member) in &context.ledger.members {
         if announced_members.insert(*member_id, member.registration_count) != Some(member.registration_count) {
             context.environment.outbox.set_addresses(member.public_key, member.addresses.clone());

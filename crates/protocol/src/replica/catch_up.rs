@@ -138,8 +138,8 @@ impl CatchUp {
         }
     }
 
-    pub fn is_lagging(&self, now: Instant) -> bool {
-        self.fetching_since.is_some_and(|time| now - time > LAG_TIMEOUT)
+    pub fn is_lagging(&self, context: &Context) -> bool {
+        self.fetching_since.is_some_and(|time| context.now - time > LAG_TIMEOUT + context.environment.timeout_margin)
     }
 
     pub fn is_too_slow(&self) -> bool {
@@ -182,7 +182,7 @@ impl CatchUp {
         let awaits_broadcast = self.fetching_since.is_none()
             && context.ledger.is_available(context.member_id)
             && context.now - last_shard_time.map_or(behind_since, |time| time.max(behind_since))
-                < BROADCAST_GRACE_PERIOD;
+                < BROADCAST_GRACE_PERIOD + context.environment.timeout_margin;
         if is_busy || awaits_broadcast || frontier.is_some_and(|frontier| frontier.position >= saved.position) {
             return;
         }
@@ -222,7 +222,7 @@ impl CatchUp {
 
     fn request_successors(&mut self, context: &mut Context, chain: &mut Chain, parent: Version) {
         if let Some(round) = self.round.as_ref().filter(|round| round.version == parent) {
-            let has_timed_out = context.now - round.time > REQUEST_TIMEOUT;
+            let has_timed_out = context.now - round.time > REQUEST_TIMEOUT + context.environment.timeout_margin;
             if !has_timed_out && round.refusals.len() < self.sources.len() {
                 return;
             }
@@ -246,7 +246,11 @@ impl CatchUp {
     }
 
     fn request_snapshot(&mut self, context: &mut Context, version: Version) {
-        if self.round.as_ref().is_some_and(|round| context.now - round.time <= REQUEST_TIMEOUT) {
+        if self
+            .round
+            .as_ref()
+            .is_some_and(|round| context.now - round.time <= REQUEST_TIMEOUT + context.environment.timeout_margin)
+        {
             return;
         }
         let downloader = &self.backlog.downloader;

@@ -266,8 +266,7 @@ impl Replica {
         self.chain.release_stale_inputs(context);
         let has_data = !self.unadopted_update.blocks_step(context, &self.chain)
             && self.trainer.has_step_inputs(context, &self.chain);
-        let follows_ledger =
-            self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context.now));
+        let follows_ledger = self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context));
         self.has_urgent_change |= self.is_current != (has_data && follows_ledger);
         self.is_current = has_data && follows_ledger;
     }

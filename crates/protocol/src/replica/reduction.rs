@@ -154,6 +154,12 @@ impl Reduction {
         self.shards.iter().map(|shard| shard.owner).chain(self.contributors.iter().copied()).collect()
     }
 
+    /// The participants that exchange parts with `member_id`. Messages to all others would connect every pair.
+    pub fn get_partners(&self, member_id: MemberId) -> BTreeSet<MemberId> {
+        let owners: BTreeSet<_> = self.shards.iter().map(|shard| shard.owner).collect();
+        if owners.contains(&member_id) { self.get_participants() } else { owners }
+    }
+
     pub fn awaits_contribution(&self, context: &Context) -> bool {
         !self.pending_stripes.is_empty() && self.contributors.contains(&context.member_id)
     }

@@ -168,7 +168,7 @@ impl StepWork {
             if self.reduction.is_some() {
                 let (revision, participants) = (reduction.revision, reduction.get_participants());
                 self.successor_waiters.retain(|peer, awaited| *awaited != revision || !participants.contains(peer));
-                for peer in participants {
+                for peer in reduction.get_partners(context.member_id) {
                     let (contribution_indices, shard_indices) = Default::default();
                     self.scope.send(
                         context,
@@ -322,7 +322,7 @@ impl StepWork {
 
     fn retry_missing_parts(&mut self, context: &mut Context) {
         let has_weights = self.scope.parent.is_some() || self.scope.pass_state.is_some();
-        if context.now - self.progress_time < RETRY_INTERVAL || !has_weights {
+        if context.now - self.progress_time < RETRY_INTERVAL + context.environment.timeout_margin || !has_weights {
             return;
         }
         self.progress_time = context.now;

@@ -200,8 +200,9 @@ impl Trainer {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         let now = context.now;
-        while let Some((_, sender, message)) =
-            self.deferred_messages.pop_front_if(|(time, ..)| now - *time > DEFERRAL_TIMEOUT)
+        while let Some((_, sender, message)) = self
+            .deferred_messages
+            .pop_front_if(|(time, ..)| now - *time > DEFERRAL_TIMEOUT + context.environment.timeout_margin)
         {
             self.deferred_byte_count -= message.get_payload().map_or(0, Bytes::len);
             let (tag, index) = (message.tag, message.ledger_index);

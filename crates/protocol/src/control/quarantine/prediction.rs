@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::control::decode_margin;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{MemberSummary, StageReport};
 
@@ -32,7 +33,8 @@ impl StepTiming {
 /// Returns the replica whose oldest job is older than all steps in flight while its peers keep up, and whether that job
 /// seems to hang.
 pub(super) fn find_late_member(ledger: &Ledger, report: &StageReport, timing: StepTiming) -> Option<(MemberId, bool)> {
-    let limit = MIN_STRAGGLER_DELAY.max(timing.step_duration? * timing.running_step_count);
+    let limit = MIN_STRAGGLER_DELAY.max(timing.step_duration? * timing.running_step_count)
+        + decode_margin(report.margin_milliseconds);
     let get_delay = |member: &MemberSummary| Duration::from_millis(member.performance.job_delay_milliseconds.into());
     let members = report.members.iter().filter(|member| ledger.is_available(member.member_id));
     let latest = members.clone().max_by_key(|member| get_delay(member)).filter(|member| get_delay(member) > limit)?;
