@@ -80,9 +80,17 @@ fn replay_a_long_history_from_the_disks_of_the_sources() {
     assert!(directory.path().join("spool").read_dir().unwrap().count() as u64 > STEP_COUNT);
 
     drop(held_messages);
-    cluster.interceptor = Box::new(|_, _, message| {
-        if let Message::Transfer(TransferMessage::Snapshot { blob_id, .. }) = message {
-            assert!(blob_id.version.position.step < 100, "the joiner needed another snapshot: {blob_id:?}");
+    // A source that never had the joiner's snapshot offers a later one, which the joiner must not download.
+    let mut later_snapshots = Vec::new();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        match message {
+            Message::Transfer(TransferMessage::Snapshot { blob_id, .. }) if blob_id.version.position.step >= 100 => {
+                later_snapshots.push(*blob_id);
+            }
+            Message::Transfer(TransferMessage::ChunkRequest { blob_id, .. }) => {
+                assert!(!later_snapshots.contains(blob_id), "the joiner needed another snapshot: {blob_id:?}");
+            }
+            _ => {}
         }
         true
     });
