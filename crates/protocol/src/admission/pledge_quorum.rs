@@ -92,7 +92,7 @@ impl PledgeQuorum {
             (self.voter_count.size, self.witness_count.size) = (0, 0);
         }
         let cached = self.available_witness_count.filter(|(index, _)| *index == ledger.index);
-        let is_present = |id: &MemberId| ledger.is_available(*id) || !ledger.is_replica(*id);
+        let is_present = |id: &MemberId| ledger.is_live(*id) || !ledger.is_replica(*id);
         let count_available =
             || (ledger.index, ledger.count_quorum_members(&Vec::from_iter(list_witnesses(ledger).filter(is_present))));
         let (_, witness_count) = *self.available_witness_count.insert(cached.unwrap_or_else(count_available));

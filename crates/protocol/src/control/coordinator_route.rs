@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use crate::context::Context;
 use crate::feature::Feature;
 use crate::ledger::{Command, Ledger, MemberId};
-use crate::message::{ControlMessage, Message};
+use crate::message::{ControlMessage, FeedMessage, Message};
 
 /// How many voters a lead without contact asks at a time.
 const ALTERNATE_COUNT: usize = 2;
@@ -42,6 +42,14 @@ pub(super) fn choose_alternates(
         let learners =
             ledger.members.iter().filter(|(id, member)| member.stage_index == 0 && !ledger.is_consensus_member(**id));
         alternates.extend(learners.map(|(member_id, _)| *member_id).choose(&mut context.environment.rng));
+        // The same holds for the replicas of this stage, whose successors have a newer ledger.
+        let peers = ledger
+            .members
+            .iter()
+            .filter(|(id, member)| member.stage_index == context.stage_index && !ledger.is_replica(**id));
+        if let Some((peer, _)) = peers.choose(&mut context.environment.rng).filter(|_| ledger.saved.is_some()) {
+            context.send(*peer, Message::Feed(FeedMessage::Request { index: ledger.index }));
+        }
     }
     alternates
 }

@@ -177,7 +177,11 @@ impl World {
             let Some(process) = machine.process.as_ref().filter(|_| machine.has_damaged_disk) else { continue };
             let is_amnesiac = self.consensus.voters.contains(&index) && !self.is_current_voter(index);
             let has_state = self.consensus.ledger.saved.is_none() || process.node.get_saved_state().is_some();
-            if !is_amnesiac && has_state && process.node.get_status().is_registered {
+            // A replica that has lost its certificate stays unavailable until the voters have replaced it.
+            let (ledger, member_id) =
+                (&self.consensus.ledger, self.consensus.ledger.find_member_id(&machine.public_key));
+            let is_absent = member_id.is_some_and(|id| ledger.is_replica(id) && !ledger.is_live(id));
+            if !is_amnesiac && !is_absent && has_state && process.node.get_status().is_registered {
                 let saved = process.node.get_saved_state().map(|(version, _)| version);
                 let versions = &mut self.machines[index].confirmed_versions;
                 versions.extend(saved.filter(|saved| versions.last() != Some(saved)));
