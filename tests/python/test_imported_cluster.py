@@ -50,6 +50,7 @@ MESSAGES: list[Any] = [
 ]
 
 
+@pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
 def test_imported_model_is_served_and_trained(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("local_cluster.SMALL_MODEL_CONFIG", SMALL_MODEL_CONFIG + PRETRAINING_OPTIMIZER)
     model = save_model(tmp_path / "model")
@@ -63,6 +64,18 @@ def test_imported_model_is_served_and_trained(tmp_path: Path, monkeypatch: pytes
         # A node outside stage 0 has received its stage over the network, and probes through a gateway.
         result = try_command("probe", "--json", "--data-dir", cluster.directory / "node-008")
         assert json.loads(result.stdout)["log_probabilities"] == pytest.approx(expected.tolist(), abs=1e-3)
+
+        # This is the request of lm-evaluation-harness's likelihood tasks.
+        client = openai.OpenAI(base_url=cluster.url + "/v1", api_key=cluster.read_api_key())
+        reply: Any = client.completions.create(
+            model="shapeshift", prompt=inputs.tolist(), echo=True, logprobs=1, max_tokens=1, temperature=0
+        )
+        top_values = model(inputs).logits.log_softmax(-1).amax(-1)
+        for choice, scores, maxima in zip(reply.choices, expected.view(PROBE_SHAPE), top_values, strict=True):
+            assert choice.logprobs.token_logprobs[0] is None
+            assert choice.logprobs.token_logprobs[1:-1] == pytest.approx(scores[:-1].tolist(), abs=1e-3)
+            reported_maxima = [max(values.values()) for values in choice.logprobs.top_logprobs[1:]]
+            assert reported_maxima == pytest.approx(maxima.tolist(), abs=1e-3)
 
     report_file = tmp_path / "report.json"
     result = try_command("local", "--data-dir", cluster.directory, *options, "--steps", 20, "--report", report_file)

@@ -13,6 +13,7 @@ import pytest
 from completion_client import create_session
 from local_cluster import LocalCluster, run_cluster
 from prometheus_client.parser import text_string_to_metric_families
+from running_cluster import run_command
 
 STEP_COUNT = 60
 MODEL = "shapeshift"
@@ -47,6 +48,34 @@ def complete_prompt(client: openai.OpenAI, **parameters: Any) -> Any:
 def test_models(client: openai.OpenAI) -> None:
     assert [model.id for model in client.models.list()] == [MODEL]
     assert client.models.retrieve(MODEL).object == "model"
+
+
+def test_top_k_and_penalties_change_sampling(client: openai.OpenAI) -> None:
+    greedy_text = complete_prompt(client, temperature=0).choices[0].text
+    assert complete_prompt(client, temperature=2, extra_body={"top_k": 1}).choices[0].text == greedy_text
+    penalized_text = complete_prompt(client, temperature=0, frequency_penalty=2, presence_penalty=2).choices[0].text
+    assert len(set(penalized_text)) > len(set(greedy_text))
+
+
+def test_top_log_probabilities_need_a_grant_and_every_choice_is_charged(
+    cluster: LocalCluster, client: openai.OpenAI, tmp_path: Path
+) -> None:
+    key_file, target = tmp_path / "evaluator.key", ["--data-dir", cluster.directory]
+    run_command("propose", "account", "evaluator", "--api-key-file", key_file, "--deposit", 1000, *target)
+    evaluator = client.with_options(api_key=key_file.read_text().strip())
+    assert complete_prompt(evaluator, logprobs=1).choices[0].logprobs.top_logprobs is None
+    with pytest.raises(openai.PermissionDeniedError, match="limit is 0"):
+        complete_prompt(evaluator, logprobs=3)
+    run_command("propose", "top-logprobs", "evaluator", "--limit", 3, *target)
+    choices = complete_prompt(evaluator, logprobs=3, n=2, temperature=2).choices
+    assert choices[0].text != choices[1].text
+    assert {len(values) for choice in choices for values in choice.logprobs.top_logprobs} == {3}
+
+    def fetch_account() -> Any:
+        return evaluator.get("/balance", cast_to=object)
+
+    cluster.wait_until("the charges", lambda: fetch_account()["reserved_amount"] == 0)
+    assert fetch_account()["balance"] == 1000 - 3 * (12 + 4 * 24)
 
 
 def test_completion_equals_its_stream(client: openai.OpenAI) -> None:

@@ -50,6 +50,8 @@ pub enum Feature {
     /// The ledger records quarantines, voters relay reports and proposals to the coordinator, and vetted candidates
     /// that a forming run does not need stay queued.
     Reachability,
+    /// Chunks may ask for `OutputKind::Detailed`, and accounts may be granted top log-probabilities.
+    DetailedAnswers,
 }
 
 impl Feature {

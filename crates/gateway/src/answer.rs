@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::stream::{self, BoxStream};
 use shapeshift_data::{StreamDecoder, Tokenizer};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -16,6 +17,8 @@ use crate::stop::StopMatcher;
 
 /// The result of one token.
 pub(crate) struct Delta {
+    pub(crate) choice_index: usize,
+    pub(crate) is_first: bool,
     pub(crate) token: GeneratedToken,
     /// The text to send. It lags the tokens while a character or a possible stop string is incomplete.
     pub(crate) text: String,
@@ -30,6 +33,7 @@ pub(crate) struct Delta {
 /// Dropping an answer ends its generation, so a client that disconnects frees the cluster's resources.
 pub(crate) struct Answer {
     pub(crate) delivery: Delivery,
+    choice_index: usize,
     metrics: Arc<Metrics>,
     tokens: UnboundedReceiver<Result<GeneratedToken, Refusal>>,
     token_timeout: Duration,
@@ -55,17 +59,19 @@ impl Answer {
         backend: Arc<dyn Backend>,
         metrics: Arc<Metrics>,
         generation: GenerationRequest,
-        request: &CompletionRequest,
+        (request, choice_index): (&CompletionRequest, usize),
         tokenizer: Arc<Tokenizer>,
         token_timeout: Duration,
         unflushed_frames: UnflushedFrames,
     ) -> Self {
-        let context = if request.endpoint == Endpoint::Completion { &request.prompt[..] } else { &[] };
+        let context =
+            if request.endpoint == Endpoint::Completion { &request.choices[choice_index].prompt[..] } else { &[] };
         Self {
             delivery: Delivery::new(Arc::clone(&backend), generation.generation_id, unflushed_frames),
             max_token_count: generation.max_token_count,
             stop_tokens: generation.stop_tokens.clone(),
             tokens: backend.start_generation(generation),
+            choice_index,
             metrics,
             token_timeout,
             decoder: StreamDecoder::new(tokenizer, context),
@@ -80,8 +86,15 @@ impl Answer {
         }
     }
 
-    pub(crate) fn get_token_count(&self) -> usize {
-        self.token_count
+    /// Yields the deltas after `first_delta`, up to the last one or an error.
+    pub(crate) fn into_stream(self, first_delta: &Delta) -> BoxStream<'static, Result<Delta, ApiError>> {
+        let deltas = stream::try_unfold(first_delta.finish_reason.is_none().then_some(self), async |answer| {
+            let Some(mut answer) = answer else { return Ok(None) };
+            let delta = answer.read_delta().await?;
+            let answer = delta.finish_reason.is_none().then_some(answer);
+            Ok(Some((delta, answer)))
+        });
+        Box::pin(deltas)
     }
 
     /// Waits for the next token. It must not be called after an error or a delta with a `finish_reason`.
@@ -139,7 +152,15 @@ impl Answer {
             None if self.includes_log_probabilities => Outcome::Cancelled { token_count: self.token_count },
             None => Outcome::Cancelled { token_count: self.count_released_tokens(&decoded, &text) },
         };
-        Ok(Delta { token, text, text_offset, finish_reason, outcome })
+        Ok(Delta {
+            choice_index: self.choice_index,
+            is_first: self.token_count == 1,
+            token,
+            text,
+            text_offset,
+            finish_reason,
+            outcome,
+        })
     }
 
     /// Updates and returns `released_token_count` after a token that produced `decoded_text` and `released_text`.

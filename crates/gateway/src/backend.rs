@@ -3,11 +3,15 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use serde::Serialize;
 use shapeshift_data::Tokenizer;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 /// The pending result of [`Backend::authenticate`].
 pub type Authentication<'a> = BoxFuture<'a, Result<(), Refusal>>;
+
+/// The pending result of [`Backend::get_account`].
+pub type AccountLookup<'a> = BoxFuture<'a, Result<AccountStatus, Refusal>>;
 
 /// A source of tokens. No method may block.
 pub trait Backend: Send + Sync + 'static {
@@ -16,6 +20,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Checks that `api_key` exists. It is called before the request body is read.
     fn authenticate(&self, api_key: &str) -> Authentication<'_>;
+
+    /// Returns the account of `api_key`. With `synchronizes`, it reflects every change that was committed before the call.
+    fn get_account(&self, api_key: &str, synchronizes: bool) -> AccountLookup<'_>;
 
     /// Starts generating. The channel carries tokens of one version until `max_token_count` tokens or a stop token
     /// were sent, so it never holds more than `max_token_count` items. An `Err`, or closing the channel early, fails
@@ -36,6 +43,31 @@ pub struct ServedModel {
     pub context_length: usize,
     /// The run's tokenizer.
     pub tokenizer: Arc<Tokenizer>,
+}
+
+/// The body of `/v1/balance`.
+#[derive(Default, Serialize)]
+pub struct AccountStatus {
+    pub balance: u64,
+    /// The part of `balance` that requests in progress hold.
+    pub reserved_amount: u64,
+    pub charged_amount: u64,
+    pub used_tokens: u64,
+    pub token_quota: Option<u64>,
+    pub max_top_logprobs: u8,
+}
+
+/// The parameters that are off by default.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct GenerationOptions {
+    /// Zero is no limit.
+    pub top_k: u32,
+    pub frequency_penalty: f32,
+    pub presence_penalty: f32,
+    /// The length of each token's `alternatives`.
+    pub top_count: u8,
+    /// Whether the first token carries `prompt_scores`.
+    pub scores_prompt: bool,
 }
 
 /// A validated request. `prompt` is not empty, its tokens are in the tokenizer's vocabulary, and
@@ -60,6 +92,7 @@ pub struct GenerationRequest {
     pub temperature: f32,
     /// The nucleus probability, in `0..=1`. The most likely token is always eligible.
     pub top_p: f32,
+    pub options: GenerationOptions,
     /// The sampling seed: the client's, or else derived from `request_id`, so that a retry samples the same tokens.
     pub seed: u64,
     /// Tokens that end the answer. The backend sends the stop token too.
@@ -67,7 +100,7 @@ pub struct GenerationRequest {
 }
 
 /// One token of an answer.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct GeneratedToken {
     /// The token's index in the vocabulary.
     pub token: u32,
@@ -77,6 +110,17 @@ pub struct GeneratedToken {
     pub step: u64,
     /// The epoch of that version.
     pub epoch: u64,
+    /// The most probable tokens at this index, with their log-probabilities.
+    pub alternatives: Vec<(u32, f32)>,
+    /// One for each prompt token after the first.
+    pub prompt_scores: Vec<ScoredToken>,
+}
+
+/// The model's prediction of one prompt token.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ScoredToken {
+    pub log_probability: f32,
+    pub alternatives: Vec<(u32, f32)>,
 }
 
 /// How a generation ended. `token_count` counts the tokens that the gateway consumed, which is fewer than the backend

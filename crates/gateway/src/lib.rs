@@ -6,11 +6,13 @@
 mod answer;
 mod backend;
 mod body;
+mod cors;
 mod curves;
 mod dashboard;
 mod delivery;
 mod error;
 mod history;
+mod log_probabilities;
 mod messages;
 mod metrics;
 pub mod overview;
@@ -21,5 +23,8 @@ mod routes;
 mod server;
 mod stop;
 
-pub use backend::{Authentication, Backend, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel};
+pub use backend::{
+    AccountLookup, AccountStatus, Authentication, Backend, GeneratedToken, GenerationOptions, GenerationRequest,
+    Outcome, Refusal, ScoredToken, ServedModel,
+};
 pub use server::{GatewayConfig, serve};

@@ -71,8 +71,8 @@ impl Parameters {
     pub(crate) fn refuse_remaining(self) -> Result<(), ApiError> {
         for (name, value) in self.0 {
             let neutral_value = match name.as_str() {
-                "n" | "best_of" => json!(1),
-                "frequency_penalty" | "presence_penalty" | "top_logprobs" => json!(0),
+                "best_of" => json!(1),
+                "top_logprobs" => json!(0),
                 "echo" | "store" => json!(false),
                 "logit_bias" => json!({}),
                 "suffix" => json!(""),

@@ -3,13 +3,16 @@
 use serde::Deserialize;
 use shapeshift_data::Tokenizer;
 
-use crate::backend::ServedModel;
+use crate::backend::{GenerationOptions, ServedModel};
 use crate::error::ApiError;
 use crate::messages::take_messages;
 use crate::parameters::Parameters;
 
 /// OpenAI's default for `/v1/completions`. A chat's default is the rest of the context.
 const DEFAULT_COMPLETION_TOKEN_COUNT: usize = 16;
+/// Bounds the number of prompts times `n`.
+const MAX_CHOICE_COUNT: usize = 128;
+const MAX_TOP_COUNT: u8 = 20;
 const MAX_STOP_COUNT: usize = 16;
 const MAX_STOP_BYTES: usize = 256;
 
@@ -24,8 +27,10 @@ pub(crate) enum Endpoint {
 pub(crate) struct CompletionRequest {
     pub(crate) endpoint: Endpoint,
     pub(crate) digest: [u8; 32],
-    pub(crate) prompt: Vec<u32>,
-    pub(crate) max_token_count: usize,
+    /// `n` for each prompt.
+    pub(crate) choices: Vec<Choice>,
+    pub(crate) options: GenerationOptions,
+    pub(crate) echoes_prompt: bool,
     pub(crate) temperature: f32,
     pub(crate) top_p: f32,
     pub(crate) seed: Option<u64>,
@@ -35,13 +40,21 @@ pub(crate) struct CompletionRequest {
     pub(crate) includes_log_probabilities: bool,
 }
 
+/// One of a request's answers.
+pub(crate) struct Choice {
+    pub(crate) prompt: Vec<u32>,
+    pub(crate) max_token_count: usize,
+    /// Distinguishes the choices of one prompt.
+    pub(crate) seed_offset: u64,
+}
+
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Prompt {
     Text(String),
     Tokens(Vec<u32>),
-    TextBatch([String; 1]),
-    TokenBatch([Vec<u32>; 1]),
+    TextBatch(Vec<String>),
+    TokenBatch(Vec<Vec<u32>>),
 }
 
 #[derive(Deserialize)]
@@ -68,23 +81,35 @@ impl CompletionRequest {
         let mut parameters = Parameters::parse_body(body)?;
         let digest = parameters.compute_digest();
         let mut stop_strings = take_stop_strings(&mut parameters)?;
-        let (prompt_name, prompt, includes_log_probabilities) = match endpoint {
+        let (prompt_name, prompts, top_count, echoes_prompt) = match endpoint {
             Endpoint::Completion => (
                 "prompt",
-                take_prompt(&mut parameters, &model.tokenizer)?,
-                parameters.take_number("logprobs", 0..=1)?.is_some(),
+                take_prompts(&mut parameters, &model.tokenizer)?,
+                parameters.take_number("logprobs", 0..=MAX_TOP_COUNT)?,
+                parameters.take_flag("echo")?,
             ),
             Endpoint::Chat => {
                 stop_strings.extend(model.tokenizer.get_chat_stop_string().map(str::to_owned));
-                ("messages", take_messages(&mut parameters, &model.tokenizer)?, parameters.take_flag("logprobs")?)
+                let mut top_count = None;
+                if parameters.take_flag("logprobs")? {
+                    top_count = parameters.take_number("top_logprobs", 0..=MAX_TOP_COUNT)?.or(Some(0));
+                }
+                ("messages", vec![take_messages(&mut parameters, &model.tokenizer)?], top_count, false)
             }
         };
         let stream_options: Option<StreamOptions> = parameters.take_optional("stream_options", "an object")?;
         let request = Self {
             endpoint,
             digest,
-            max_token_count: take_max_token_count(&mut parameters, endpoint, (prompt_name, prompt.len()), model)?,
-            prompt,
+            choices: take_choices(&mut parameters, endpoint, (prompt_name, prompts), model)?,
+            options: GenerationOptions {
+                top_k: parameters.take_number("top_k", -1..=i32::MAX)?.map_or(0, |count| count.max(0).cast_unsigned()),
+                frequency_penalty: parameters.take_number("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+                presence_penalty: parameters.take_number("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+                top_count: top_count.unwrap_or(0),
+                scores_prompt: echoes_prompt && top_count.is_some(),
+            },
+            echoes_prompt,
             temperature: parameters.take_number("temperature", 0.0..=2.0)?.unwrap_or(1.0),
             top_p: parameters.take_number("top_p", 0.0..=1.0)?.unwrap_or(1.0),
             seed: parameters.take_optional("seed", "a 64-bit integer")?.map(|seed| match seed {
@@ -94,26 +119,35 @@ impl CompletionRequest {
             stop_strings,
             is_streaming: parameters.take_flag("stream")?,
             includes_stream_usage: stream_options.and_then(|options| options.include_usage).unwrap_or(false),
-            includes_log_probabilities,
+            includes_log_probabilities: top_count.is_some(),
         };
         parameters.refuse_remaining()?;
         Ok(request)
     }
 }
 
-fn take_prompt(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Vec<u32>, ApiError> {
-    let tokens = match parameters.take_required("prompt", "one string or one array of token IDs")? {
-        Prompt::Text(text) | Prompt::TextBatch([text]) => {
-            tokenizer.encode(&text).map_err(|error| ApiError::for_invalid_value("prompt", error))?
-        }
-        Prompt::Tokens(tokens) | Prompt::TokenBatch([tokens]) => tokens,
+fn take_prompts(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Vec<Vec<u32>>, ApiError> {
+    let check_count = |count: usize| {
+        let message = format!("prompt is an array of length {count}, expected 1 to {MAX_CHOICE_COUNT} prompts");
+        (1..=MAX_CHOICE_COUNT)
+            .contains(&count)
+            .then_some(())
+            .ok_or_else(|| ApiError::for_invalid_value("prompt", message))
+    };
+    let encode_text =
+        |text: &String| tokenizer.encode(text).map_err(|error| ApiError::for_invalid_value("prompt", error));
+    let prompts = match parameters.take_required("prompt", "a string, an array of token IDs, or an array of either")? {
+        Prompt::Text(text) => vec![encode_text(&text)?],
+        Prompt::Tokens(tokens) => vec![tokens],
+        Prompt::TextBatch(texts) => check_count(texts.len()).and_then(|()| texts.iter().map(encode_text).collect())?,
+        Prompt::TokenBatch(prompts) => check_count(prompts.len()).and(Ok(prompts))?,
     };
     let vocabulary_size = tokenizer.get_vocabulary_size();
-    if let Some(token) = tokens.iter().find(|&&token| token as usize >= vocabulary_size) {
+    if let Some(token) = prompts.iter().flatten().find(|&&token| token as usize >= vocabulary_size) {
         let message = format!("prompt holds token {token}, expected tokens below vocabulary_size {vocabulary_size}");
         return Err(ApiError::for_invalid_value("prompt", message));
     }
-    Ok(tokens)
+    Ok(prompts)
 }
 
 fn take_stop_strings(parameters: &mut Parameters) -> Result<Vec<String>, ApiError> {
@@ -132,8 +166,31 @@ fn take_stop_strings(parameters: &mut Parameters) -> Result<Vec<String>, ApiErro
     Ok(stop_strings)
 }
 
-fn take_max_token_count(
+fn take_choices(
     parameters: &mut Parameters,
+    endpoint: Endpoint,
+    (prompt_name, prompts): (&str, Vec<Vec<u32>>),
+    model: &ServedModel,
+) -> Result<Vec<Choice>, ApiError> {
+    let range = 1..=u32::MAX as usize;
+    let requested_count = parameters
+        .take_number("max_completion_tokens", range.clone())?
+        .or(parameters.take_number("max_tokens", range)?);
+    let sample_count = parameters.take_number("n", 1..=(MAX_CHOICE_COUNT / prompts.len()) as u64)?.unwrap_or(1);
+    let mut choices = Vec::new();
+    for prompt in prompts {
+        let max_token_count = choose_max_token_count(requested_count, endpoint, (prompt_name, prompt.len()), model)?;
+        choices.extend((0..sample_count).map(|seed_offset| Choice {
+            prompt: prompt.clone(),
+            max_token_count,
+            seed_offset,
+        }));
+    }
+    Ok(choices)
+}
+
+fn choose_max_token_count(
+    requested_count: Option<usize>,
     endpoint: Endpoint,
     (prompt_name, prompt_length): (&str, usize),
     model: &ServedModel,
@@ -144,10 +201,6 @@ fn take_max_token_count(
             format!("{prompt_name} has 0 tokens, expected at least 1"),
         ));
     }
-    let range = 1..=u32::MAX as usize;
-    let requested_count = parameters
-        .take_number("max_completion_tokens", range.clone())?
-        .or(parameters.take_number("max_tokens", range)?);
     let available_count = model.context_length.saturating_sub(prompt_length);
     let token_count = requested_count.unwrap_or(match endpoint {
         Endpoint::Completion => DEFAULT_COMPLETION_TOKEN_COUNT.min(available_count).max(1),

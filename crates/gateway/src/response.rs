@@ -1,5 +1,6 @@
-//! Formats an answer as one JSON object or as server-sent events.
+//! Formats a request's answers as one JSON object or as server-sent events.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::slice;
 
@@ -7,13 +8,17 @@ use axum::body::Body;
 use axum::http::header;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
+use futures_util::future::try_join_all;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use serde_json::{Value, json};
 
 use crate::answer::{Answer, Delta};
 use crate::backend::{Outcome, ServedModel};
+use crate::delivery::Delivery;
 use crate::error::ApiError;
+use crate::log_probabilities::TokenEntries;
 use crate::request::{CompletionRequest, Endpoint};
 
 /// Formats the responses to one request.
@@ -26,43 +31,56 @@ pub(crate) struct Responder {
 }
 
 impl Responder {
-    /// Waits for the first token before it commits to a status, so that a refusal is an HTTP error even for a stream.
-    pub(crate) async fn create_response(self, mut answer: Answer) -> Result<Response, ApiError> {
-        let first_delta = answer.read_delta().await?;
+    /// Waits for every choice's first token before it commits to a status, so that a refusal is an HTTP error even for
+    /// a stream.
+    pub(crate) async fn create_response(self, mut answers: Vec<Answer>) -> Result<Response, ApiError> {
+        let deliveries: Vec<_> = answers.iter().map(|answer| answer.delivery.clone()).collect();
+        let first_deltas = try_join_all(answers.iter_mut().map(Answer::read_delta)).await?;
+        let mut body = self.format_envelope(&first_deltas[0]);
+        let later_deltas =
+            stream::select_all(answers.into_iter().zip(&first_deltas).map(|(answer, delta)| answer.into_stream(delta)));
+        let deltas = stream::iter(first_deltas).map(Ok).chain(later_deltas).boxed();
         if self.request.is_streaming {
-            return Ok(self.create_stream(answer, first_delta));
+            return Ok(self.create_stream(deliveries, deltas));
         }
-        let mut body = self.format_envelope(&first_delta);
-        let mut deltas = vec![first_delta];
-        while deltas.last().is_some_and(|delta| delta.finish_reason.is_none()) {
-            deltas.push(answer.read_delta().await?);
-        }
-        body["choices"] = json!([self.format_choice(&deltas, true)]);
+        let mut deltas: Vec<Delta> = deltas.try_collect().await?;
+        deltas.sort_by_key(|delta| delta.choice_index);
+        let choices = deltas.chunk_by(|left, right| left.choice_index == right.choice_index);
+        let token_counts: Vec<_> = choices.clone().map(<[_]>::len).collect();
+        body["choices"] = choices.map(|deltas| self.format_choice(deltas)).collect::<Result<_, _>>()?;
         body["usage"] = self.format_usage(deltas.len());
-        let (text, outcome) = (body.to_string(), Outcome::Completed { token_count: deltas.len() });
+        let text = body.to_string();
         let headers =
             [(header::CONTENT_TYPE, "application/json".to_owned()), (header::CONTENT_LENGTH, text.len().to_string())];
         let body = Body::from(text).map_frame(move |frame| {
-            answer.delivery.register_frame(outcome);
+            for (delivery, &token_count) in deliveries.iter().zip(&token_counts) {
+                delivery.register_frame(Outcome::Completed { token_count });
+            }
             frame
         });
         Ok((headers, Body::new(body)).into_response())
     }
 
-    /// A complete stream ends with `[DONE]`. A failed one ends with an error event, and has no `finish_reason`.
-    fn create_stream(self, answer: Answer, first_delta: Delta) -> Response {
-        let batches = stream::unfold(Some((self, answer, Some(first_delta))), |state| async move {
-            let (responder, mut answer, first_delta) = state?;
-            let result = match first_delta {
-                Some(delta) => Ok(delta),
-                None => answer.read_delta().await,
-            };
-            Some(match result {
-                Ok(delta) => {
-                    answer.delivery.register_frame(delta.outcome);
-                    let events = responder.format_events(&delta, answer.get_token_count());
-                    (events, delta.finish_reason.is_none().then_some((responder, answer, None)))
+    /// A complete stream ends with `[DONE]`. A failed one ends with an error event, and its unfinished choices are free.
+    fn create_stream(self, deliveries: Vec<Delivery>, deltas: BoxStream<'static, Result<Delta, ApiError>>) -> Response {
+        let (mut deliveries, mut token_count) = (BTreeMap::from_iter(deliveries.into_iter().enumerate()), 0);
+        let batches = deltas.map(move |result| {
+            token_count += 1;
+            let result = result.and_then(|delta| {
+                let is_last = delta.finish_reason.is_some() && deliveries.len() == 1;
+                let events = self.format_events(&delta, is_last.then_some(token_count))?;
+                deliveries[&delta.choice_index].register_frame(delta.outcome);
+                if delta.finish_reason.is_some() {
+                    deliveries.remove(&delta.choice_index);
                 }
+                Ok(events)
+            });
+            result.inspect_err(|_| deliveries.values().for_each(|delivery| delivery.record_failure(0)))
+        });
+        let batches = stream::unfold(Some(batches), async |batches| {
+            let mut batches = batches?;
+            Some(match batches.next().await? {
+                Ok(events) => (events, Some(batches)),
                 Err(error) => (vec![error.to_json().to_string()], None),
             })
         });
@@ -71,14 +89,15 @@ impl Responder {
         ([("x-accel-buffering", "no")], Sse::new(events).keep_alive(KeepAlive::default())).into_response()
     }
 
-    fn format_events(&self, delta: &Delta, token_count: usize) -> Vec<String> {
+    /// `total_token_count` is present if `delta` ends the stream.
+    fn format_events(&self, delta: &Delta, total_token_count: Option<usize>) -> Result<Vec<String>, ApiError> {
         let mut chunk = self.format_envelope(delta);
-        chunk["choices"] = json!([self.format_choice(slice::from_ref(delta), token_count == 1)]);
+        chunk["choices"] = json!([self.format_choice(slice::from_ref(delta))?]);
         if self.request.includes_stream_usage {
             chunk["usage"] = Value::Null;
         }
         let mut events = vec![chunk.to_string()];
-        if delta.finish_reason.is_some() {
+        if let Some(token_count) = total_token_count {
             if self.request.includes_stream_usage {
                 chunk["choices"] = json!([]);
                 chunk["usage"] = self.format_usage(token_count);
@@ -86,7 +105,7 @@ impl Responder {
             }
             events.push("[DONE]".to_owned());
         }
-        events
+        Ok(events)
     }
 
     fn format_envelope(&self, delta: &Delta) -> Value {
@@ -107,55 +126,36 @@ impl Responder {
         })
     }
 
-    fn format_choice(&self, deltas: &[Delta], includes_role: bool) -> Value {
-        let text: String = deltas.iter().map(|delta| delta.text.as_str()).collect();
+    /// `deltas` are consecutive ones of one choice, and at least one.
+    fn format_choice(&self, deltas: &[Delta]) -> Result<Value, ApiError> {
+        let (request, first_delta) = (&self.request, &deltas[0]);
+        let mut entries = TokenEntries::new(&self.model.tokenizer);
+        let mut text = String::new();
+        if request.echoes_prompt {
+            text = entries.append_prompt(&request.choices[first_delta.choice_index].prompt, first_delta)?;
+        }
+        text.extend(deltas.iter().map(|delta| delta.text.as_str()));
+        entries.append_deltas(deltas);
         let mut choice = json!({
-            "index": 0,
-            "logprobs": self.request.includes_log_probabilities.then(|| self.format_log_probabilities(deltas)),
+            "index": first_delta.choice_index,
+            "logprobs": request.includes_log_probabilities.then(|| entries.format_entries(request)),
             "finish_reason": deltas.last().and_then(|delta| delta.finish_reason),
         });
+        if request.choices.len() > 1 {
+            (choice["step"], choice["epoch"]) = (first_delta.token.step.into(), first_delta.token.epoch.into());
+        }
         let (name, value) = match self.request.endpoint {
             Endpoint::Completion => ("text", json!(text)),
-            Endpoint::Chat if !includes_role => ("delta", json!({"content": text})),
+            Endpoint::Chat if !first_delta.is_first => ("delta", json!({"content": text})),
             Endpoint::Chat if self.request.is_streaming => ("delta", json!({"role": "assistant", "content": text})),
             Endpoint::Chat => ("message", json!({"role": "assistant", "content": text, "refusal": null})),
         };
         choice[name] = value;
-        choice
-    }
-
-    fn format_log_probabilities(&self, deltas: &[Delta]) -> Value {
-        let get_bytes = |delta: &Delta| self.model.tokenizer.get_token_bytes(delta.token.token);
-        let collect_values = |get_value: &dyn Fn(&Delta) -> Value| deltas.iter().map(get_value).collect::<Value>();
-        match self.request.endpoint {
-            Endpoint::Completion => json!({
-                "tokens": collect_values(&|delta| format_token(get_bytes(delta)).into()),
-                "token_ids": collect_values(&|delta| delta.token.token.into()),
-                "token_logprobs": collect_values(&|delta| delta.token.log_probability.into()),
-                "text_offset": collect_values(&|delta| delta.text_offset.into()),
-                "top_logprobs": null,
-            }),
-            Endpoint::Chat => json!({
-                "content": collect_values(&|delta| json!({
-                    "token": format_token(get_bytes(delta)),
-                    "token_id": delta.token.token,
-                    "logprob": delta.token.log_probability,
-                    "bytes": get_bytes(delta),
-                    "top_logprobs": [],
-                })),
-            }),
-        }
+        Ok(choice)
     }
 
     fn format_usage(&self, token_count: usize) -> Value {
-        let prompt_length = self.request.prompt.len();
+        let prompt_length: usize = self.request.choices.iter().map(|choice| choice.prompt.len()).sum();
         json!({"prompt_tokens": prompt_length, "completion_tokens": token_count, "total_tokens": prompt_length + token_count})
     }
-}
-
-/// Spells a token that is not valid UTF-8 as `bytes:\xe2\x80`.
-fn format_token(bytes: Vec<u8>) -> String {
-    String::from_utf8(bytes).unwrap_or_else(|error| {
-        error.as_bytes().iter().fold("bytes:".to_owned(), |text, byte| format!("{text}\\x{byte:02x}"))
-    })
 }

@@ -15,12 +15,13 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::answer::Answer;
-use crate::backend::{Backend, GenerationRequest, ServedModel};
+use crate::backend::{AccountStatus, Backend, GenerationRequest, ServedModel};
 use crate::body::BodyReader;
+use crate::cors::allow_api_origins;
 use crate::delivery::UnflushedFrames;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
-use crate::request::{CompletionRequest, Endpoint};
+use crate::request::{Choice, CompletionRequest, Endpoint};
 use crate::response::Responder;
 use crate::server::GatewayConfig;
 
@@ -62,6 +63,7 @@ pub(crate) fn create_router(
     Router::new()
         .route("/v1/completions", route_completions(Endpoint::Completion))
         .route("/v1/chat/completions", route_completions(Endpoint::Chat))
+        .route("/v1/balance", get(get_balance))
         .route("/v1/models", get(list_models))
         .route("/v1/models/{*name}", get(get_model))
         .route_layer(middleware::map_response_with_state(metrics, count_response))
@@ -74,6 +76,7 @@ pub(crate) fn create_router(
             let message = format!("method {method} is not allowed on {}", uri.path());
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
         })
+        .layer(middleware::from_fn(allow_api_origins))
 }
 
 async fn count_response(State(metrics): State<Arc<Metrics>>, response: Response) -> Response {
@@ -116,6 +119,33 @@ fn format_model(model: &ServedModel, created: u64) -> Value {
     json!({"id": model.name, "object": "model", "created": created, "owned_by": "shapeshift", "context_length": model.context_length})
 }
 
+async fn get_balance(State(state): SharedState, ApiKey(api_key): ApiKey) -> Result<Json<AccountStatus>, ApiError> {
+    Ok(Json(state.backend.get_account(&api_key, true).await?))
+}
+
+/// Refuses more top log-probabilities than the founders have granted the account.
+async fn authorize_top_count(
+    backend: &dyn Backend,
+    api_key: &str,
+    request: &mut CompletionRequest,
+) -> Result<(), ApiError> {
+    let top_count = request.options.top_count;
+    if top_count == 0 || top_count <= backend.get_account(api_key, false).await?.max_top_logprobs {
+        return Ok(());
+    }
+    // Many clients send `logprobs: 1` for the log-probabilities of the chosen tokens alone.
+    if top_count == 1 && request.endpoint == Endpoint::Completion && !request.echoes_prompt {
+        request.options.top_count = 0;
+        return Ok(());
+    }
+    let limit = backend.get_account(api_key, true).await?.max_top_logprobs;
+    let message = format!(
+        "the request asks for {top_count} top log-probabilities, but the account's limit is {limit}; the founders can \
+         raise it with `shapeshift propose top-logprobs`"
+    );
+    (top_count <= limit).then_some(()).ok_or_else(|| ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message))
+}
+
 async fn create_completion(
     endpoint: Endpoint,
     State(state): SharedState,
@@ -132,40 +162,55 @@ async fn create_completion(
         let _permit = permit;
         CompletionRequest::parse_body(endpoint, body.get_bytes(), &parser_model)
     });
-    let request = parser.await.map_err(ApiError::from_internal)??;
+    let mut request = parser.await.map_err(ApiError::from_internal)??;
+    authorize_top_count(&*state.backend, &api_key, &mut request).await?;
     let idempotent_request_id = derive_request_id(&api_key, &headers);
     let request_id = idempotent_request_id.unwrap_or_else(rand::random);
-    let generation = GenerationRequest {
-        generation_id: state.next_generation_id.fetch_add(1, Ordering::Relaxed),
-        api_key,
-        request_id,
-        has_idempotency_key: idempotent_request_id.is_some(),
-        request_digest: request.digest,
-        prompt: request.prompt.clone(),
-        max_token_count: request.max_token_count,
-        temperature: request.temperature,
-        top_p: request.top_p,
-        seed: request.seed.unwrap_or_else(|| u64::from_le_bytes(std::array::from_fn(|index| request_id[index]))),
-        stop_tokens: model.tokenizer.get_stop_tokens(),
+    let seed = request.seed.unwrap_or_else(|| u64::from_le_bytes(std::array::from_fn(|index| request_id[index])));
+    let start_answer = |(choice_index, choice): (usize, &Choice)| {
+        let generation = GenerationRequest {
+            generation_id: state.next_generation_id.fetch_add(1, Ordering::Relaxed),
+            api_key: api_key.clone(),
+            request_id: derive_choice_id(request_id, choice_index),
+            options: request.options,
+            has_idempotency_key: idempotent_request_id.is_some(),
+            request_digest: request.digest,
+            prompt: choice.prompt.clone(),
+            max_token_count: choice.max_token_count,
+            temperature: request.temperature,
+            top_p: request.top_p,
+            seed: seed.wrapping_add(choice.seed_offset),
+            stop_tokens: model.tokenizer.get_stop_tokens(),
+        };
+        let (backend, metrics, tokenizer) =
+            (Arc::clone(&state.backend), Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
+        Answer::start_generation(
+            backend,
+            metrics,
+            generation,
+            (&request, choice_index),
+            tokenizer,
+            state.config.token_timeout,
+            unflushed_frames.clone(),
+        )
     };
-    let (backend, metrics, tokenizer) =
-        (Arc::clone(&state.backend), Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
-    let answer = Answer::start_generation(
-        backend,
-        metrics,
-        generation,
-        &request,
-        tokenizer,
-        state.config.token_timeout,
-        unflushed_frames,
-    );
-    Responder { request, request_id, model, created: get_unix_time() }.create_response(answer).await
+    let answers = request.choices.iter().enumerate().map(start_answer).collect();
+    Responder { request, request_id, model, created: get_unix_time() }.create_response(answers).await
 }
 
 /// Scopes `Idempotency-Key` to the API key, so that members cannot collide with each other.
 fn derive_request_id(api_key: &str, headers: &HeaderMap) -> Option<[u8; 32]> {
     let key = headers.get("idempotency-key").filter(|key| !key.is_empty())?;
     Some(blake3::keyed_hash(&blake3::derive_key("shapeshift request ID", api_key.as_bytes()), key.as_bytes()).into())
+}
+
+/// Each choice is reserved and charged by itself.
+fn derive_choice_id(request_id: [u8; 32], choice_index: usize) -> [u8; 32] {
+    if choice_index == 0 {
+        request_id
+    } else {
+        blake3::keyed_hash(&request_id, &(choice_index as u64).to_le_bytes()).into()
+    }
 }
 
 fn get_unix_time() -> u64 {

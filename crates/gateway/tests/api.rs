@@ -76,7 +76,7 @@ async fn invalid_parameter_is_named_and_never_reaches_the_backend() {
         ("prompt", json!(null), "missing_required_parameter"),
         ("prompt", json!(""), "invalid_value"),
         ("prompt", json!([256]), "invalid_value"),
-        ("prompt", json!(["a", "b"]), "invalid_value"),
+        ("prompt", json!(vec!["a"; 129]), "invalid_value"),
         ("prompt", json!("a".repeat(64)), "context_length_exceeded"),
         ("max_tokens", json!(64), "context_length_exceeded"),
         ("max_tokens", json!(0), "invalid_value"),
@@ -84,10 +84,11 @@ async fn invalid_parameter_is_named_and_never_reaches_the_backend() {
         ("temperature", json!(1e300), "invalid_value"),
         ("top_p", json!("high"), "invalid_value"),
         ("stop", json!("a".repeat(257)), "invalid_value"),
-        ("logprobs", json!(5), "invalid_value"),
-        ("n", json!(2), "unsupported_parameter"),
-        ("echo", json!(true), "unsupported_parameter"),
-        ("top_k", json!(40), "unsupported_parameter"),
+        ("logprobs", json!(21), "invalid_value"),
+        ("n", json!(129), "invalid_value"),
+        ("presence_penalty", json!(3), "invalid_value"),
+        ("best_of", json!(2), "unsupported_parameter"),
+        ("min_p", json!(0.1), "unsupported_parameter"),
         ("messages", json!([]), "invalid_value"),
         ("messages", json!([{"role": "critic", "content": "a"}]), "invalid_value"),
         ("messages", json!([{"role": "assistant", "audio": {"id": "a"}}]), "unsupported_parameter"),
@@ -176,4 +177,49 @@ async fn metrics_and_dashboard_data_need_no_key() {
     }
     let overview = read_response(server.send_request("GET /overview.json", "", "").await).await.parse_json();
     assert_eq!((&overview["saved_step"], &overview["history"]["training_loss"]), (&json!(7), &json!([[7, 1.5]])));
+}
+
+#[tokio::test]
+async fn each_choice_has_its_own_index_seed_and_request_id() {
+    let server = start_server("text").await;
+    let mut request = json!({"prompt": ["a", "bc"], "n": 2, "max_tokens": 3, "seed": 5, "echo": true});
+    let body = server.post_json("/v1/completions", request.clone()).await.parse_json();
+    let expected_texts = ["atex", "atex", "bctex", "bctex"];
+    assert_eq!(Vec::from_iter((0..4).map(|index| body["choices"][index]["text"].clone())), expected_texts);
+    assert_eq!(body["usage"], json!({"prompt_tokens": 6, "completion_tokens": 12, "total_tokens": 18}));
+    let sent = server.backend.requests.lock().unwrap().clone();
+    assert_eq!(Vec::from_iter(sent.iter().map(|request| request.seed)), [5, 6, 5, 6]);
+    assert_eq!(std::collections::BTreeSet::from_iter(sent.iter().map(|request| request.request_id)).len(), 4);
+
+    (request["stream"], request["stream_options"]) = (json!(true), json!({"include_usage": true}));
+    let (mut events, is_done) = server.post_json("/v1/completions", request.clone()).await.parse_events();
+    assert!(is_done && events.pop().unwrap()["usage"] == body["usage"]);
+    let mut texts = [const { String::new() }; 4];
+    for choice in events.iter().map(|event| &event["choices"][0]) {
+        texts[choice["index"].as_u64().unwrap() as usize] += choice["text"].as_str().unwrap();
+    }
+    assert_eq!(texts, expected_texts);
+}
+
+#[tokio::test]
+async fn failure_of_one_choice_makes_unfinished_choices_free() {
+    let server = start_server("text").await;
+    let request = json!({"prompt": "a", "n": 3, "max_tokens": 5, "stream": true});
+    let (events, is_done) = server.post_json("/v1/completions", request).await.parse_events();
+    assert!(!is_done && events.last().unwrap()["error"].is_object());
+    let outcomes = server.backend.outcomes.subscribe().wait_for(|outcomes| outcomes.len() == 3).await.unwrap().clone();
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Failed { .. })), "{outcomes:?}");
+}
+
+#[tokio::test]
+async fn only_the_api_allows_other_origins() {
+    let server = start_server("text").await;
+    for (request_line, expected) in [
+        ("OPTIONS /v1/completions", (204, true)),
+        ("GET /v1/models", (401, true)),
+        ("GET /overview.json", (200, false)),
+    ] {
+        let response = read_response(server.send_request(request_line, "", "").await).await;
+        assert_eq!((response.status, response.headers.contains("access-control-allow-origin: *")), expected);
+    }
 }

@@ -54,7 +54,13 @@ async fn interrupted_answer_is_never_reported_as_complete() {
         (create_stalled_backend("ab"), "token_timeout", failed),
         (append_result(Err(refusal)), "stage 5 is missing", failed),
         (
-            append_result(Ok(GeneratedToken { token: 99, log_probability: 0.0, step: 7, epoch: 4 })),
+            append_result(Ok(GeneratedToken {
+                token: 99,
+                log_probability: 0.0,
+                step: 7,
+                epoch: 4,
+                ..Default::default()
+            })),
             "(7, 4), expected (7, 3)",
             failed,
         ),

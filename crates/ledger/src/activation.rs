@@ -40,7 +40,7 @@ impl Ledger {
                 self.metering.convert_accounts(&self.genesis, self.history_digest, self.serving.get_reservations_mut())
             }
             Feature::MachineClaims => {}
-            Feature::VerifiedAnswers | Feature::Operators => {}
+            Feature::VerifiedAnswers | Feature::DetailedAnswers | Feature::Operators => {}
             Feature::OperationCredit => self.metering.weight_credit_by_operations(&self.genesis.config.model),
             Feature::Reachability => {}
             Feature::VettedQuorums => self.record_provisional_members(),

@@ -1,5 +1,6 @@
 //! One pipeline stage: forward and backward passes, optimizer, transforms and codecs.
 
+pub mod answer_options;
 mod boundary_bases;
 mod codec;
 pub mod compute;

@@ -88,9 +88,14 @@ impl Sampling {
 
 /// Returns the log-softmax of `logits` at `index`, with the same bits on every CPU.
 pub fn compute_log_probability(logits: &[f32], index: usize) -> f32 {
+    create_log_softmax(logits)(index)
+}
+
+/// Returns a function from an index to its log-probability.
+pub(crate) fn create_log_softmax(logits: &[f32]) -> impl Fn(usize) -> f32 {
     let maximum = logits[find_maximum_index(logits)];
     let total: f64 = logits.iter().map(|logit| f64::from(libm::expf(logit - maximum))).sum();
-    (f64::from(logits[index] - maximum) - libm::log(total)) as f32
+    move |index| (f64::from(logits[index] - maximum) - libm::log(total)) as f32
 }
 
 /// The SplitMix64 step: a bijection in which every output bit depends on every input bit.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use shapeshift_node::control::ControlRequest;
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
-use shapeshift_protocol::inference::Sampling;
+use shapeshift_protocol::Feature;
+use shapeshift_protocol::inference::{MAX_TOP_COUNT, Sampling};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::metering::AccountUpdate;
 use shapeshift_testbed::cluster::{Cluster, Supervisor};
@@ -186,6 +187,14 @@ async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
         let action =
             Founders::open(&cluster.directory.0)?.create_account_action(&cluster.genesis, Some(&ledger), &update)?;
         execute_action(supervisor, action).await?;
+    }
+    if ledger.is_active(Feature::DetailedAnswers) {
+        let (founders, genesis) = (Founders::open(&directory)?, supervisor.cluster.genesis.clone());
+        let ledger = supervisor.supervise_during(wait_for_accounting(&directory)).await??;
+        // The node that answers may not have the new account yet. Only a converted account's name must be looked up.
+        let ledger = Some(&ledger).filter(|ledger| ledger.metering.get_member(&key_hash).is_ok());
+        execute_action(supervisor, founders.create_top_count_action(&genesis, ledger, "local".into(), MAX_TOP_COUNT)?)
+            .await?;
     }
     std::fs::rename(&pending_path, &path).with_context(|| format!("cannot write {}", path.display()))
 }

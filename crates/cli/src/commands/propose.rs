@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
+use shapeshift_protocol::inference::MAX_TOP_COUNT;
 use shapeshift_protocol::ledger::admission::{Appointment, FounderAction};
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 
@@ -76,6 +77,14 @@ enum Action {
     },
     /// Create or change a member's account for metered inference.
     Account(AccountOptions),
+    /// Let an account request top log-probabilities. Evaluation needs them, but they make distillation cheaper.
+    TopLogprobs {
+        /// The account's name.
+        member: String,
+        /// The most alternatives a token. 0 ends the grant.
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_TOP_COUNT)))]
+        limit: u8,
+    },
     /// Record amounts that the collective has paid to volunteers. It moves no money.
     Payout {
         /// A volunteer and an amount of at most its unpaid revenue.
@@ -210,6 +219,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Account(options) => options
             .create_action(&genesis, &founders, arguments.founder.data_dir.as_deref())
             .inspect_err(remove_new_key)?,
+        Action::TopLogprobs { member, limit } => {
+            let ledger = arguments.founder.data_dir.as_deref().map(fetch_or_read_ledger).transpose()?;
+            founders.create_top_count_action(&genesis, ledger.as_ref(), member, limit)?
+        }
         Action::Payout { payouts } => FounderAction::Metering(create_payout_command(payouts)?),
         Action::ClosePeriod => FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: get_unix_time() }),
         Action::Prices { prompt, completion } => {

@@ -9,7 +9,9 @@ use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::SecretKey;
 use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::ledger::admission::{AdmissionRefusal, FounderAction, Proposal, ProposalTerms};
-use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, MeteringError, NameSealer, normalize_name};
+use shapeshift_protocol::metering::{
+    AccountUpdate, MeteringCommand, MeteringError, NameSealer, SealedName, normalize_name,
+};
 
 use super::{Founders, wait_for_accounting};
 
@@ -59,14 +61,37 @@ impl Founders {
         ledger: Option<&Ledger>,
         update: &AccountUpdate,
     ) -> anyhow::Result<FounderAction> {
+        let sealed_name = self.seal_account_name(genesis, ledger, update)?;
+        let (update, has_checked_names) = (Box::new(update.replace_member(sealed_name)), ledger.is_some());
+        Ok(FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names }))
+    }
+
+    fn seal_account_name(
+        &self,
+        genesis: &Genesis,
+        ledger: Option<&Ledger>,
+        update: &AccountUpdate,
+    ) -> anyhow::Result<SealedName> {
         let mut sealed_name = NameSealer::new(genesis, self.get_first_key(genesis)?).seal_name(&update.member)?;
         if let Some(ledger) = ledger
             && let Some(account_id) = self.find_account(ledger, update)?
         {
             sealed_name.clone_from(&ledger.metering.get_sealed_names()[&account_id]);
         }
-        let (update, has_checked_names) = (Box::new(update.replace_member(sealed_name)), ledger.is_some());
-        Ok(FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names }))
+        Ok(sealed_name)
+    }
+
+    /// Returns the action that lets the account `member` request `max_count` top log-probabilities.
+    pub fn create_top_count_action(
+        &self,
+        genesis: &Genesis,
+        ledger: Option<&Ledger>,
+        member: String,
+        max_count: u8,
+    ) -> anyhow::Result<FounderAction> {
+        let member =
+            Box::new(self.seal_account_name(genesis, ledger, &AccountUpdate { member, ..Default::default() })?);
+        Ok(FounderAction::Metering(MeteringCommand::GrantTopLogProbabilities { member, max_count }))
     }
 
     /// Returns the ID of the account that `update` changes, or `None` if it creates one.

@@ -7,7 +7,8 @@ use serde_json::Value;
 use shapeshift_data::Tokenizer;
 use shapeshift_gateway::overview::{MemberOverview, MemberState, Overview, StageOverview};
 use shapeshift_gateway::{
-    Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel,
+    AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome,
+    Refusal, ServedModel,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -29,8 +30,9 @@ pub struct ScriptedBackend {
 impl ScriptedBackend {
     /// Scripts one token of step 7 and epoch 3 for each byte of `text`.
     pub fn from_text(text: &str) -> Self {
-        let create_token =
-            |byte: u8| Ok(GeneratedToken { token: byte.into(), log_probability: -0.5, step: 7, epoch: 3 });
+        let create_token = |byte: u8| {
+            Ok(GeneratedToken { token: byte.into(), log_probability: -0.5, step: 7, epoch: 3, ..Default::default() })
+        };
         Self { script: text.bytes().map(create_token).collect(), ..Self::default() }
     }
 }
@@ -43,6 +45,10 @@ impl Backend for ScriptedBackend {
 
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {
         Box::pin(std::future::ready(api_key.starts_with("key").then_some(()).ok_or(Refusal::InvalidApiKey)))
+    }
+
+    fn get_account(&self, _: &str, _: bool) -> AccountLookup<'_> {
+        Box::pin(std::future::ready(Ok(AccountStatus::default())))
     }
 
     fn start_generation(&self, request: GenerationRequest) -> mpsc::UnboundedReceiver<TokenResult> {

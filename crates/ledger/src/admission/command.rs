@@ -9,7 +9,6 @@ use super::proposal::Proposal;
 use super::signatures::{QuorumError, SignatureSet, get_majority_size};
 use super::state::AdmissionStatus;
 use super::voter_chain::VOTER_SET_DOMAIN;
-use crate::feature::Feature;
 use crate::identity::{PublicKey, Signature, Signer};
 use crate::{Command, Ledger, MemberId, Refusal};
 
@@ -97,7 +96,7 @@ impl AdmissionCommand {
             }
             Self::ExpireLearner(_) => false,
             Self::Execute { proposal, .. } => {
-                (!proposal.terms.action.concerns_operators() || ledger.is_active(Feature::Operators))
+                proposal.terms.action.get_required_feature().is_none_or(|feature| ledger.is_active(feature))
                     && unix_time <= proposal.terms.expires_at
                     && proposal.verify_signatures(&ledger.genesis).is_ok()
             }

@@ -2,7 +2,6 @@
 
 use super::command::AdmissionRefusal;
 use super::proposal::{FounderAction, Proposal};
-use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::view::borrow_run_view;
 use crate::{Ledger, Refusal};
@@ -44,8 +43,8 @@ impl Ledger {
             FounderAction::SetRotationInterval(interval) => self.rotation_interval = *interval,
             FounderAction::RevokeInvitation(key) => self.revoke_invitation(*key)?,
             FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
-            action if action.concerns_operators() && !self.is_active(Feature::Operators) => {
-                let requirement = format!("at least {}", Feature::Operators.get_protocol_version());
+            action if let Some(feature) = action.get_required_feature().filter(|feature| !self.is_active(*feature)) => {
+                let requirement = format!("at least {}", feature.get_protocol_version());
                 return Err(
                     invalid_value("protocol_version", self.get_protocol_version().to_string(), requirement).into()
                 );

@@ -11,6 +11,7 @@ use super::invitation::{InvitationTerms, NotFounderError, add_founder_signature}
 use super::signatures::{QuorumError, SignatureSet};
 use super::text::{TextError, decode_text, encode_text};
 use super::vetters::Appointment;
+use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::metering::MeteringCommand;
@@ -54,9 +55,13 @@ pub enum FounderAction {
 }
 
 impl FounderAction {
-    /// Whether only builds with `Feature::Operators` can decode the action.
-    pub(super) fn concerns_operators(&self) -> bool {
-        matches!(self, Self::AppointVetter(_) | Self::RevokeMachine { .. })
+    /// Returns the feature without which some nodes of the run cannot decode the action.
+    pub fn get_required_feature(&self) -> Option<Feature> {
+        match self {
+            Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
+            Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
+            _ => None,
+        }
     }
 
     /// Whether executing the action twice has twice the effect.

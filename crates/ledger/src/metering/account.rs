@@ -107,6 +107,9 @@ pub struct Account {
     pub reserved_tokens: u64,
     /// The part of the balance held by requests in progress.
     pub reserved_amount: u64,
+    /// The most top log-probabilities a token that the member may request.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub max_top_count: u8,
     pub(super) receipts: Receipts,
     /// By idempotency key, for the keys that have attempts in progress.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]

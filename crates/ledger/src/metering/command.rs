@@ -28,6 +28,8 @@ pub enum MeteringCommand {
     RecordPayouts(BTreeMap<PublicKey, u64>),
     /// Ends the open accounting period. The ledger has no clock, so the proposer's time labels the period.
     ClosePeriod { unix_time: u64 },
+    /// Sets an account's `max_top_count`. Top log-probabilities make distillation cheaper, so it starts at zero.
+    GrantTopLogProbabilities { member: Box<SealedName>, max_count: u8 },
 }
 
 /// Changes to one account, applied together or not at all.
@@ -82,13 +84,17 @@ pub fn format_unix_time(unix_time: u64) -> String {
 impl MeteringCommand {
     /// Returns the name of the account that the command changes.
     pub fn get_sealed_name(&self) -> Option<&SealedName> {
-        if let Self::UpdateSealedAccount { update, .. } = self { Some(&update.member) } else { None }
+        match self {
+            Self::UpdateSealedAccount { update, .. } => Some(&update.member),
+            Self::GrantTopLogProbabilities { member, .. } => Some(member),
+            _ => None,
+        }
     }
 
     /// Whether executing the command twice has twice the effect.
     pub fn is_cumulative(&self) -> bool {
         match self {
-            Self::SetPrices(_) => false,
+            Self::SetPrices(_) | Self::GrantTopLogProbabilities { .. } => false,
             Self::UpdateAccount(update) => update.deposit > 0,
             Self::UpdateSealedAccount { update, .. } => update.deposit > 0,
             Self::RecordPayouts(_) | Self::ClosePeriod { .. } => true,
@@ -114,6 +120,10 @@ impl MeteringCommand {
             }
             Self::UpdateAccount(update) => update.describe_update(Some(&update.member)),
             Self::UpdateSealedAccount { update, .. } => update.describe_update(name),
+            Self::GrantTopLogProbabilities { max_count, .. } => {
+                let account = name.map_or("an account".to_owned(), |name| format!("account {name:?}"));
+                format!("allow {account} {max_count} top log-probabilities a token")
+            }
             Self::RecordPayouts(payouts) => {
                 let payouts: Vec<_> =
                     payouts.iter().map(|(identity, amount)| format!("{amount} to {identity}")).collect();
@@ -136,6 +146,11 @@ impl Metering {
             (_, false) => return Err(MeteringError::UpgradePending),
             (MeteringCommand::UpdateSealedAccount { update, has_checked_names }, true) => {
                 self.update_sealed_account(run.genesis, update, *has_checked_names)?
+            }
+            (MeteringCommand::GrantTopLogProbabilities { member, max_count }, true) => {
+                let account_id = self.names.iter().find(|(_, name)| name.is_same_name(member)).map(|(id, _)| id);
+                let account = account_id.and_then(|account_id| self.accounts.get_mut(account_id));
+                account.ok_or(MeteringError::UnknownAccount)?.max_top_count = *max_count;
             }
             (MeteringCommand::RecordPayouts(payouts), true) => self.record_payouts(payouts)?,
             (MeteringCommand::ClosePeriod { unix_time }, true) => self.close_period(*unix_time)?,

@@ -149,6 +149,10 @@ impl Metering {
         self.members_by_key.clone()
     }
 
+    pub fn find_account(&self, key_hash: &KeyHash) -> Option<&Account> {
+        self.accounts.get(self.members_by_key.get(key_hash)?)
+    }
+
     /// Returns the ID of the account that owns a key.
     pub fn get_member(&self, key_hash: &KeyHash) -> Result<&str, MeteringError> {
         self.members_by_key.get(key_hash).map(String::as_str).ok_or(MeteringError::UnknownKey)

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{CacheId, StateId};
+use crate::answer_options::AnswerOptions;
 use crate::sampler::{SampledToken, Sampling};
 
 /// What the last stage derives from a chunk's logits.
@@ -15,6 +16,21 @@ pub enum OutputKind {
     Samples(Sampling),
     /// Each row's target with its log-probability.
     Scores,
+    /// `Empty` or, with `sampling`, `Samples`. If `options.scores_prompt`, the targets of all other rows come first. Each
+    /// target and sample is followed by its `options.top_count` most probable alternatives.
+    Detailed { sampling: Option<Sampling>, options: AnswerOptions, earlier_sample_count: u32 },
+}
+
+impl OutputKind {
+    pub fn is_valid(&self, vocabulary_size: usize) -> bool {
+        match self {
+            Self::Empty | Self::Scores => true,
+            Self::Samples(sampling) => sampling.is_valid(),
+            Self::Detailed { sampling, options, .. } => {
+                sampling.iter().all(Sampling::is_valid) && options.is_valid(vocabulary_size)
+            }
+        }
+    }
 }
 
 /// Computes the valid items together. An invalid item does not affect the others.
@@ -37,8 +53,10 @@ pub struct InferenceItem {
     /// Little-endian u32 tokens at stage 0, and f32 activations elsewhere.
     pub payload: Bytes,
     pub output: OutputKind,
-    /// One for each row, if `output` is [`OutputKind::Scores`] at the last stage.
+    /// At the last stage, one for each row that `output` scores.
     pub targets: Vec<u32>,
+    /// At the last stage, the answer so far, if `output` has penalties.
+    pub earlier_samples: Vec<u32>,
 }
 
 /// The result of one [`InferenceItem`].

@@ -9,11 +9,15 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
 use shapeshift_gateway::{
-    Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome, Refusal, ServedModel,
+    AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome,
+    Refusal, ScoredToken, ServedModel,
 };
 use shapeshift_protocol::inference::{self};
-use shapeshift_protocol::inference::{Payer, Sampling, ServingError, ServingRequest, ServingResponse};
+use shapeshift_protocol::inference::{
+    Payer, SampledToken, Sampling, ServingError, ServingRequest, ServingResponse, TokenDetails,
+};
 use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
+use shapeshift_protocol::version::Position;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -115,6 +119,13 @@ impl Inference {
             max_token_count: request.max_token_count,
             stop_tokens: request.stop_tokens,
             sampling: Sampling { temperature: request.temperature, top_p: request.top_p, seed: request.seed },
+            options: inference::AnswerOptions {
+                top_k: request.options.top_k,
+                frequency_penalty: request.options.frequency_penalty,
+                presence_penalty: request.options.presence_penalty,
+                top_count: request.options.top_count,
+                scores_prompt: request.options.scores_prompt,
+            },
             max_draft_tokens: None,
             ngrams: self.get_run()?.get_ngrams().await,
             payer: Some(Payer { key_hash: KeyHash::from_api_key(&request.api_key), idempotency }),
@@ -127,11 +138,9 @@ impl Inference {
                     _ = self.http_shutdown.wait() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
                 };
                 match response {
-                    Ok(ServingResponse::Tokens { position, tokens: samples, .. }) => {
-                        for inference::SampledToken { token, log_probability } in samples {
-                            let (step, epoch) = (position.step, position.epoch);
-                            let token = GeneratedToken { token, log_probability, step, epoch };
-                            answer.push(token);
+                    Ok(ServingResponse::Tokens { position, tokens: samples, details, .. }) => {
+                        for token in convert_tokens(position, samples, details) {
+                            answer.extend(idempotency.map(|_| token.clone()));
                             let _ = tokens.send(Ok(token));
                         }
                     }
@@ -166,6 +175,17 @@ impl ClusterBackend {
         }
         Ok(())
     }
+
+    /// `cause` begins the message for a timeout.
+    async fn wait_for_current_ledger(&self, cause: &str) -> Result<(), Refusal> {
+        let result = tokio::time::timeout(SYNCHRONIZATION_TIMEOUT, self.synchronize_ledger()).await;
+        let describe_timeout = |_| {
+            Refusal::Unavailable(format!(
+                "{cause} this gateway's ledger, which could not be synchronized within {SYNCHRONIZATION_TIMEOUT:?}"
+            ))
+        };
+        result.map_err(describe_timeout)?.map_err(convert_error)
+    }
 }
 
 impl Backend for ClusterBackend {
@@ -180,16 +200,31 @@ impl Backend for ClusterBackend {
         let is_known = move || self.inference.keys.lock().contains_key(&key_hash);
         Box::pin(async move {
             if !is_known() {
-                let result = tokio::time::timeout(SYNCHRONIZATION_TIMEOUT, self.synchronize_ledger()).await;
-                let describe_timeout = |_| {
-                    Refusal::Unavailable(format!(
-                        "the API key is not in this gateway's ledger, which could not be synchronized within \
-                         {SYNCHRONIZATION_TIMEOUT:?}"
-                    ))
-                };
-                result.map_err(describe_timeout)?.map_err(convert_error)?;
+                self.wait_for_current_ledger("the API key is not in").await?;
             }
             is_known().then_some(()).ok_or(Refusal::InvalidApiKey)
+        })
+    }
+
+    fn get_account(&self, api_key: &str, synchronizes: bool) -> AccountLookup<'_> {
+        let key_hash = KeyHash::from_api_key(api_key);
+        let read_account = move |driver: &mut Driver| {
+            let account = driver.node.get_ledger()?.metering.find_account(&key_hash)?;
+            Some(AccountStatus {
+                balance: account.balance,
+                reserved_amount: account.reserved_amount,
+                charged_amount: account.charged_amount,
+                used_tokens: account.usage.get_total(),
+                token_quota: account.token_quota,
+                max_top_logprobs: account.max_top_count,
+            })
+        };
+        Box::pin(async move {
+            if synchronizes {
+                self.wait_for_current_ledger("the account may be outdated in").await?;
+            }
+            let account = self.inference.handle.call_driver(read_account).await;
+            account.map_err(|error| Refusal::Unavailable(error.to_string()))?.ok_or(Refusal::InvalidApiKey)
         })
     }
 
@@ -198,7 +233,7 @@ impl Backend for ClusterBackend {
         if let Some(idempotency) = compute_idempotency(&request)
             && let Some(answer) = self.replay_cache.lock().get_answer(&idempotency)
         {
-            answer.iter().for_each(|token| drop(token_sender.send(Ok(*token))));
+            answer.iter().for_each(|token| drop(token_sender.send(Ok(token.clone()))));
             return tokens;
         }
         let (outcome_sender, outcome) = oneshot::channel();
@@ -212,6 +247,24 @@ impl Backend for ClusterBackend {
             let _ = sender.send(outcome);
         }
     }
+}
+
+fn convert_tokens(position: Position, samples: Vec<SampledToken>, mut details: TokenDetails) -> Vec<GeneratedToken> {
+    let convert_alternatives =
+        |samples: &[SampledToken]| samples.iter().map(|sample| (sample.token, sample.log_probability)).collect();
+    let convert_score = |row: Vec<SampledToken>| ScoredToken {
+        log_probability: row[0].log_probability,
+        alternatives: convert_alternatives(&row[1..]),
+    };
+    let convert_sample = |(sample, alternatives): (SampledToken, Vec<SampledToken>)| GeneratedToken {
+        token: sample.token,
+        log_probability: sample.log_probability,
+        step: position.step,
+        epoch: position.epoch,
+        alternatives: convert_alternatives(&alternatives),
+        prompt_scores: details.prompt_scores.drain(..).map(convert_score).collect(),
+    };
+    samples.into_iter().zip(details.alternatives).map(convert_sample).collect()
 }
 
 fn compute_idempotency(request: &GenerationRequest) -> Option<Idempotency> {

@@ -6,7 +6,7 @@ use shapeshift_gateway::GeneratedToken;
 use shapeshift_protocol::metering::Idempotency;
 
 const MAX_ANSWER_COUNT: usize = 16_384;
-/// 12 MiB.
+/// At most 36 MiB.
 const MAX_TOKEN_COUNT: usize = 1 << 19;
 
 #[derive(Default)]
@@ -14,6 +14,11 @@ pub(super) struct ReplayCache {
     answers: HashMap<Idempotency, Box<[GeneratedToken]>>,
     insertion_order: VecDeque<Idempotency>,
     token_count: usize,
+}
+
+/// Includes prompt scores and alternatives.
+fn count_tokens(answer: &[GeneratedToken]) -> usize {
+    answer.iter().map(|token| (1 + token.prompt_scores.len()) * (1 + token.alternatives.len())).sum()
 }
 
 impl ReplayCache {
@@ -25,13 +30,13 @@ impl ReplayCache {
     pub fn insert_answer(&mut self, idempotency: Idempotency, tokens: &[GeneratedToken]) {
         self.answers.entry(idempotency).or_insert_with(|| {
             self.insertion_order.push_back(idempotency);
-            self.token_count += tokens.len();
+            self.token_count += count_tokens(tokens);
             tokens.into()
         });
         while (self.answers.len() > MAX_ANSWER_COUNT || self.token_count > MAX_TOKEN_COUNT)
             && let Some(oldest) = self.insertion_order.pop_front().and_then(|key| self.answers.remove(&key))
         {
-            self.token_count -= oldest.len();
+            self.token_count -= count_tokens(&oldest);
         }
     }
 }
@@ -42,7 +47,7 @@ mod tests {
 
     #[test]
     fn keep_first_answer_and_evict_oldest() {
-        let tokens = vec![GeneratedToken { token: 1, log_probability: 0.0, step: 0, epoch: 0 }; MAX_TOKEN_COUNT / 2];
+        let tokens = vec![GeneratedToken::default(); MAX_TOKEN_COUNT / 2];
         let keys = [1, 2, 3].map(|byte| Idempotency::new(&[byte; 32], b"body"));
         let mut cache = ReplayCache::default();
         keys.iter().for_each(|key| cache.insert_answer(*key, &tokens));

@@ -96,6 +96,7 @@ impl Inference {
             sampling: request.sampling,
             max_draft_tokens: request.max_draft_tokens,
             ngrams: run.get_ngrams().await,
+            options: Default::default(),
             payer: None,
         }));
         Ok(Answer { pending, decoder, stop_tokens })
@@ -105,7 +106,8 @@ impl Inference {
 impl Answer {
     async fn receive_part(&mut self) -> Result<AnswerPart, NodeError> {
         loop {
-            let ServingResponse::Tokens { position, tokens, is_final } = self.pending.receive_response().await? else {
+            let ServingResponse::Tokens { position, tokens, is_final, .. } = self.pending.receive_response().await?
+            else {
                 continue;
             };
             let mut text = String::new();

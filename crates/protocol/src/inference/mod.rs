@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_model::ModelConfig;
+pub use shapeshift_model::answer_options::{AnswerOptions, MAX_TOP_COUNT};
 pub use shapeshift_model::sampler::{SampledToken, Sampling, compute_log_probability};
 
 pub(crate) use self::ngram::Candidates;
@@ -40,11 +41,21 @@ pub enum ServingResponse {
         position: Position,
         tokens: Vec<SampledToken>,
         is_final: bool,
+        details: TokenDetails,
     },
     /// The ledger has committed the charge or the barrier, if there is one.
     Settled,
     /// The request has ended, free of charge.
     Failed(ServingError),
+}
+
+/// What `AnswerOptions` asks for besides the tokens.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TokenDetails {
+    /// With an answer's first tokens: each prompt token after the first, followed by its most probable alternatives.
+    pub prompt_scores: Vec<Vec<SampledToken>>,
+    /// The most probable alternatives to each generated token.
+    pub alternatives: Vec<Vec<SampledToken>>,
 }
 
 /// Asks for the probability of known continuations under the newest saved version.
@@ -96,6 +107,7 @@ pub struct GenerationRequest {
     /// Tokens that end the answer, of which they are part.
     pub stop_tokens: Vec<u32>,
     pub sampling: Sampling,
+    pub options: AnswerOptions,
     /// Lowers the run's `serving.max_draft_tokens`. The tokens do not depend on it.
     pub max_draft_tokens: Option<u8>,
     pub ngrams: Arc<NgramModel>,

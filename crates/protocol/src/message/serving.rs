@@ -27,7 +27,7 @@ pub enum ServingMessage {
     },
     /// To the next stage: these streams' caches can be freed.
     Close(Vec<StreamId>),
-    /// From the last stage to the gateway, for a stream that is scored.
+    /// From the last stage to the gateway, for a stream that is scored or that continues an answer with penalties.
     TargetsRequest {
         stream_number: u64,
     },

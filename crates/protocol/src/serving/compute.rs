@@ -9,7 +9,7 @@ use crate::io::{JobLane, JobPriority, RoleOutput};
 use crate::message::Chunk;
 use crate::version::Position;
 
-/// An admitted chunk. `targets` is filled in when it joins a job.
+/// An admitted chunk. `targets` and `earlier_samples` are filled in when it joins a job.
 pub(super) struct BatchItem {
     pub chunk: Chunk,
     /// The index in the sequence of the chunk's first token.
@@ -19,6 +19,7 @@ pub(super) struct BatchItem {
     pub arrival_time: Instant,
     pub cache: CacheId,
     pub targets: Vec<u32>,
+    pub earlier_samples: Vec<u32>,
 }
 
 pub(crate) struct BatchOutput {
@@ -37,6 +38,7 @@ pub(super) fn submit_batch(context: &mut Context, position: Position, state: Sta
         payload: item.chunk.payload.clone(),
         output: item.chunk.output,
         targets: std::mem::take(&mut item.targets),
+        earlier_samples: std::mem::take(&mut item.earlier_samples),
     });
     let job = InferenceJob { state, items: job_items.collect() };
     context.submit_job(JobLane::Pipeline, JobPriority::Interactive, job, move |result| {

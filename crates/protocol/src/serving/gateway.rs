@@ -20,7 +20,10 @@ use super::verification::Verifier;
 use super::worker::Worker;
 use super::{send_message, send_response};
 use crate::context::Context;
-use crate::inference::{Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse};
+use crate::feature::Feature;
+use crate::inference::{
+    AnswerOptions, Failure, GenerationRequest, ScoringRequest, ServingError, ServingRequest, ServingResponse,
+};
 use crate::ledger::MemberId;
 use crate::ledger::serving::{Purpose, get_cache_bytes, get_row_bytes};
 use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
@@ -113,6 +116,12 @@ impl Gateway {
         request_id: u64,
         request: GenerationRequest,
     ) -> Result<Request, ServingError> {
+        if request.options != AnswerOptions::default() && !context.ledger.is_active(Feature::DetailedAnswers) {
+            let version = Feature::DetailedAnswers.get_protocol_version();
+            return Err(ServingError::InvalidRequest(format!(
+                "top_k, penalties, and top or prompt log-probabilities need a run with protocol version {version}"
+            )));
+        }
         let limit = TokenCounts { prompt: request.prompt.len() as u64, completion: request.max_token_count as u64 };
         let reservation = request.payer.map(|payer| ReservationRequest {
             key_hash: payer.key_hash,

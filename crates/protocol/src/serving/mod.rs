@@ -9,6 +9,7 @@ mod attestation;
 mod compute;
 mod drafter;
 mod gateway;
+mod known_tokens;
 mod lanes;
 mod lease;
 mod pacing;

@@ -4,7 +4,9 @@ use super::drafter::{DraftLimits, DraftTree};
 use super::stream::{SentChunk, Stream};
 use crate::config::RunConfig;
 use crate::context::Context;
-use crate::inference::{GenerationRequest, SampledToken, Scores, ScoringRequest, ServingError, ServingResponse};
+use crate::inference::{
+    AnswerOptions, GenerationRequest, SampledToken, Scores, ScoringRequest, ServingError, ServingResponse, TokenDetails,
+};
 use crate::ledger::serving::{Purpose, get_cache_bytes, get_message_row_count};
 use crate::message::{Chunk, OutputKind, StreamId};
 use crate::version::Position;
@@ -16,6 +18,8 @@ const MAX_SCORED_SEQUENCE_COUNT: usize = 1 << 14;
 pub(super) struct Task {
     pub streams: Vec<Stream>,
     kind: TaskKind,
+    /// The `TokenDetails::prompt_scores` that have arrived.
+    prompt_scores: Vec<Vec<SampledToken>>,
 }
 
 enum TaskKind {
@@ -45,7 +49,11 @@ impl Task {
         check_vocabulary(inputs.iter().chain(targets), config)?;
         let streams =
             inputs.chunks(*sequence_length).map(|tokens| Stream::new(tokens.to_vec(), tokens.len())).collect();
-        Ok(Self { streams, kind: TaskKind::Scoring { request, log_probabilities: vec![0.0; token_count] } })
+        Ok(Self {
+            streams,
+            kind: TaskKind::Scoring { request, log_probabilities: vec![0.0; token_count] },
+            prompt_scores: Vec::new(),
+        })
     }
 
     pub fn from_generation(mut request: GenerationRequest, config: &RunConfig) -> Result<Self, ServingError> {
@@ -65,6 +73,9 @@ impl Task {
                 sampling.temperature, sampling.top_p
             )));
         }
+        if !request.options.is_valid(config.model.vocabulary_size) {
+            return Err(ServingError::InvalidRequest(format!("{:?} is out of range", request.options)));
+        }
         check_vocabulary(prompt.iter(), config)?;
         let run_limit = config.serving.get_draft_token_count(&config.model, 1, 1.0) as u8;
         let draft_limit = request.max_draft_tokens.map_or(run_limit, |limit| limit.min(run_limit));
@@ -77,7 +88,7 @@ impl Task {
         }
         let streams = vec![Stream::new(prompt.clone(), capacity)];
         request.max_draft_tokens = Some(draft_limit);
-        Ok(Self { streams, kind: TaskKind::Generation(request) })
+        Ok(Self { streams, kind: TaskKind::Generation(request), prompt_scores: Vec::new() })
     }
 
     pub fn get_purpose(&self) -> Purpose {
@@ -99,9 +110,17 @@ impl Task {
         }
     }
 
+    /// Returns the tokens that the last stage needs for a new stream.
     pub fn get_targets(&self, stream_index: usize) -> Option<&[u32]> {
-        let TaskKind::Scoring { request, .. } = &self.kind else { return None };
-        request.targets.chunks(request.sequence_length).nth(stream_index)
+        match &self.kind {
+            TaskKind::Scoring { request, .. } => request.targets.chunks(request.sequence_length).nth(stream_index),
+            TaskKind::Generation(request) if self.count_generated_tokens() == 0 => {
+                request.prompt.get(1..).filter(|_| request.options.scores_prompt)
+            }
+            TaskKind::Generation(request) => {
+                self.streams[0].tokens.get(request.prompt.len()..).filter(|_| request.options.has_penalties())
+            }
+        }
     }
 
     /// Creates the next chunk of a stream that has unsent tokens. A draft tree has at most `draft_limit` tokens.
@@ -119,14 +138,16 @@ impl Task {
         let token_count = unsent_count.min(get_message_row_count(&context.ledger.get_config().model));
         let (tree, output) = match &self.kind {
             TaskKind::Scoring { .. } => (None, OutputKind::Scores),
-            TaskKind::Generation(_) if token_count < unsent_count => (None, OutputKind::Empty),
+            TaskKind::Generation(request) if token_count < unsent_count => {
+                (None, choose_output(request, generated_count, false))
+            }
             TaskKind::Generation(request) => {
                 let limits = DraftLimits {
                     token_count: draft_limit.min(request.max_draft_tokens.map_or(0, usize::from)),
                     depth: request.max_token_count - generated_count - 1,
                 };
                 let tree = DraftTree::build(&stream.tokens, &request.sampling, &request.ngrams, limits);
-                (Some(tree), OutputKind::Samples(request.sampling))
+                (Some(tree), choose_output(request, generated_count, true))
             }
         };
         stream.create_chunk(new_id, position, token_count, tree, output, context)
@@ -141,10 +162,14 @@ impl Task {
         position: Position,
         config: &RunConfig,
     ) -> Result<Option<ServingResponse>, InvalidResult> {
-        let expected_count = match self.kind {
-            TaskKind::Scoring { .. } => chunk.token_range.len(),
-            TaskKind::Generation(_) => chunk.tree.as_ref().map_or(0, |tree| tree.tokens.len()),
+        let (is_scored, row_length) = match &self.kind {
+            TaskKind::Scoring { .. } => (true, 1),
+            TaskKind::Generation(GenerationRequest { options, .. }) => {
+                (options.scores_prompt && self.count_generated_tokens() == 0, 1 + usize::from(options.top_count))
+            }
         };
+        let scored_count = if is_scored { chunk.token_range.len() - usize::from(chunk.tree.is_some()) } else { 0 };
+        let expected_count = row_length * (scored_count + chunk.tree.as_ref().map_or(0, |tree| tree.tokens.len()));
         let is_valid = |sample: &SampledToken| {
             (sample.token as usize) < config.model.vocabulary_size && sample.log_probability.is_finite()
         };
@@ -164,9 +189,13 @@ impl Task {
                 let is_complete = self.streams.iter().rev().all(|stream| stream.is_complete);
                 Ok(is_complete.then(create_scores).map(ServingResponse::Scores))
             }
-            (TaskKind::Generation(_), None) => Ok(None),
-            (TaskKind::Generation(request), Some(tree)) => {
-                let path = tree.find_accepted_path(tokens);
+            (TaskKind::Generation(request), tree) => {
+                let mut rows = tokens.chunks(row_length);
+                self.prompt_scores.truncate(chunk.token_range.start);
+                self.prompt_scores.extend(rows.by_ref().take(scored_count).map(<[_]>::to_vec));
+                let (Some(tree), rows) = (tree, Vec::from_iter(rows)) else { return Ok(None) };
+                let tokens = Vec::from_iter(rows.iter().map(|row| row[0]));
+                let path = tree.find_accepted_path(&tokens);
                 let mut accepted_tokens = Vec::new();
                 for sample in path.iter().map(|node| tokens[*node]) {
                     accepted_tokens.push(sample);
@@ -178,10 +207,29 @@ impl Task {
                     }
                 }
                 stream.accept_drafts(&path[1..accepted_tokens.len()]);
-                Ok(Some(ServingResponse::Tokens { position, tokens: accepted_tokens, is_final: stream.is_complete }))
+                let alternatives = path[..accepted_tokens.len()].iter().map(|node| rows[*node][1..].to_vec()).collect();
+                let details = TokenDetails { prompt_scores: std::mem::take(&mut self.prompt_scores), alternatives };
+                Ok(Some(ServingResponse::Tokens {
+                    position,
+                    tokens: accepted_tokens,
+                    is_final: stream.is_complete,
+                    details,
+                }))
             }
         }
     }
+}
+
+/// Returns what the last stage derives from a chunk of an answer that has `generated_count` tokens so far.
+fn choose_output(request: &GenerationRequest, generated_count: usize, is_sampled: bool) -> OutputKind {
+    let sampling = is_sampled.then_some(request.sampling);
+    let options =
+        AnswerOptions { scores_prompt: request.options.scores_prompt && generated_count == 0, ..request.options };
+    if options == AnswerOptions::default() {
+        return sampling.map_or(OutputKind::Empty, OutputKind::Samples);
+    }
+    let earlier_sample_count = if options.has_penalties() { generated_count as u32 } else { 0 };
+    OutputKind::Detailed { sampling, options, earlier_sample_count }
 }
 
 fn check_vocabulary<'a>(mut tokens: impl Iterator<Item = &'a u32>, config: &RunConfig) -> Result<(), ServingError> {

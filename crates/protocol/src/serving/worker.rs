@@ -8,6 +8,7 @@ use shapeshift_model::compute::{CacheId, InferenceOutput, StateId};
 
 use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
 use super::compute::{BatchItem, BatchOutput, submit_batch};
+use super::known_tokens::KnownTokens;
 use super::lanes::get_excluded_stream;
 use super::router::{Router, STREAM_LOAD, report_failure};
 use super::send_message;
@@ -16,7 +17,7 @@ use crate::context::Context;
 use crate::inference::Failure;
 use crate::ledger::MemberId;
 use crate::ledger::serving::{get_cache_bytes, get_message_row_count, get_row_bytes};
-use crate::message::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
+use crate::message::{Batch, Chunk, ChunkResult, ServingMessage, StreamId};
 use crate::version::{Digest, Position, Version};
 
 /// The bound on activations that wait for their turn, and separately on those that wait for the ledger.
@@ -63,8 +64,7 @@ struct StreamState {
     token_count: usize,
     /// The numbers of consecutive tokens and of drafts in that chunk.
     chunk_shape: (u32, usize),
-    /// At the last stage, the targets of a scored stream.
-    targets: Option<Vec<u32>>,
+    known_tokens: KnownTokens,
     /// The chunks that were computed, and their activations.
     input_transcript: Transcript,
     output_transcript: Transcript,
@@ -128,7 +128,7 @@ impl Worker {
         if let Some(stream) =
             self.streams.get_mut(&stream_id).filter(|stream| targets.len() <= stream.capacity as usize)
         {
-            stream.targets = Some(targets);
+            stream.known_tokens.set_awaited_tokens(targets);
             self.start_job(context);
         }
     }
@@ -213,7 +213,7 @@ impl Worker {
             || chunk.attestations.len() > stage_index * ATTESTATION_BYTES
             || chunk.suspects.len() > MAX_SUSPECT_COUNT
             || context.ledger.get_member_stage(chunk.stream.gateway) != Some(0)
-            || matches!(chunk.output, OutputKind::Samples(sampling) if !sampling.is_valid())
+            || !chunk.output.is_valid(config.model.vocabulary_size)
         {
             return Err(Failure::InvalidData { stage_index });
         }
@@ -252,6 +252,7 @@ impl Worker {
             arrival_time,
             cache: stream.cache.clone(),
             targets: Vec::new(),
+            earlier_samples: Vec::new(),
         });
         Ok(())
     }
@@ -268,6 +269,9 @@ impl Worker {
             return Err(Failure::Overloaded { stage_index: context.stage_index });
         }
         self.cache_bytes += cache_bytes;
+        let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
+        let known_tokens = if is_last_stage { KnownTokens::new(chunk) } else { KnownTokens::default() };
+        let awaits_gateway = known_tokens.awaits_gateway();
         let stream = StreamState {
             position,
             ledger_index: chunk.ledger_index,
@@ -278,13 +282,13 @@ impl Worker {
             next_index: 0,
             token_count: 0,
             chunk_shape: (0, 0),
-            targets: None,
+            known_tokens,
             input_transcript: Transcript::default(),
             output_transcript: Transcript::default(),
             activity_time: context.now,
         };
         self.streams.insert(chunk.stream, stream);
-        if needs_targets(context, chunk) {
+        if awaits_gateway {
             let request = ServingMessage::TargetsRequest { stream_number: chunk.stream.number };
             send_message(context, chunk.stream.gateway, request);
         }
@@ -308,7 +312,7 @@ impl Worker {
             let Some(stream) = self.streams.get_mut(&queued.chunk.stream) else { continue };
             let Some((_, state)) = self.states.get(&stream.position) else { continue };
             if !visited_streams.insert(queued.chunk.stream)
-                || (needs_targets(context, &queued.chunk) && stream.targets.is_none())
+                || stream.known_tokens.awaits_gateway()
                 || version.get_or_insert_with(|| (stream.position, state.clone())).0 != stream.position
             {
                 continue;
@@ -317,8 +321,7 @@ impl Worker {
             let Some(mut item) = self.queue.remove(index) else { break };
             row_count += item.chunk.get_row_count();
             self.queued_bytes -= item.chunk.payload.len();
-            let targets = stream.targets.iter().flatten().skip(item.start_index).take(item.chunk.get_row_count());
-            item.targets = targets.copied().collect();
+            (item.targets, item.earlier_samples) = stream.known_tokens.advance_to_chunk(&item.chunk, item.start_index);
             items.push(item);
         }
         if let Some((position, state)) = version {
@@ -349,6 +352,7 @@ impl Worker {
                         .push(Chunk { attestations: self.append_attestation(context, &chunk, input, output), ..chunk });
                 }
                 InferenceOutput::Tokens(tokens) => {
+                    stream.known_tokens.record_result(&chunk, &tokens);
                     let attestations =
                         self.append_attestation(context, &chunk, input, Transcript::from_tokens(&tokens));
                     let Chunk { stream, index, route, .. } = chunk;
@@ -390,8 +394,4 @@ impl Worker {
     pub fn get_cache_usage(&self) -> (usize, usize) {
         (self.streams.len(), self.cache_bytes)
     }
-}
-
-fn needs_targets(context: &Context, chunk: &Chunk) -> bool {
-    chunk.output == OutputKind::Scores && context.stage_index + 1 == context.ledger.get_stage_count()
 }

@@ -61,6 +61,7 @@ impl World {
                 sampling: Sampling { temperature: 1.0, top_p: 1.0, seed: self.rng.random() },
                 max_draft_tokens: Some(self.rng.random_range(0..6)),
                 ngrams: Arc::new(NgramModel::default()),
+                options: Default::default(),
                 payer: None,
             })
         };
@@ -82,7 +83,7 @@ impl World {
                 (request.log_probabilities, request.expected_token_count) = (scores.log_probabilities, PROMPT_LENGTH);
                 true
             }
-            ServingResponse::Tokens { position, tokens, is_final } => {
+            ServingResponse::Tokens { position, tokens, is_final, .. } => {
                 // A later part is checked against the version of the first, so a change of version is caught.
                 request.position.get_or_insert(position);
                 request.tokens.extend(tokens.iter().map(|sampled| sampled.token));

@@ -1,8 +1,9 @@
 //! Runs a batch of inference items through one stage.
 
 use super::Executor;
+use crate::answer_options::AnswerOptions;
 use crate::compute::{Device, InferenceItem, InferenceJob, InferenceOutput, JobError, OutputKind, StageConfig};
-use crate::sampler::{SampledToken, compute_log_probability};
+use crate::sampler::{SampledToken, Sampling};
 use crate::{InferenceRequest, ModelError, StageInput, decode_rows, encode_rows};
 
 /// Activations cross links unquantized, so that an answer does not depend on the route or the epoch's basis.
@@ -24,9 +25,10 @@ impl<Cache> DecodedItem<Cache> {
             input: if tokens.is_empty() { StageInput::Activations(activations) } else { StageInput::Tokens(tokens) },
             parents: (!item.draft_parents.is_empty()).then_some(parents),
             first_output_row: match item.output {
-                OutputKind::Empty => parents.len(),
-                OutputKind::Samples(_) => item.token_count as usize - 1,
-                OutputKind::Scores => 0,
+                OutputKind::Detailed { options: AnswerOptions { scores_prompt: true, .. }, .. }
+                | OutputKind::Scores => 0,
+                OutputKind::Detailed { sampling: None, .. } | OutputKind::Empty => parents.len(),
+                OutputKind::Detailed { .. } | OutputKind::Samples(_) => item.token_count as usize - 1,
             },
         }
     }
@@ -94,19 +96,46 @@ fn convert_output(config: StageConfig, item: &InferenceItem, values: &[f32]) -> 
         return Some(InferenceOutput::Activations(activations.into()));
     }
     let rows = values.chunks_exact(model.vocabulary_size);
-    Some(InferenceOutput::Tokens(match item.output {
-        OutputKind::Empty => Vec::new(),
-        OutputKind::Samples(sampling) => {
-            let mut next_indices = vec![item.start_index + item.token_count as usize];
-            item.draft_parents.iter().for_each(|parent| next_indices.push(next_indices[usize::from(*parent)] + 1));
-            rows.zip(next_indices).map(|(logits, next_index)| sampling.sample_token(logits, next_index)).collect()
+    let (sampling, options, earlier_sample_count) = match item.output {
+        OutputKind::Empty | OutputKind::Scores => (None, AnswerOptions::default(), 0),
+        OutputKind::Samples(sampling) => (Some(sampling), AnswerOptions::default(), 0),
+        OutputKind::Detailed { sampling, options, earlier_sample_count } => (sampling, options, earlier_sample_count),
+    };
+    if item.earlier_samples.len() != earlier_sample_count as usize {
+        return None;
+    }
+    let scored_row_count = rows.len().checked_sub(sampling.map_or(0, |_| 1 + item.draft_parents.len()))?;
+    let mut tokens = Vec::new();
+    for (row_index, logits) in rows.clone().take(scored_row_count).enumerate() {
+        let target = item.targets.get(row_index).filter(|token| (**token as usize) < logits.len())?;
+        tokens.extend(options.describe_token(logits, *target));
+    }
+    if let Some(sampling) = sampling {
+        tokens.extend(sample_tree(item, sampling, options, rows.skip(scored_row_count)));
+    }
+    Some(InferenceOutput::Tokens(tokens))
+}
+
+/// Samples after each node of the item's draft tree.
+fn sample_tree<'a>(
+    item: &InferenceItem,
+    sampling: Sampling,
+    options: AnswerOptions,
+    rows: impl Iterator<Item = &'a [f32]>,
+) -> Vec<SampledToken> {
+    // A draft counts only if it equals its parent's sample, so the samples on a node's path stand for its drafts.
+    let (mut tokens, mut paths) = (Vec::new(), Vec::<Vec<u32>>::new());
+    for (logits, parent) in rows.zip([None].into_iter().chain(item.draft_parents.iter().map(Some))) {
+        let mut path = parent.map_or_else(Vec::new, |parent| paths[usize::from(*parent)].clone());
+        let (next_index, first_index) = (item.start_index + item.token_count as usize + path.len(), tokens.len());
+        if options == AnswerOptions::default() {
+            tokens.push(sampling.sample_token(logits, next_index));
+        } else {
+            let adjusted_logits = options.adjust_logits(logits, item.earlier_samples.iter().chain(&path).copied());
+            tokens.extend(options.describe_token(logits, sampling.sample_token(&adjusted_logits, next_index).token));
         }
-        OutputKind::Scores => {
-            let score_target = |(row_index, logits): (usize, &[f32])| {
-                let token = *item.targets.get(row_index).filter(|token| (**token as usize) < logits.len())?;
-                Some(SampledToken { token, log_probability: compute_log_probability(logits, token as usize) })
-            };
-            rows.enumerate().map(score_target).collect::<Option<_>>()?
-        }
-    }))
+        path.push(tokens[first_index].token);
+        paths.push(path);
+    }
+    tokens
 }

@@ -2,6 +2,7 @@
 
 mod faulty_replicas;
 mod fixture;
+mod options;
 mod retries;
 mod verification;
 
@@ -33,6 +34,7 @@ fn create_generation(max_token_count: usize) -> GenerationRequest {
         sampling: SAMPLING,
         max_draft_tokens: Some(4),
         ngrams: Arc::default(),
+        options: AnswerOptions::default(),
         payer: None,
     }
 }
