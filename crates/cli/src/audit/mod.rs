@@ -2,6 +2,7 @@
 
 mod baseline;
 mod report;
+mod vetter;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -40,6 +41,8 @@ pub struct Audit {
     pub recording_byte_limit: u64,
     /// The time between restarts and partitions during a strategy. `None` disables them.
     pub fault_interval: Option<Duration>,
+    /// Whether one vetter, instead of the founders, admits the coalition's vetted identities.
+    pub has_corrupt_vetter: bool,
     pub benchmark: Benchmark,
     pub served: Pipeline,
     pub baseline: Baseline,
@@ -102,6 +105,10 @@ impl Audit {
         for &strategy in strategies {
             let cluster = block_on(async {
                 let mut coalition = self.form_cluster(false).await?;
+                if self.has_corrupt_vetter {
+                    let directory = self.cluster_directory.clone();
+                    coalition.replace_host(move || vetter::appoint_vetter(&directory, vetted_count)).await?;
+                }
                 self.fault_interval.into_iter().for_each(|interval| coalition.start_faults(interval));
                 coalition.run_strategy(strategy, &vetted_flags).await?;
                 Ok(coalition.stop_cluster())

@@ -9,13 +9,15 @@ use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
 use shapeshift_testbed::cluster::{ClusterHost, PendingAnswer, ProgressObserver};
 
-use crate::founder::{Founders, generate_random_bytes, read_key, write_key};
+use crate::founder::{DEFAULT_VALIDITY, Founders, InvitationSigner, generate_random_bytes, read_key, write_key};
 use crate::inference::request_answer;
 use crate::process_tuning;
 use crate::progress::ProgressDisplay;
 
-pub(super) struct CommandLineHost {
+pub struct CommandLineHost {
     pub founders: Founders,
+    /// Signs vetted invitations in place of the founders.
+    pub vetter: Option<InvitationSigner>,
 }
 
 /// Returns a node's identity, after creating its key if the node is new.
@@ -39,7 +41,12 @@ impl ClusterHost for CommandLineHost {
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
     ) -> anyhow::Result<InvitationToken> {
-        self.founders.invite(genesis, invitee, contacts)
+        match self.vetter.as_ref().filter(|_| invitee.is_some()) {
+            Some(vetter) => {
+                vetter.issue_invitation(genesis, invitee, contacts, humantime::parse_duration(DEFAULT_VALIDITY)?)
+            }
+            None => self.founders.invite(genesis, invitee, contacts),
+        }
     }
 
     fn configure_scheduling(&self, node_count: usize) {

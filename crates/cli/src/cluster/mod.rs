@@ -5,4 +5,5 @@ mod host;
 mod setup;
 
 pub use self::applied_options::AppliedOptions;
+pub use self::host::CommandLineHost;
 pub use self::setup::{ClusterOptions, open_cluster};

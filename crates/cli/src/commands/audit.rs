@@ -46,6 +46,9 @@ pub struct Arguments {
     #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "0")]
     #[arg(value_parser = clap::value_parser!(u16).range(..=2048))]
     vetted: Vec<u16>,
+    /// One vetter with the default stages admits the vetted identities, instead of the founders.
+    #[arg(long)]
+    corrupt_vetter: bool,
     /// The strategies, each on a cluster of its own. [default: all]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     strategies: Vec<Strategy>,
@@ -106,8 +109,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let (cluster_directory, recording_byte_limit) = (directory.join("cluster"), arguments.max_recording.0);
     let (corpus, fault_interval) = (arguments.corpus.clone(), arguments.fault_interval);
-    let audit =
-        Audit { cluster_directory, config, corpus, recording_byte_limit, fault_interval, benchmark, served, baseline };
+    let audit = Audit {
+        cluster_directory,
+        config,
+        corpus,
+        recording_byte_limit,
+        fault_interval,
+        has_corrupt_vetter: arguments.corrupt_vetter,
+        benchmark,
+        served,
+        baseline,
+    };
     let controls =
         if arguments.skip_controls { Vec::new() } else { audit.run_controls(arguments.control_identities.into())? };
     let strategies = if arguments.strategies.is_empty() { Strategy::value_variants() } else { &arguments.strategies };

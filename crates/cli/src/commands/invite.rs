@@ -1,7 +1,5 @@
 //! `shapeshift invite`.
 
-mod signer;
-
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -12,8 +10,7 @@ use shapeshift_network::is_relay_url;
 use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 
-use self::signer::InvitationSigner;
-use crate::founder::{DEFAULT_VALIDITY, FounderOptions, fetch_ledger, parse_contact, read_key};
+use crate::founder::{DEFAULT_VALIDITY, FounderOptions, InvitationSigner, fetch_ledger, parse_contact, read_key};
 
 /// Enough that one is likely to be up, and few enough that a token stays short.
 const CONTACT_COUNT: usize = 4;

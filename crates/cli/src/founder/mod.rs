@@ -1,6 +1,7 @@
 //! What founders do: create a run, invite volunteers and sign proposals. `local` uses the same functions.
 
 mod accounts;
+mod invitation_signer;
 mod keys;
 mod ledger;
 mod options;
@@ -18,6 +19,7 @@ use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 
 pub use self::accounts::seal_proposal;
+pub use self::invitation_signer::InvitationSigner;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, request_ledger, wait_for_accounting};
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};

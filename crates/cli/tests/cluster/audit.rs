@@ -50,6 +50,15 @@ fn restarts_and_partitions_give_no_further_stage() {
 }
 
 #[test]
+fn operators_of_a_corrupt_vetter_hold_only_its_stage() {
+    let workspace = Workspace::new();
+    let options = "--open 0 --vetted 4 --corrupt-vetter --strategies resident --skip-controls --skip-shares";
+    workspace.run_successfully(&format!("{AUDIT_COMMAND} --rotation-interval 500ms {options}"));
+    let result = &workspace.read_json("report.json")["coalitions"][0]["strategies"][0];
+    assert_eq!((&result["holder_count"], &result["held_stages"]), (&json!(4), &json!([1])));
+}
+
+#[test]
 fn refuses_invalid_options_and_a_foreign_directory() {
     let workspace = Workspace::new();
     workspace.assert_failure(&format!("{AUDIT_COMMAND} --unguarded-stages 1,4"), "unguarded_stages = [1, 4]");

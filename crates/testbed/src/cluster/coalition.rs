@@ -112,6 +112,16 @@ impl Coalition {
         })
     }
 
+    /// Runs `create_host` while the cluster is supervised, and issues later invitations through its result.
+    pub async fn replace_host<Host: super::ClusterHost + Send + 'static>(
+        &mut self,
+        create_host: impl FnOnce() -> anyhow::Result<Host> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let host = self.supervisor.supervise_during(tokio::task::spawn_blocking(create_host)).await???;
+        self.supervisor.cluster.host = Box::new(host);
+        Ok(())
+    }
+
     /// Fires a fault every `interval` while coalition nodes run, until the strategy ends. It needs emulated links.
     pub fn start_faults(&mut self, interval: Duration) {
         self.fault_cycle = Some(FaultCycle { interval, next_time: Instant::now(), attempt_count: 0 });

@@ -9,7 +9,7 @@ use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::admission::{InvitationToken, Vetting};
 
-use crate::founder::{Founders, generate_random_bytes, get_unix_time, read_key};
+use super::{Founders, generate_random_bytes, get_unix_time, read_key};
 use crate::target::list_node_directories;
 
 pub enum InvitationSigner {
