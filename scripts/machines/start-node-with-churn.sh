@@ -7,6 +7,7 @@ if (($# < 7)); then
   exit 2
 fi
 hourly_rate=$1 spare_node_number=$2 spare_data_directory=$3 run_directory=$4 address=$7
+export MACHINE_NUMBER=$5
 shift 3
 start_node=$(dirname "$0")/start-node.sh
 lifetime_seconds=$(awk "BEGIN { print -log(($SRANDOM + 1) / 2^32) * 3600 / $hourly_rate }")

@@ -5,6 +5,7 @@
 #   EMULATED_LINK       the link emulator's conditions as JSON, for several nodes on a machine; the voters' addresses
 #                       in the genesis must then start with emulated://
 #   EMULATED_GPU        such as {"teraflops": 30, "memory_bytes": 24000000000}, for a rehearsal; the model learns nothing
+#   MACHINE_NUMBER      the emulated machine in RUN_DIRECTORY/machines.jsonl, if that exists (default: NODE_NUMBER)
 set -euo pipefail
 if (($# < 4)); then
   echo "usage: $0 RUN_DIRECTORY NODE_NUMBER DATA_DIRECTORY IP:PORT [NODE_OPTION...]" >&2
@@ -22,7 +23,12 @@ fi
 if [[ ! -d $data_directory ]]; then
   mkdir -m 700 "$data_directory"
   supervision="{\"seed\": ${INITIAL_SEED:-null}, \"link\": ${EMULATED_LINK:-null}, \"emulated_gpu\": ${EMULATED_GPU:-null}}"
-  echo "{\"format_version\": 1, \"settings\": {\"supervision\": $supervision}}" >"$data_directory/node.json"
+  settings="{\"supervision\": $supervision}"
+  if [[ -f $run_directory/machines.jsonl ]]; then
+    settings=$(sed -n "$((${MACHINE_NUMBER:-$node_number} + 1))p" "$run_directory/machines.jsonl" |
+      jq --exit-status ".supervision.seed = ${INITIAL_SEED:-null}")
+  fi
+  echo "{\"format_version\": 1, \"settings\": $settings}" >"$data_directory/node.json"
   if [[ -n ${HISTORY_DIRECTORY:-} ]]; then
     mkdir -p "$HISTORY_DIRECTORY/$node_number"
     ln -s "$(realpath "$HISTORY_DIRECTORY")/$node_number/events.jsonl" "$data_directory/"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Starts or restarts this machine's share of TOTAL_NODES at once, each with a status sampler and its own emulated
 # link of 100 Mbit/s and 80 ms. Node N runs on machine N % MACHINE_COUNT, at port FIRST_PORT + N / MACHINE_COUNT.
+# With HOURLY_CHURN_RATE, identity TOTAL_NODES + N replaces node N.
 set -euo pipefail
 if (($# < 8)); then
   echo "usage: $0 RUN_DIRECTORY TOTAL_NODES MACHINE_INDEX MACHINE_COUNT IP FIRST_PORT DATA_ROOT HISTORY_ROOT" \
@@ -21,7 +22,11 @@ mkdir -p "$data_root"
 for ((number = machine_index; number < node_count; number += machine_count)); do
   mkdir -p "$HISTORY_DIRECTORY/$number"
   address=$ip:$((first_port + number / machine_count))
-  "$scripts/start-node.sh" "$run_directory" "$number" "$data_root/$number" "$address" "$@" \
+  start=("$scripts/start-node.sh") spare_number=$((node_count + number))
+  if [[ -n ${HOURLY_CHURN_RATE:-} ]]; then
+    start=("$scripts/start-node-with-churn.sh" "$HOURLY_CHURN_RATE" "$spare_number" "$data_root/$spare_number")
+  fi
+  "${start[@]}" "$run_directory" "$number" "$data_root/$number" "$address" "$@" \
     >>"$HISTORY_DIRECTORY/$number/output.log" 2>&1 &
   # The samplers are staggered, so that they do not take all cores at once.
   (

@@ -52,6 +52,8 @@ pub enum Feature {
     Reachability,
     /// Chunks may ask for `OutputKind::Detailed`, and accounts may be granted top log-probabilities.
     DetailedAnswers,
+    /// A plan may divide a failed replica's microbatches by the capacity of the others.
+    TakeoverWeights,
 }
 
 impl Feature {

@@ -39,7 +39,7 @@ impl Ledger {
             Feature::Accounting => {
                 self.metering.convert_accounts(&self.genesis, self.history_digest, self.serving.get_reservations_mut())
             }
-            Feature::MachineClaims => {}
+            Feature::MachineClaims | Feature::TakeoverWeights => {}
             Feature::VerifiedAnswers | Feature::DetailedAnswers | Feature::Operators => {}
             Feature::OperationCredit => self.metering.weight_credit_by_operations(&self.genesis.config.model),
             Feature::Reachability => {}

@@ -68,6 +68,7 @@ pub(super) mod shares {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::encoding::{decode_versioned, encode_versioned};
     use crate::version::Digest;
     use crate::{StagePlan, StageSave};
 
@@ -93,6 +94,7 @@ mod tests {
         plan.shares.swap(3, 40);
         (plan.shares[5].is_active, plan.shares[6].shard_weight, plan.shares[7].microbatch_count) = (false, u16::MAX, 0);
         plan.shares[8].member_id = MemberId(u32::MAX);
-        assert_eq!(postcard::from_bytes::<StagePlan>(&postcard::to_stdvec(&plan).unwrap()).unwrap(), plan);
+        plan.takeover_weights = vec![127; 64];
+        assert_eq!(decode_versioned::<StagePlan>(&encode_versioned(&plan)).unwrap(), plan);
     }
 }

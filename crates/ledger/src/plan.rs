@@ -1,5 +1,7 @@
 //! Plans: which replica computes which microbatch, and which one sums which part of the gradient.
 
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,9 @@ pub struct StagePlan {
     #[serde(with = "super::compact::shares")]
     pub shares: Vec<Share>,
     pub load: StageLoad,
+    /// The relative capacity of each member of `shares`, in order of member ID. Empty if it is that of their shares.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub takeover_weights: Vec<u8>,
 }
 
 /// The predicted work of a stage's busiest replica in one step. The largest one is the run's bottleneck.
@@ -71,18 +76,29 @@ impl StagePlan {
     /// An inactive share's microbatches are spread by weighted rendezvous hashing, so that a further failure moves
     /// only the failed replica's microbatches and nobody has to discard a partial sum.
     pub fn get_microbatch_owners(&self) -> Vec<MemberId> {
-        let mut owners = Vec::new();
+        let (mut owners, substitutes) = (Vec::new(), LazyCell::new(|| self.list_substitutes()));
         for share in &self.shares {
             for _ in 0..share.microbatch_count {
                 let index = owners.len();
-                let substitute = || self.get_active_shares().max_by_key(|share| share.get_rendezvous_score(index));
-                let Some(owner) = Some(share).filter(|share| share.is_active).or_else(substitute) else {
+                let get_score =
+                    |(member_id, weight): &&(MemberId, u32)| get_rendezvous_score(*member_id, *weight, index);
+                let substitute = || substitutes.iter().max_by_key(get_score).map(|(member_id, _)| *member_id);
+                let Some(owner) = share.is_active.then_some(share.member_id).or_else(substitute) else {
                     return Vec::new();
                 };
-                owners.push(owner.member_id);
+                owners.push(owner);
             }
         }
         owners
+    }
+
+    /// The active members with their weights in the rendezvous hashing.
+    fn list_substitutes(&self) -> BTreeSet<(MemberId, u32)> {
+        let members: BTreeSet<_> = self.shares.iter().map(|share| share.member_id).collect();
+        let weights: BTreeMap<_, _> = members.into_iter().zip(&self.takeover_weights).collect();
+        let get_weight =
+            |share: &Share| weights.get(&share.member_id).map_or(share.microbatch_count, |weight| u32::from(**weight));
+        self.get_active_shares().map(|share| (share.member_id, get_weight(share))).collect()
     }
 
     /// Divides `block_count` gradient blocks among the active shares, in ranges of at most `max_shard_blocks`.
@@ -102,14 +118,12 @@ impl StagePlan {
     }
 }
 
-impl Share {
-    /// Orders like `microbatch_count / -ln(uniform)`, which picks a share in proportion to its size.
-    fn get_rendezvous_score(&self, microbatch_index: usize) -> (u64, u64) {
-        let key = (microbatch_index as u64) << 32 | u64::from(self.member_id.0);
-        let hash = shapeshift_model::sampler::mix_bits(key);
-        let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
-        ((f64::from(self.microbatch_count) / libm::fabs(libm::log(uniform))).to_bits(), hash)
-    }
+/// Orders like `weight / -ln(uniform)`, which picks a member in proportion to its weight.
+fn get_rendezvous_score(member_id: MemberId, weight: u32, microbatch_index: usize) -> (u64, u64) {
+    let key = (microbatch_index as u64) << 32 | u64::from(member_id.0);
+    let hash = shapeshift_model::sampler::mix_bits(key);
+    let uniform = ((hash >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
+    ((f64::from(weight) / libm::fabs(libm::log(uniform))).to_bits(), hash)
 }
 
 /// Returns the plan for `step` among `plans`, which are ordered by `first_step`.

@@ -161,7 +161,7 @@ impl Driver {
         {
             self.state.link_sample_time = Some(Instant::now());
             let links;
-            (links, self.state.incompatibility) = self.transport.sample_links();
+            (links, self.state.incompatibility) = self.transport.sample_links(self.settings.uplink_bits_per_second);
             self.handle_input(links);
             self.update_memory_limits();
             self.state.run_log.handle_tick(&self.node, self.identity);

@@ -47,7 +47,7 @@ pub struct NodeSettings {
     /// The name of the machine's region, for the placement draw.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
-    /// The rate of the machine's uplink, for the placement draw.
+    /// The rate of the machine's uplink, for the placement draw and the planner.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uplink_bits_per_second: Option<u64>,
     /// What the node may use of its machine.

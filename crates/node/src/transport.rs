@@ -149,7 +149,8 @@ impl Transport {
     }
 
     /// Returns the `Input::Links` for the present, and the reason why a peer refuses this node, if one does.
-    pub fn sample_links(&self) -> (Input, Option<String>) {
+    /// The declared rate of the uplink stands in for a measurement, and bounds it.
+    pub fn sample_links(&self, declared_bits_per_second: Option<u64>) -> (Input, Option<String>) {
         let links = self.network.get_link_statistics();
         let incompatibility = links.iter().find_map(|(peer, link)| {
             link.incompatibility.as_ref().map(|reason| format!("peer {:?}: {reason}", PublicKey(*peer)))
@@ -168,7 +169,13 @@ impl Transport {
             };
             (PublicKey(peer), state)
         });
-        let uplink_bytes_per_second = self.network.get_uplink_bits_per_second().map(|rate| rate / 8);
+        let uplink_bytes_per_second = self
+            .network
+            .get_uplink_bits_per_second()
+            .into_iter()
+            .chain(declared_bits_per_second)
+            .min()
+            .map(|rate| rate / 8);
         (Input::Links { peers: peers.collect(), uplink_bytes_per_second }, incompatibility)
     }
 }

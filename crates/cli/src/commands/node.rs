@@ -75,8 +75,8 @@ pub struct Arguments {
     /// This machine's region, as the collective names it, such as europe. The draw prefers a stage that lacks it.
     #[arg(long, value_name = "NAME", help_heading = "Placement")]
     region: Option<String>,
-    /// The rate of this machine's uplink, such as 50mbit. The draw prefers a stage that lacks capacity. It limits
-    /// nothing. [default: --max-upload, or 100mbit]
+    /// The rate of this machine's uplink, such as 50mbit. The draw prefers a stage that lacks capacity, and the
+    /// node's work is planned for at most this rate. [default: measured]
     #[arg(long, value_name = "RATE", help_heading = "Placement")]
     uplink: Option<BitRate>,
     /// The threads for one computation. [default: all cores]

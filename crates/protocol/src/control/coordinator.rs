@@ -172,6 +172,7 @@ impl Coordinator {
                 &mut context.environment.rng,
             );
             entry.extend(plan.map(Command::SetPlan));
+            entry.extend(self.planner.decide_depth(ledger, self.schedule.get_step_duration()).map(Command::SetDepth));
         }
         entry.extend(self.schedule.decide_epoch_start(context));
         entry.append(&mut commands);

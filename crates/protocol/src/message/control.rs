@@ -98,6 +98,9 @@ pub struct Performance {
     pub uplink_bytes_per_second: Option<f32>,
     /// Milliseconds to some replicas of the next stage.
     pub round_trips: Vec<(MemberId, u16)>,
+    /// Milliseconds to the most distant replica of its own stage.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stage_round_trip: Option<u16>,
     /// For how long the oldest unfinished job has been waiting or running.
     pub job_delay_milliseconds: u32,
     /// The member has just finished a new part of a long step.

@@ -1,36 +1,21 @@
-//! Finds routes that balance short latency against the utilization of the replicas.
+//! Finds routes for synchronous steps, which balance short latency against the utilization of the replicas.
 //!
 //! In a step of duration T, a route of latency L can be fed during a window of T - L, so a microbatch on it takes the
 //! fraction `service time / (T - L)` of each replica that it visits. The search reroutes one group of microbatches at a
 //! time to lower the sum of a high power of these utilizations. That approximates the quickest flow, and also leaves
 //! spare capacity in the stages that are not the bottleneck.
 
-use super::cost_model::{Assignment, CostModel, PASS_FRACTION, ReplicaCost};
-use super::routes::get_group_size;
+use super::cost_model::{Assignment, CostModel, PASS_FRACTION, ReplicaTable};
+use super::groups::{Group, add_load, assign_groups, find_cheapest_route, list_group_ranges};
 
 const UTILIZATION_EXPONENT: i32 = 12;
 const SWEEP_COUNT: usize = 4;
 const BISECTION_COUNT: usize = 14;
-/// The exponent of the norm that compares the remaining work on two routes.
-const ORDER_EXPONENT: i32 = 4;
-/// A longer route is sent earlier, by this fraction of its latency.
-const ORDER_LATENCY_WEIGHT: f64 = 0.3;
 /// Loaded routes are longer than the shortest ones, so a stage has about this multiple of its least slack.
 const SLACK_FACTOR: f64 = 3.0;
 /// The part of the mean latency by which work that may lag extends its window.
 const LAG_FRACTION: f64 = 0.8;
 const MIN_WINDOW_SECONDS: f64 = 1e-6;
-
-/// One value for each stage and replica.
-type ReplicaTable = Vec<Vec<f64>>;
-
-/// Microbatches that share a route.
-struct Group {
-    microbatch_count: usize,
-    /// One replica index a stage.
-    route: Vec<usize>,
-    latency_seconds: f64,
-}
 
 struct Search<'a> {
     model: &'a CostModel,
@@ -41,27 +26,15 @@ struct Search<'a> {
     step_seconds: f64,
 }
 
-fn build_table(model: &CostModel, get_value: impl Fn(usize, &ReplicaCost) -> f64) -> ReplicaTable {
-    let stages = model.stages.iter().enumerate();
-    stages.map(|(stage_index, stage)| stage.iter().map(|replica| get_value(stage_index, replica)).collect()).collect()
-}
-
-/// Adds `factor` times the service time to each replica of `route`.
-fn add_load(loads: &mut ReplicaTable, service_seconds: &ReplicaTable, route: &[usize], factor: f64) {
-    for ((loads, seconds), replica_index) in loads.iter_mut().zip(service_seconds).zip(route) {
-        loads[*replica_index] += factor * seconds[*replica_index];
-    }
-}
-
 impl<'a> Search<'a> {
     fn new(model: &'a CostModel) -> Self {
         let get_slack = |stage_index| SLACK_FACTOR * model.get_slack_seconds(stage_index);
         let slacks: Vec<_> = (0..model.stages.len()).map(get_slack).collect();
-        let delays = build_table(model, |stage_index, replica| {
+        let delays = model.build_table(|stage_index, replica| {
             replica.get_transit_seconds() + (replica.reduction_seconds - slacks[stage_index]).max(0.0)
         });
-        let service_seconds = build_table(model, |_, replica| replica.get_service_seconds());
-        Self { model, delays, service_seconds, utilizations: build_table(model, |_, _| 0.0), step_seconds: 0.0 }
+        let service_seconds = model.build_table(|_, replica| replica.get_service_seconds());
+        Self { model, delays, service_seconds, utilizations: model.build_table(|_, _| 0.0), step_seconds: 0.0 }
     }
 
     fn create_group(&self, microbatch_count: usize, route: Vec<usize>) -> Group {
@@ -114,7 +87,7 @@ impl<'a> Search<'a> {
     fn update_service_seconds(&mut self, latency_seconds: f64) {
         let window = (self.step_seconds - latency_seconds).max(MIN_WINDOW_SECONDS);
         let hop_seconds = LAG_FRACTION * latency_seconds / self.model.stages.len() as f64;
-        self.service_seconds = build_table(self.model, |stage_index, replica| {
+        self.service_seconds = self.model.build_table(|stage_index, replica| {
             let pass_seconds = PASS_FRACTION * replica.compute_seconds;
             let backward_lag = hop_seconds * (self.model.stages.len() - 1 - stage_index) as f64;
             let weight_lag = (hop_seconds * stage_index as f64 - replica.reduction_seconds).max(0.0);
@@ -141,33 +114,9 @@ impl<'a> Search<'a> {
 
     /// The route with the least sum of `get_cost` and `latency_weight` times its latency.
     fn find_cheapest_route(&self, latency_weight: f64, get_cost: impl Fn(usize, usize) -> f64) -> Vec<usize> {
-        let default_cost = latency_weight * self.model.default_round_trip_seconds;
-        // By replica of the stage after the current one: the cost from there on. `ranking` is in order of cost.
-        let (mut costs, mut ranking) = (Vec::<f64>::new(), Vec::<usize>::new());
-        let mut successors = Vec::<Vec<usize>>::new();
-        for (stage_index, stage) in self.model.stages.iter().enumerate().rev() {
-            let choices = stage.iter().enumerate().map(|(replica_index, replica)| {
-                let unlisted = ranking.iter().find(|next| replica.links.iter().all(|(index, _)| index != *next));
-                let listed =
-                    replica.links.iter().map(|(next, seconds)| (costs[*next] + latency_weight * seconds, *next));
-                let options = unlisted.map(|next| (costs[*next] + default_cost, *next)).into_iter().chain(listed);
-                let (onward_cost, successor) =
-                    options.min_by(|left, right| left.0.total_cmp(&right.0)).unwrap_or_default();
-                let delay_cost = latency_weight * self.delays[stage_index][replica_index];
-                (onward_cost + delay_cost + get_cost(stage_index, replica_index), successor)
-            });
-            let stage_successors;
-            (costs, stage_successors) = choices.unzip();
-            successors.push(stage_successors);
-            ranking = (0..costs.len()).collect();
-            ranking.sort_by(|left, right| costs[*left].total_cmp(&costs[*right]));
-        }
-        let mut replica_index = ranking[0];
-        let follow_successor = |next: &Vec<usize>| {
-            let successor = next[replica_index];
-            std::mem::replace(&mut replica_index, successor)
-        };
-        successors.iter().rev().map(follow_successor).collect()
+        let get_cost =
+            |stage: usize, replica: usize| latency_weight * self.delays[stage][replica] + get_cost(stage, replica);
+        find_cheapest_route(self.model, &vec![latency_weight; self.delays.len()], get_cost)
     }
 
     /// Adds `group` to the utilizations, on a cheaper route than its own if there is one.
@@ -185,41 +134,18 @@ impl<'a> Search<'a> {
         }
         self.add_utilization(group, 1.0);
     }
-
-    /// Stage 0 sends in index order. Sending the group whose replicas have the most work left spreads each replica's
-    /// work over the whole step.
-    fn order_groups(&self, mut groups: Vec<Group>) -> Vec<Group> {
-        let mut remaining = build_table(self.model, |_, _| 0.0);
-        for group in &groups {
-            add_load(&mut remaining, &self.service_seconds, &group.route, group.microbatch_count as f64);
-        }
-        let mut ordered = Vec::new();
-        loop {
-            let get_urgency = |group: &Group| {
-                let loads = remaining.iter().zip(&group.route).map(|(stage, index)| stage[*index].powi(ORDER_EXPONENT));
-                loads.sum::<f64>().powf(1.0 / f64::from(ORDER_EXPONENT)) + ORDER_LATENCY_WEIGHT * group.latency_seconds
-            };
-            let urgencies = groups.iter().map(get_urgency).enumerate();
-            let Some((group_index, _)) = urgencies.max_by(|left, right| left.1.total_cmp(&right.1)) else {
-                return ordered;
-            };
-            let group = groups.swap_remove(group_index);
-            add_load(&mut remaining, &self.service_seconds, &group.route, -(group.microbatch_count as f64));
-            ordered.push(group);
-        }
-    }
 }
 
 /// Routes stay in a region while it has capacity, and a slow replica gets little work or none.
 pub(super) fn assign_balanced_routes(model: &CostModel) -> Assignment {
     let mut search = Search::new(model);
-    let (microbatch_count, group_size) = (model.microbatch_count, get_group_size(model));
     let shortest_route = search.find_cheapest_route(1.0, |_, _| 0.0);
-    let sizes = (0..microbatch_count).step_by(group_size).map(|start| group_size.min(microbatch_count - start));
+    let sizes = list_group_ranges(model).map(|range| range.len());
     let mut groups: Vec<_> = sizes.map(|size| search.create_group(size, shortest_route.clone())).collect();
 
     let rates = search.service_seconds.iter().map(|stage| stage.iter().map(|seconds| 1.0 / seconds).sum());
-    search.step_seconds = groups[0].latency_seconds + microbatch_count as f64 / rates.fold(f64::INFINITY, f64::min);
+    search.step_seconds =
+        groups[0].latency_seconds + model.microbatch_count as f64 / rates.fold(f64::INFINITY, f64::min);
     groups.iter_mut().for_each(|group| search.insert_group(group));
     for _ in 0..SWEEP_COUNT {
         search.update_service_seconds(
@@ -231,17 +157,5 @@ pub(super) fn assign_balanced_routes(model: &CostModel) -> Assignment {
             search.insert_group(group);
         }
     }
-    let groups = search.order_groups(groups);
-    let get_owners = |stage_index: usize| {
-        groups.iter().flat_map(|group| std::iter::repeat_n(group.route[stage_index], group.microbatch_count)).collect()
-    };
-    (0..model.stages.len()).map(get_owners).collect()
-}
-
-/// Balances the stale stages and the later ones separately, if there are both. The later ones must finish a step within
-/// one period, so their routes cannot afford the detours that would shorten the whole pipeline's.
-pub(super) fn assign_split_routes(model: &CostModel) -> Option<Assignment> {
-    let ranges = [0..model.stale_stage_count, model.stale_stage_count..model.stages.len()];
-    let has_both_kinds = ranges.iter().all(|range| !range.is_empty());
-    has_both_kinds.then(|| ranges.map(|range| assign_balanced_routes(&model.extract_stages(range))).concat())
+    assign_groups(model, &search.service_seconds, groups)
 }

@@ -1,20 +1,43 @@
 //! A plan in terms of the cost model's replica indices, and its conversion from and to the ledger's form.
 
-use super::cost_model::{Assignment, CostModel, count_microbatches};
+use super::cost_model::{Assignment, CostModel, ReplicaCost, count_microbatches};
+use super::regional_routes::PreviousOwners;
+use super::steady_state::PeriodBounds;
 use super::{shards, simulation};
 use crate::ledger::{Plan, Share, StagePlan};
+
+/// The largest value that the ledger encodes in one byte.
+const MAX_TAKEOVER_WEIGHT: f64 = 127.0;
 
 #[derive(PartialEq)]
 pub(super) struct Candidate {
     pub assignment: Assignment,
     /// For each stage and replica.
-    shard_weights: Vec<Vec<u16>>,
+    pub shard_weights: Vec<Vec<u16>>,
+}
+
+/// `plan` may name replicas that `model` lacks.
+pub(super) fn list_previous_owners(model: &CostModel, plan: &Plan) -> PreviousOwners {
+    let stages = model.stages.iter().zip(&plan.stages).map(|(stage, stage_plan)| {
+        let owners = stage_plan.shares.iter().flat_map(|share| {
+            let index = stage.binary_search_by_key(&share.member_id, |replica| replica.member_id).ok();
+            std::iter::repeat_n(index, share.microbatch_count as usize)
+        });
+        owners.collect()
+    });
+    stages.collect()
 }
 
 impl Candidate {
     pub fn new(model: &CostModel, assignment: Assignment) -> Self {
         let stages = assignment.iter().enumerate();
-        let weights = stages.map(|(stage_index, owners)| shards::choose_shard_weights(model, stage_index, owners));
+        let weights = stages.map(|(stage_index, owners)| {
+            if model.overlaps_steps() {
+                shards::choose_fastest_shard_weights(&model.stages[stage_index])
+            } else {
+                shards::choose_shard_weights(model, stage_index, owners)
+            }
+        });
         Self { shard_weights: weights.collect(), assignment }
     }
 
@@ -34,6 +57,9 @@ impl Candidate {
     }
 
     pub fn predict_step_seconds(&self, model: &CostModel) -> f64 {
+        if model.overlaps_steps() {
+            return PeriodBounds::new(model, self).get_period_seconds(&model.lags);
+        }
         simulation::predict_step_seconds(model, &self.assignment, &self.shard_weights)
     }
 
@@ -60,7 +86,15 @@ impl Candidate {
                 shard_weight: std::mem::take(&mut shard_weights[replica_index]),
                 is_active: true,
             });
-            StagePlan { revision: 0, shares: shares.collect(), load: model.predict_stage_load(stage_index, owners) }
+            let min_seconds = stage.iter().map(ReplicaCost::get_service_seconds).fold(f64::INFINITY, f64::min);
+            let get_weight =
+                |replica: &ReplicaCost| (MAX_TAKEOVER_WEIGHT * min_seconds / replica.get_service_seconds()) as u8;
+            StagePlan {
+                revision: 0,
+                shares: shares.collect(),
+                load: model.predict_stage_load(stage_index, owners),
+                takeover_weights: stage.iter().map(get_weight).collect(),
+            }
         });
         Plan { first_step, stages: stages.collect() }
     }

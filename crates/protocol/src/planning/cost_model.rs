@@ -1,7 +1,5 @@
 //! What one microbatch costs at each replica and on each link.
 
-use std::ops::Range;
-
 use shapeshift_model::{ReductionCodec, RowCoding, get_encoded_byte_count};
 
 use crate::config::RunConfig;
@@ -44,6 +42,9 @@ impl UploadSizes {
     }
 }
 
+/// One value for each stage and replica.
+pub(super) type ReplicaTable = Vec<Vec<f64>>;
+
 /// Times are for one microbatch unless stated.
 #[derive(Clone)]
 pub(super) struct ReplicaCost {
@@ -57,6 +58,10 @@ pub(super) struct ReplicaCost {
     pub backward_upload_seconds: f64,
     /// The upload time of the stage's whole weight gradient.
     pub reduction_seconds: f64,
+    /// The compute time of one step's update.
+    pub update_seconds: f64,
+    /// The longest round trip to a replica of the same stage.
+    pub stage_round_trip_seconds: f64,
     /// The round trips to the next stage that differ from `CostModel::default_round_trip_seconds`, by replica index.
     pub links: Vec<(usize, f64)>,
 }
@@ -75,26 +80,36 @@ impl ReplicaCost {
     pub fn get_transit_seconds(&self) -> f64 {
         2.0 * PASS_FRACTION * self.compute_seconds + self.get_upload_seconds()
     }
+
+    /// A contributor's own part of the time from one update to the next, which no overlap of steps hides.
+    pub fn get_serial_seconds(&self) -> f64 {
+        self.reduction_seconds + self.update_seconds
+    }
 }
 
 pub(super) struct CostModel {
     /// The available replicas of each stage, ordered by member ID.
     pub stages: Vec<Vec<ReplicaCost>>,
     pub microbatch_count: usize,
-    /// Assumed within a stage, and between stages unless `ReplicaCost::links` has an entry.
+    /// Assumed between stages unless `ReplicaCost::links` has an entry.
     pub default_round_trip_seconds: f64,
-    /// Whether every stage has a measured compute time. Until then, concentrating work would look free.
+    /// Whether every stage has a measured or claimed compute time. Until then, concentrating work would look free.
     pub has_compute_times: bool,
-    /// The leading stages that have two steps in flight. The others form a synchronous pipeline of their own.
-    pub stale_stage_count: usize,
+    /// For each stage, by how many versions its passes lag at the run's largest number of steps in flight.
+    pub lags: Vec<u64>,
 }
 
 impl CostModel {
-    /// Returns the stages in `range` as a synchronous pipeline.
-    pub fn extract_stages(&self, range: Range<usize>) -> Self {
-        let mut stages = self.stages[range].to_vec();
-        stages.last_mut().into_iter().flatten().for_each(|replica| replica.links.clear());
-        Self { stages, stale_stage_count: 0, ..*self }
+    pub fn overlaps_steps(&self) -> bool {
+        self.lags.iter().any(|lag| *lag > 0)
+    }
+
+    /// `get_value` receives each replica with its stage index.
+    pub fn build_table(&self, get_value: impl Fn(usize, &ReplicaCost) -> f64) -> ReplicaTable {
+        let stages = self.stages.iter().enumerate();
+        stages
+            .map(|(stage_index, stage)| stage.iter().map(|replica| get_value(stage_index, replica)).collect())
+            .collect()
     }
 
     pub fn get_max_replica_count(&self) -> usize {
@@ -114,15 +129,21 @@ impl CostModel {
         link.map_or(self.default_round_trip_seconds, |(_, seconds)| *seconds)
     }
 
-    /// The least time between the end of a stage's backward pass and its next forward pass, beyond that of stage 0 or
-    /// of the first stage that is not stale. A reduction that fits into it delays nothing.
+    /// What `replica` and its link to the next stage, if there is one, add to a route's latency.
+    pub fn get_hop_seconds(&self, replica: &ReplicaCost, successor_index: Option<usize>) -> f64 {
+        replica.get_transit_seconds() + successor_index.map_or(0.0, |index| self.get_round_trip_seconds(replica, index))
+    }
+
+    /// The shortest round trip from the stage to the next one.
+    pub fn get_min_round_trip_seconds(&self, stage_index: usize) -> f64 {
+        let links = self.stages[stage_index].iter().flat_map(|replica| &replica.links);
+        links.map(|(_, seconds)| *seconds).fold(self.default_round_trip_seconds, f64::min)
+    }
+
+    /// The least time between the end of a stage's backward pass and its next forward pass in synchronous steps, beyond
+    /// that of stage 0. A reduction that fits into it delays nothing.
     pub fn get_slack_seconds(&self, stage_index: usize) -> f64 {
-        let first_index = if stage_index < self.stale_stage_count { 0 } else { self.stale_stage_count };
-        let hops = self.stages[first_index..stage_index].iter().map(|stage| {
-            let links = stage.iter().flat_map(|replica| &replica.links);
-            links.map(|(_, seconds)| *seconds).fold(self.default_round_trip_seconds, f64::min)
-        });
-        hops.sum()
+        (0..stage_index).map(|index| self.get_min_round_trip_seconds(index)).sum()
     }
 
     /// The work of the stage's busiest replica.

@@ -1,4 +1,4 @@
-//! Measures a replica's round trips to the next stage, for the planner.
+//! Measures a replica's round trips to the next stage and within its own, for the planner.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -7,8 +7,10 @@ use crate::context::Context;
 use crate::ledger::MemberId;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
-/// Enough to find a nearby replica in a few regions.
-const MAX_PEER_COUNT: usize = 8;
+/// Enough to find the nearby replicas of a region with a tenth of the nodes.
+const MAX_SURVEYED_PEER_COUNT: usize = 24;
+const MAX_REPORTED_PEER_COUNT: usize = 10;
+const MAX_DIALS_PER_SURVEY: usize = 8;
 /// An estimate is the least recent sample, because queues only add delay. It rises by at most this factor a survey.
 const MAX_GROWTH: f64 = 1.02;
 /// Links count as uniform if their round trips differ by less than this.
@@ -20,7 +22,12 @@ pub(crate) struct LinkSurvey {
     round_trips: BTreeMap<MemberId, Duration>,
     /// The shortest round trips to the next stage, in milliseconds.
     report: Vec<(MemberId, u16)>,
+    stage_round_trip: Option<u16>,
     survey_time: Option<Instant>,
+}
+
+fn convert_to_milliseconds(time: &Duration) -> u16 {
+    time.as_millis().min(u16::MAX.into()) as u16
 }
 
 impl LinkSurvey {
@@ -32,12 +39,16 @@ impl LinkSurvey {
         self.report.clone()
     }
 
+    /// Returns the last survey's longest round trip within the stage, in milliseconds.
+    pub fn get_stage_round_trip(&self) -> Option<u16> {
+        self.stage_round_trip
+    }
+
     fn survey_links(&mut self, context: &mut Context) {
         let ledger = context.ledger;
-        let Some(next_replicas) = ledger.replicas.get(context.stage_index + 1) else { return };
         self.round_trips.retain(|member_id, _| ledger.is_replica(*member_id));
         for member_id in
-            ledger.replicas[context.stage_index.saturating_sub(1)..=context.stage_index + 1].iter().flatten()
+            ledger.replicas.iter().take(context.stage_index + 2).skip(context.stage_index.saturating_sub(1)).flatten()
         {
             let link = context.get_link(*member_id).filter(|link| link.unreachable_duration.is_zero());
             if let Some(sample) = link.map(|link| link.round_trip_time).filter(|sample| !sample.is_zero()) {
@@ -45,20 +56,25 @@ impl LinkSurvey {
                 *estimate = sample.min(estimate.mul_f64(MAX_GROWTH));
             }
         }
+        let siblings = ledger.get_available_replicas(context.stage_index);
+        self.stage_round_trip =
+            siblings.filter_map(|member_id| self.round_trips.get(&member_id)).max().map(convert_to_milliseconds);
+        let Some(next_replicas) = ledger.replicas.get(context.stage_index + 1) else { return };
         let measured =
             next_replicas.iter().filter_map(|member_id| Some((*member_id, self.round_trips.get(member_id)?)));
-        self.report =
-            measured.map(|(member_id, time)| (member_id, time.as_millis().min(u16::MAX.into()) as u16)).collect();
+        self.report = measured.map(|(member_id, time)| (member_id, convert_to_milliseconds(time))).collect();
         self.report.sort_by_key(|(_, milliseconds)| *milliseconds);
-        self.report.truncate(MAX_PEER_COUNT);
+        self.report.truncate(MAX_REPORTED_PEER_COUNT);
 
         // On uniform links every route is as good as any other, so further connections would be wasted.
         let extremes = self.round_trips.values().min().zip(self.round_trips.values().max());
         if extremes.is_some_and(|(shortest, longest)| *longest - *shortest > UNIFORM_SPREAD) {
             let offset = context.member_id.0 as usize % next_replicas.len().max(1);
-            let sample = next_replicas.iter().cycle().skip(offset).take(MAX_PEER_COUNT.min(next_replicas.len()));
+            let sample =
+                next_replicas.iter().cycle().skip(offset).take(MAX_SURVEYED_PEER_COUNT.min(next_replicas.len()));
             let unknown = sample
-                .filter(|member_id| ledger.is_available(**member_id) && !self.round_trips.contains_key(member_id));
+                .filter(|member_id| ledger.is_available(**member_id) && !self.round_trips.contains_key(member_id))
+                .take(MAX_DIALS_PER_SURVEY);
             context.environment.outbox.connect_peers(unknown.map(|member_id| ledger.members[member_id].public_key));
         }
     }

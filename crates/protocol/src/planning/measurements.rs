@@ -1,10 +1,12 @@
 //! Turns the replicas' noisy reports into a cost model.
 //!
-//! A speed counts as typical unless it is far from the median, or has been on one side of it for several steps.
+//! A speed counts as typical unless it or many others are far from the median, or it has been on one side of the
+//! median for several steps.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
+use super::depth::list_lags;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Performance;
 
@@ -19,8 +21,16 @@ const UNMEASURED_QUANTILE: f64 = 0.85;
 /// steps. Noise that exceeds that factor in a quarter of the steps passes this test once in 4,000 times.
 const PERSISTENCE_STEP_COUNT: usize = 6;
 const MIN_PERSISTENT_FACTOR: f64 = 1.15;
+const SMOOTHING_STEP_COUNT: usize = 4;
+/// If more than one in this many members is outside the dead band, the machines differ, and every value counts.
+const MAX_OUTLIER_SPACING: usize = 8;
+/// Packet headers, acknowledgements and parity.
+const WIRE_OVERHEAD_FACTOR: f64 = 1.13;
+/// Muon's iterations take as long as the passes of this many tokens for each channel of the model's width.
+const UPDATE_TOKENS_PER_CHANNEL: f64 = 3.0;
 
 type Performances<'a> = BTreeMap<MemberId, &'a Performance>;
+type Claims = BTreeMap<MemberId, f64>;
 
 /// A measured time for one unit of work.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,13 +69,29 @@ impl Quantity {
 /// One quantity for a set of members.
 pub(super) struct Estimates {
     measured_values: BTreeMap<MemberId, f64>,
-    /// Slow, so that a member without a measurement cannot set the pace.
+    claimed_values: Claims,
+    /// Slow, so that a member without a measurement or a claim cannot set the pace.
     assumed_value: f64,
 }
 
 impl Estimates {
     pub fn get_value(&self, member_id: MemberId) -> f64 {
-        self.measured_values.get(&member_id).copied().unwrap_or(self.assumed_value)
+        self.measured_values
+            .get(&member_id)
+            .or(self.claimed_values.get(&member_id))
+            .copied()
+            .unwrap_or(self.assumed_value)
+    }
+
+    /// Adds the claims of `members`, unless they are all about equal.
+    fn with_claims(self, members: &[MemberId], claims: &Claims) -> Self {
+        let claimed_values: Claims = members.iter().filter_map(|id| Some((*id, *claims.get(id)?))).collect();
+        let typical = find_quantile(claimed_values.values().copied(), 0.5).unwrap_or(self.assumed_value);
+        let dead_band = Quantity::MicrobatchSeconds.get_dead_band();
+        if claimed_values.values().any(|value| !is_within_factor(*value, typical, dead_band)) {
+            return Self { claimed_values, ..self };
+        }
+        Self { assumed_value: if self.measured_values.is_empty() { typical } else { self.assumed_value }, ..self }
     }
 }
 
@@ -104,6 +130,12 @@ impl MeasurementHistory {
         }
     }
 
+    /// The median of a member's `newest` value and the previous ones, so that one bad report changes no plan.
+    fn smooth_value(&self, member_id: MemberId, quantity: Quantity, newest: f64) -> f64 {
+        let recent = self.values.get(&(member_id, quantity)).into_iter().flatten().take(SMOOTHING_STEP_COUNT);
+        find_quantile(recent.copied().chain([newest]), 0.5).unwrap_or(newest)
+    }
+
     /// The median of a member's recent values, if all of them differ from `typical` in one direction.
     fn find_persistent_value(&self, member_id: MemberId, quantity: Quantity, typical: f64) -> Option<f64> {
         let values = self.values.get(&(member_id, quantity)).filter(|values| values.len() == PERSISTENCE_STEP_COUNT)?;
@@ -114,18 +146,23 @@ impl MeasurementHistory {
 
     /// Estimates `quantity` for members that would report equal values if their machines were equal.
     pub fn estimate_values(&self, quantity: Quantity, members: &[MemberId], performances: &Performances) -> Estimates {
-        let reported = members.iter().filter_map(|id| Some((*id, quantity.read_value(performances.get(id)?)?)));
+        let reported = members.iter().filter_map(|id| {
+            Some((*id, self.smooth_value(*id, quantity, quantity.read_value(performances.get(id)?)?)))
+        });
         let typical = find_quantile(reported.clone().map(|(_, value)| value), 0.5);
         let typical = typical.unwrap_or(quantity.get_default_value());
+        let is_far = |value| !is_within_factor(value, typical, quantity.get_dead_band());
+        let is_uneven = reported.clone().filter(|(_, value)| is_far(*value)).count() * MAX_OUTLIER_SPACING
+            > reported.clone().count();
         let remove_noise = |(member_id, value)| {
-            let is_clear = !is_within_factor(value, typical, quantity.get_dead_band());
+            let is_clear = is_uneven || is_far(value);
             let estimate =
                 if is_clear { Some(value) } else { self.find_persistent_value(member_id, quantity, typical) };
             (member_id, estimate.unwrap_or(typical))
         };
         let measured_values: BTreeMap<_, _> = reported.map(remove_noise).collect();
         let assumed_value = find_quantile(measured_values.values().copied(), UNMEASURED_QUANTILE).unwrap_or(typical);
-        Estimates { measured_values, assumed_value }
+        Estimates { measured_values, claimed_values: Claims::new(), assumed_value }
     }
 
     /// Covers the available replicas.
@@ -138,15 +175,20 @@ impl MeasurementHistory {
         // Light traffic on fast links measures no uplink, so work would not measure a missing one either.
         let are_uplinks_measurable = 2 * uplinks.measured_values.len() > all_members.len();
         let round_trips = RoundTrips::new(performances);
+        let token_count = config.get_microbatch_tokens();
+        let claims = list_claimed_seconds(ledger, &all_members, token_count);
+        let update_factor = UPDATE_TOKENS_PER_CHANNEL * config.model.width as f64 / token_count as f64;
 
         let mut has_compute_times = true;
         let stages = members.iter().enumerate().map(|(stage_index, stage_members)| {
             let next_members = members.get(stage_index + 1).map_or(&[][..], Vec::as_slice);
             let UploadSizes { forward_bytes, backward_bytes, gradient_bytes } = UploadSizes::new(config, stage_index);
-            let compute_times = self.estimate_values(Quantity::MicrobatchSeconds, stage_members, performances);
-            has_compute_times &= !compute_times.measured_values.is_empty();
+            let compute_times = self
+                .estimate_values(Quantity::MicrobatchSeconds, stage_members, performances)
+                .with_claims(stage_members, &claims);
+            has_compute_times &= !compute_times.measured_values.is_empty() || !claims.is_empty();
             let replicas = stage_members.iter().map(|&member_id| {
-                let byte_seconds = uplinks.get_value(member_id);
+                let byte_seconds = WIRE_OVERHEAD_FACTOR * uplinks.get_value(member_id);
                 ReplicaCost {
                     member_id,
                     is_measured: compute_times.measured_values.contains_key(&member_id)
@@ -155,6 +197,8 @@ impl MeasurementHistory {
                     forward_upload_seconds: forward_bytes * byte_seconds,
                     backward_upload_seconds: backward_bytes * byte_seconds,
                     reduction_seconds: gradient_bytes * byte_seconds,
+                    update_seconds: update_factor * compute_times.get_value(member_id),
+                    stage_round_trip_seconds: round_trips.get_stage_seconds(performances.get(&member_id).copied()),
                     links: performances
                         .get(&member_id)
                         .map_or(Vec::new(), |known| round_trips.list_links(known, next_members)),
@@ -167,9 +211,20 @@ impl MeasurementHistory {
             microbatch_count: config.get_microbatch_count() as usize,
             default_round_trip_seconds: round_trips.default_seconds,
             has_compute_times,
-            stale_stage_count: if ledger.overlaps_steps() { config.get_stale_stage_count() } else { 0 },
+            lags: list_lags(config, *ledger.get_depth_range().end()),
         }
     }
+}
+
+/// The time for `token_count` tokens that each member claimed when it joined. A member without a claim counts as slow.
+fn list_claimed_seconds(ledger: &Ledger, members: &[MemberId], token_count: usize) -> Claims {
+    let get_claim = |member_id: &MemberId| {
+        Some(token_count as f64 / f64::from(ledger.admission.records.get(member_id)?.claim.tokens_per_second?.max(1)))
+    };
+    let [fast, slow] = [1.0 - UNMEASURED_QUANTILE, UNMEASURED_QUANTILE]
+        .map(|quantile| find_quantile(members.iter().filter_map(get_claim), quantile));
+    // The lower bound keeps a false claim from attracting a stage's whole work.
+    members.iter().filter_map(|member_id| Some((*member_id, get_claim(member_id).or(slow)?.max(fast?)))).collect()
 }
 
 /// The distribution of all reported round trips.
@@ -193,12 +248,24 @@ impl RoundTrips {
         (f64::from(milliseconds) / 1000.0).max(MIN_ROUND_TRIP_SECONDS)
     }
 
+    fn remove_noise(&self, milliseconds: u16) -> f64 {
+        let seconds = Self::convert_to_seconds(milliseconds);
+        if is_within_factor(seconds, self.typical_seconds, ROUND_TRIP_DEAD_BAND) {
+            self.typical_seconds
+        } else {
+            seconds
+        }
+    }
+
+    fn get_stage_seconds(&self, performance: Option<&Performance>) -> f64 {
+        let milliseconds = performance.and_then(|performance| performance.stage_round_trip);
+        milliseconds.map_or(self.default_seconds, |milliseconds| self.remove_noise(milliseconds))
+    }
+
     /// The reported links to `next_members`, which is sorted, that differ from the default.
     fn list_links(&self, performance: &Performance, next_members: &[MemberId]) -> Vec<(usize, f64)> {
         let links = performance.round_trips.iter().filter_map(|(member_id, milliseconds)| {
-            let seconds = Self::convert_to_seconds(*milliseconds);
-            let is_typical = is_within_factor(seconds, self.typical_seconds, ROUND_TRIP_DEAD_BAND);
-            Some((next_members.binary_search(member_id).ok()?, if is_typical { self.typical_seconds } else { seconds }))
+            Some((next_members.binary_search(member_id).ok()?, self.remove_noise(*milliseconds)))
         });
         links.filter(|(_, seconds)| *seconds != self.default_seconds).collect()
     }

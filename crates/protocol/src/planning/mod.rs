@@ -6,32 +6,42 @@
 mod balancing;
 mod candidate;
 mod cost_model;
+mod depth;
+mod groups;
 mod link_survey;
 mod measurements;
+mod period_search;
 mod projection;
+mod regional_routes;
 mod routes;
 mod shards;
 mod simulation;
 mod speed_estimate;
+mod steady_state;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use rand::Rng;
 
-use self::candidate::Candidate;
+use self::candidate::{Candidate, list_previous_owners};
 use self::cost_model::CostModel;
 pub use self::cost_model::UploadSizes;
+use self::depth::{DepthSelector, find_sufficient_depth, list_lags};
 pub(crate) use self::link_survey::LinkSurvey;
 use self::measurements::MeasurementHistory;
 pub use self::projection::{MachineSpeed, project_step_seconds};
 pub(crate) use self::speed_estimate::{PassKind, SpeedEstimate};
+use self::steady_state::PeriodBounds;
 use crate::config::Routing;
+use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Plan, StagePlan};
 use crate::message::Performance;
 
 /// When many replicas return at once, the plan waits this long for the rest of them.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
+/// A stage without a report looks uniform, so a new coordinator waits this long for all before it replaces a plan.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How often a plan that still covers the available replicas is compared with new measurements.
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A large run is reviewed less often, so that planning takes a constant fraction of the coordinator's time.
@@ -45,12 +55,16 @@ const URGENT_IMPROVEMENT: f64 = 0.85;
 
 #[derive(Default)]
 pub(crate) struct Planner {
+    start_time: Option<Instant>,
     /// Since when the running step has needed a new plan.
     deficit_time: Option<Instant>,
     review_time: Option<Instant>,
     /// When a review or a change of the replicas last produced a plan.
     plan_time: Option<Instant>,
     history: MeasurementHistory,
+    /// Those of the newest plan, from a review that kept it until the next decision about the depth.
+    reviewed_bounds: Option<PeriodBounds>,
+    depth: DepthSelector,
 }
 
 impl Planner {
@@ -65,6 +79,7 @@ impl Planner {
         performances: &BTreeMap<MemberId, &Performance>,
         rng: &mut impl Rng,
     ) -> Option<Plan> {
+        let start_time = *self.start_time.get_or_insert(now);
         let stage_indices = || 0..ledger.get_stage_count();
         let get_available = |stage_index| ledger.get_available_replicas(stage_index).collect::<BTreeSet<_>>();
         if ledger.saved.is_none() || stage_indices().any(|stage_index| get_available(stage_index).is_empty()) {
@@ -84,7 +99,7 @@ impl Planner {
             let is_settled = now - *self.deficit_time.get_or_insert(now) >= SETTLING_TIME;
             return (is_everyone_back || is_settled).then(|| {
                 let model = self.history.build_cost_model(ledger, performances);
-                choose_candidate(&model, routing, rng).build_plan(&model, ledger.get_saved_step() + 1)
+                build_plan(ledger, &model, choose_candidate(&model, routing, None, rng), ledger.get_saved_step() + 1)
             });
         }
         self.deficit_time = None;
@@ -100,23 +115,55 @@ impl Planner {
         if !is_outdated && !is_review_due {
             return None;
         }
+        let has_reports =
+            stage_indices().all(|index| get_available(index).iter().any(|id| performances.contains_key(id)));
+        if !has_reports && (!is_outdated || now - start_time < REPORT_TIMEOUT) {
+            return None;
+        }
         self.review_time = Some(now);
         let model = self.history.build_cost_model(ledger, performances);
-        let candidate = choose_candidate(&model, routing, rng);
+        let candidate = choose_candidate(&model, routing, Some(newest), rng);
         let is_young = self.plan_time.is_some_and(|time| now - time < MIN_PLAN_AGE);
-        if !is_outdated && !should_replace_plan(&model, &Candidate::from_plan(&model, newest), &candidate, is_young) {
+        if !is_outdated
+            && let current = Candidate::from_plan(&model, newest)
+            && !should_replace_plan(&model, &current, &candidate, is_young)
+        {
+            self.reviewed_bounds = model.has_compute_times.then(|| PeriodBounds::new(&model, &current));
             return None;
         }
         self.plan_time = Some(now);
-        Some(candidate.build_plan(&model, first_step))
+        Some(build_plan(ledger, &model, candidate, first_step))
     }
+
+    /// Returns a new number of steps in flight. `step_duration` is the measured time between saves.
+    pub fn decide_depth(&mut self, ledger: &Ledger, step_duration: Option<Duration>) -> Option<u64> {
+        let bounds = self.reviewed_bounds.take()?;
+        let get_latency_seconds = |depth| bounds.get_latency_seconds(&list_lags(ledger.get_config(), depth));
+        let sufficient_depth = find_sufficient_depth(
+            ledger.get_depth_range(),
+            bounds.capacity_seconds,
+            step_duration?,
+            get_latency_seconds,
+        );
+        self.depth
+            .select_depth(ledger.get_target_depth(), sufficient_depth)
+            .filter(|depth| ledger.accepts_depth(*depth))
+    }
+}
+
+fn build_plan(ledger: &Ledger, model: &CostModel, candidate: Candidate, first_step: u64) -> Plan {
+    let mut plan = candidate.build_plan(model, first_step);
+    if !ledger.is_active(Feature::TakeoverWeights) || model.is_uniform() {
+        plan.stages.iter_mut().for_each(|stage| stage.takeover_weights.clear());
+    }
+    plan
 }
 
 fn get_active_members(stage: &StagePlan) -> BTreeSet<MemberId> {
     stage.get_active_shares().map(|share| share.member_id).collect()
 }
 
-fn choose_candidate(model: &CostModel, routing: Routing, rng: &mut impl Rng) -> Candidate {
+fn choose_candidate(model: &CostModel, routing: Routing, current: Option<&Plan>, rng: &mut impl Rng) -> Candidate {
     if routing == Routing::Random {
         return Candidate::new(model, routes::assign_random_routes(model, rng));
     }
@@ -125,9 +172,15 @@ fn choose_candidate(model: &CostModel, routing: Routing, rng: &mut impl Rng) -> 
         return best;
     }
     let mut best_seconds = best.predict_step_seconds(model);
-    let proportional = routes::assign_proportional_ranges(model);
-    let assignments = [proportional, balancing::assign_balanced_routes(model)];
-    for assignment in assignments.into_iter().chain(balancing::assign_split_routes(model)) {
+    let mut assignments = vec![routes::assign_proportional_ranges(model)];
+    if model.overlaps_steps() {
+        assignments
+            .extend(current.map(|plan| period_search::improve_routes(model, &list_previous_owners(model, plan))));
+        assignments.push(period_search::assign_overlapped_routes(model));
+    } else {
+        assignments.push(balancing::assign_balanced_routes(model));
+    }
+    for assignment in assignments {
         let candidate = Candidate::new(model, routes::add_probes(model, assignment));
         let seconds = candidate.predict_step_seconds(model);
         if seconds < REQUIRED_IMPROVEMENT * best_seconds {

@@ -5,6 +5,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::choose_candidate;
 use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
+use super::depth::list_lags;
 use crate::config::RunConfig;
 use crate::ledger::MemberId;
 
@@ -32,6 +33,11 @@ pub fn project_step_seconds(config: &RunConfig, stages: &[Vec<MachineSpeed>], ro
                 forward_upload_seconds: sizes.forward_bytes / machine.uplink_bytes_per_second,
                 backward_upload_seconds: sizes.backward_bytes / machine.uplink_bytes_per_second,
                 reduction_seconds: sizes.gradient_bytes / machine.uplink_bytes_per_second,
+                update_seconds: 0.0,
+                stage_round_trip_seconds: machines
+                    .iter()
+                    .map(|sibling| round_trip_seconds[machine.region_index][sibling.region_index])
+                    .fold(0.0, f64::max),
                 links: links.filter(|(_, seconds)| *seconds != default_round_trip_seconds).collect(),
             }
         };
@@ -42,7 +48,8 @@ pub fn project_step_seconds(config: &RunConfig, stages: &[Vec<MachineSpeed>], ro
         microbatch_count: config.get_microbatch_count() as usize,
         default_round_trip_seconds,
         has_compute_times: true,
-        stale_stage_count: config.get_stale_stage_count(),
+        lags: list_lags(config, config.get_max_depth()),
     };
-    choose_candidate(&model, config.training.routing, &mut ChaCha8Rng::seed_from_u64(0)).predict_step_seconds(&model)
+    choose_candidate(&model, config.training.routing, None, &mut ChaCha8Rng::seed_from_u64(0))
+        .predict_step_seconds(&model)
 }

@@ -4,19 +4,14 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::cost_model::{Assignment, CostModel, ReplicaCost, count_microbatches};
+use super::groups::get_group_size;
 
-/// Bounds the search and the size of a plan. Microbatches of one group share a route.
-const MAX_GROUP_COUNT: usize = 128;
 /// Each round adds a share for every replica to the plan.
 const MAX_ROUND_COUNT: usize = 4;
 /// Shorter ranges would be dominated by rounding.
 const MIN_RANGE_LENGTH: usize = 16;
 /// Enough for a compute time. The replica's gradient then measures its uplink.
 const PROBE_MICROBATCH_COUNT: usize = 4;
-
-pub(super) fn get_group_size(model: &CostModel) -> usize {
-    model.microbatch_count.div_ceil(MAX_GROUP_COUNT)
-}
 
 /// Gives each replica one equal range of the batch. A replica then has the fewest neighbors.
 pub(super) fn assign_equal_ranges(model: &CostModel) -> Assignment {

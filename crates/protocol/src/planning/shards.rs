@@ -1,6 +1,6 @@
 //! Chooses which replicas sum and broadcast the parts of a stage's gradient.
 
-use super::cost_model::{CostModel, count_microbatches};
+use super::cost_model::{CostModel, ReplicaCost, count_microbatches};
 
 /// A replica whose uplink is slower than the stage's best by this factor owns no shard.
 const MAX_OWNER_SLOWDOWN: f64 = 4.0;
@@ -8,8 +8,62 @@ const MAX_OWNER_SLOWDOWN: f64 = 4.0;
 const SLACK_FRACTION: f64 = 0.25;
 const MIN_OWNER_COUNT: usize = 2;
 const MAX_WEIGHT: f64 = 8.0;
+const MIN_TOTAL_WEIGHT: usize = 16;
 
-/// One weight a replica, in proportion to its uplink.
+pub(super) fn list_shard_fractions(shard_weights: &[u16]) -> impl Iterator<Item = f64> {
+    let total: f64 = shard_weights.iter().copied().map(f64::from).sum();
+    let equal_fraction = 1.0 / shard_weights.len() as f64;
+    shard_weights.iter().map(move |weight| if total > 0.0 { f64::from(*weight) / total } else { equal_fraction })
+}
+
+/// What a stage's reduction costs with given shard weights.
+pub(super) struct ShardCosts {
+    fractions: Vec<f64>,
+    /// The time from the last contribution's upload until every replica has every sum.
+    pub exchange_seconds: f64,
+}
+
+fn get_exchange_seconds(stage: &[ReplicaCost], owner_index: usize, fraction: f64) -> f64 {
+    let owner = &stage[owner_index];
+    owner.stage_round_trip_seconds + (stage.len() - 1) as f64 * fraction * owner.reduction_seconds
+}
+
+impl ShardCosts {
+    pub fn new(stage: &[ReplicaCost], shard_weights: &[u16]) -> Self {
+        let fractions: Vec<_> = list_shard_fractions(shard_weights).collect();
+        let owners = (0..stage.len()).filter(|index| fractions[*index] > 0.0);
+        let exchange_seconds =
+            owners.map(|index| get_exchange_seconds(stage, index, fractions[index])).fold(0.0, f64::max);
+        Self { fractions, exchange_seconds }
+    }
+
+    /// The time for which one step occupies a replica's processor or its uplink, whichever is longer.
+    pub fn get_busy_seconds(&self, stage: &[ReplicaCost], replica_index: usize, microbatch_count: usize) -> f64 {
+        let (replica, fraction, count) =
+            (&stage[replica_index], self.fractions[replica_index], microbatch_count as f64);
+        let contribution_count = f64::from(microbatch_count > 0);
+        let gradient_count = contribution_count * (1.0 - fraction) + (stage.len() - 1) as f64 * fraction;
+        let upload_seconds = count * replica.get_upload_seconds() + gradient_count * replica.reduction_seconds;
+        upload_seconds.max(count * replica.compute_seconds + contribution_count * replica.update_seconds)
+    }
+}
+
+/// The weights with the shortest exchange: on fast uplinks that are near the other replicas.
+pub(super) fn choose_fastest_shard_weights(stage: &[ReplicaCost]) -> Vec<u16> {
+    let fastest_seconds = stage.iter().map(|replica| replica.reduction_seconds).fold(f64::INFINITY, f64::min);
+    let owners =
+        (0..stage.len()).filter(|index| stage[*index].reduction_seconds <= MAX_OWNER_SLOWDOWN * fastest_seconds);
+    let (total_weight, mut weights) = (MIN_TOTAL_WEIGHT.next_multiple_of(stage.len()), vec![0; stage.len()]);
+    for _ in 0..total_weight {
+        let get_seconds =
+            |index: usize| get_exchange_seconds(stage, index, f64::from(weights[index] + 1) / total_weight as f64);
+        let index = owners.clone().min_by(|left, right| get_seconds(*left).total_cmp(&get_seconds(*right)));
+        weights[index.unwrap_or(0)] += 1;
+    }
+    weights
+}
+
+/// One weight a replica, in proportion to its uplink, for synchronous steps.
 ///
 /// With every replica as an owner, the reduction is fastest but needs messages and connections between all pairs. A
 /// late stage has slack, so it uses only as many owners as keep the reduction off the critical path.

@@ -1,4 +1,4 @@
-//! Predicts the duration of a step by a discrete-event simulation.
+//! Predicts the duration of a synchronous step by a discrete-event simulation.
 //!
 //! Each replica has a processor and an uplink. Both serve forward and backward traffic in order of arrival, as the
 //! node does. Downlinks, packet loss and the update count as free.
@@ -6,7 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::cost_model::{Assignment, CostModel, PASS_FRACTION, ReplicaCost, count_microbatches};
+use super::cost_model::{Assignment, CostModel, PASS_FRACTION, ReplicaCost};
+use super::shards::list_shard_fractions;
 
 /// Consecutive microbatches with one route are simulated together, in about this many bursts a replica.
 const BURSTS_PER_REPLICA: usize = 16;
@@ -105,12 +106,6 @@ fn simulate_passes(model: &CostModel, assignment: &[Vec<usize>]) -> Vec<Vec<Repl
     states
 }
 
-fn list_shard_fractions(shard_weights: &[u16]) -> impl Iterator<Item = f64> {
-    let total: f64 = shard_weights.iter().copied().map(f64::from).sum();
-    let equal_fraction = 1.0 / shard_weights.len() as f64;
-    shard_weights.iter().map(move |weight| if total > 0.0 { f64::from(*weight) / total } else { equal_fraction })
-}
-
 /// The time from a stage's first forward pass until its replicas hold the summed gradient.
 fn get_cycle_seconds(model: &CostModel, stage: &[ReplicaCost], states: &[ReplicaState], shard_weights: &[u16]) -> f64 {
     let (mut start_time, mut scatter_time, mut broadcast_seconds) = (f64::INFINITY, 0f64, 0f64);
@@ -124,35 +119,8 @@ fn get_cycle_seconds(model: &CostModel, stage: &[ReplicaCost], states: &[Replica
     scatter_time + broadcast_seconds + model.default_round_trip_seconds - start_time
 }
 
-/// The cycle of each stage in a step that has the pipeline to itself.
-fn list_cycle_seconds(model: &CostModel, assignment: &[Vec<usize>], shard_weights: &[Vec<u16>]) -> Vec<f64> {
-    let stages = model.stages.iter().zip(simulate_passes(model, assignment)).zip(shard_weights);
-    stages.map(|((stage, states), weights)| get_cycle_seconds(model, stage, &states, weights)).collect()
-}
-
-/// The time for which one step occupies the stage's busiest processor or uplink.
-fn get_busy_seconds(stage: &[ReplicaCost], owners: &[usize], shard_weights: &[u16]) -> f64 {
-    let replicas = stage.iter().zip(count_microbatches(stage.len(), owners)).zip(list_shard_fractions(shard_weights));
-    let loads = replicas.map(|((replica, count), fraction)| {
-        let gradient_count = f64::from(count > 0) * (1.0 - fraction) + (stage.len() - 1) as f64 * fraction;
-        let upload_seconds = count as f64 * replica.get_upload_seconds() + gradient_count * replica.reduction_seconds;
-        upload_seconds.max(count as f64 * replica.compute_seconds)
-    });
-    loads.fold(0.0, f64::max)
-}
-
-/// Steps repeat at the longest cycle of any stage. A stale stage has two periods for its cycle, but only one for its
-/// work. `shard_weights` has one weight for each stage and replica.
+/// Steps repeat at the longest cycle of any stage. `shard_weights` has one weight for each stage and replica.
 pub(super) fn predict_step_seconds(model: &CostModel, assignment: &Assignment, shard_weights: &[Vec<u16>]) -> f64 {
-    let (mut limits, stale_count) = (list_cycle_seconds(model, assignment, shard_weights), model.stale_stage_count);
-    for (index, limit) in limits.iter_mut().enumerate().take(stale_count) {
-        *limit = get_busy_seconds(&model.stages[index], &assignment[index], &shard_weights[index]).max(*limit / 2.0);
-    }
-    if (1..model.stages.len()).contains(&stale_count) {
-        // The inputs of the later stages are already waiting when their previous step ends.
-        let later_stages = model.extract_stages(stale_count..model.stages.len());
-        let cycles = list_cycle_seconds(&later_stages, &assignment[stale_count..], &shard_weights[stale_count..]);
-        limits[stale_count..].copy_from_slice(&cycles);
-    }
-    limits.into_iter().fold(0.0, f64::max)
+    let stages = model.stages.iter().zip(simulate_passes(model, assignment)).zip(shard_weights);
+    stages.map(|((stage, states), weights)| get_cycle_seconds(model, stage, &states, weights)).fold(0.0, f64::max)
 }

@@ -300,6 +300,7 @@ impl Replica {
                     .map(|rate| rate as f32),
                 is_advancing: self.trainer.is_advancing(context.now),
                 round_trips: self.link_survey.get_round_trips(context),
+                stage_round_trip: self.link_survey.get_stage_round_trip(),
                 job_delay_milliseconds: oldest_job_time.map_or(0, |time| (context.now - time).as_millis() as u32),
             },
             ..MemberReport::default()

@@ -110,6 +110,8 @@ impl Cluster {
         let filters = faults.filter_map(|(index, fault)| Some((index, fault.on.clone()?))).collect();
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let thread_count = profile.thread_count.or(NonZeroUsize::new((core_count / self.profiles.len()).max(1)));
+        let profile_index = self.manifest.nodes[node_index].profile_index;
+        let machine = profile.build_settings(self.scenario.get_pinned_stage(&self.genesis.config, profile_index));
         let settings = NodeSettings {
             invitation,
             listen: Some(self.manifest.get_address(node_index)),
@@ -118,24 +120,16 @@ impl Cluster {
             dataset_directory: (node_index < self.profiles.len()).then(|| self.directory.get_dataset_path()),
             import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),
             device: self.device,
-            region: profile.region.clone(),
-            uplink_bits_per_second: profile.link.as_ref().and_then(|link| link.uplink_bits_per_second),
             limits: Limits { thread_count, ..Limits::default() },
             supervision: Some(Supervision {
                 lock_path: self.directory.get_lock_path(),
                 seed: self.manifest.seed,
-                requested_stage: self
-                    .scenario
-                    .get_pinned_stage(&self.genesis.config, self.manifest.nodes[node_index].profile_index),
                 link: profile.link.clone().or(has_emulated_links(&self.genesis).then(Default::default)),
-                emulated_gpu: profile.gpu,
-                compute_slowdown: profile.compute_slowdown,
-                disk_bytes_per_second: profile.disk_bytes_per_second,
-                disk_sync_latency: profile.disk_sync_latency,
                 recording_byte_limit: self.manifest.nodes[node_index].recording_byte_limit,
                 breakpoints: Breakpoints { supervisor_directory: self.directory.0.clone(), filters },
+                ..machine.supervision.unwrap_or_default()
             }),
-            ..NodeSettings::default()
+            ..machine
         };
         settings.write(&directory)?;
         Ok(identity)

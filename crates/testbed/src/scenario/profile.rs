@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use shapeshift_network::LinkConditions;
-use shapeshift_node::GpuProfile;
+use shapeshift_node::{GpuProfile, Limits, NodeSettings, Supervision};
 
 use super::{Action, Scenario};
 use crate::units::{BitRate, ByteCount};
@@ -147,6 +147,27 @@ pub struct NodeProfile {
     pub gpu: Option<GpuProfile>,
     pub disk_bytes_per_second: Option<NonZeroU64>,
     pub disk_sync_latency: Duration,
+}
+
+impl NodeProfile {
+    /// Returns the settings that emulate this machine, for a node that requests `requested_stage`.
+    pub fn build_settings(&self, requested_stage: Option<usize>) -> NodeSettings {
+        NodeSettings {
+            region: self.region.clone(),
+            uplink_bits_per_second: self.link.as_ref().and_then(|link| link.uplink_bits_per_second),
+            limits: Limits { thread_count: self.thread_count, ..Limits::default() },
+            supervision: Some(Supervision {
+                requested_stage,
+                link: self.link.clone(),
+                emulated_gpu: self.gpu,
+                compute_slowdown: self.compute_slowdown,
+                disk_bytes_per_second: self.disk_bytes_per_second,
+                disk_sync_latency: self.disk_sync_latency,
+                ..Supervision::default()
+            }),
+            ..NodeSettings::default()
+        }
+    }
 }
 
 /// Gives each class its share of `node_count` nodes, in random order.

@@ -1,5 +1,8 @@
 //! The planner's predictions, and its choices on uniform and uneven clusters.
 
+mod overlap;
+mod pipeline_simulation;
+
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -30,6 +33,8 @@ fn create_model(
                 forward_upload_seconds: if next_nodes.is_empty() { 0.0 } else { TENSOR_MEGABITS / megabits },
                 backward_upload_seconds: if stage_index == 0 { 0.0 } else { TENSOR_MEGABITS / megabits },
                 reduction_seconds: GRADIENT_MEGABITS / megabits,
+                update_seconds: 3.0 * milliseconds / 1000.0,
+                stage_round_trip_seconds: 0.12,
                 links: nearby.take(8).map(|index| (index, 0.02)).collect(),
             }
         });
@@ -40,7 +45,7 @@ fn create_model(
         microbatch_count,
         default_round_trip_seconds: 0.12,
         has_compute_times: true,
-        stale_stage_count: 0,
+        lags: vec![0; stage_count],
     }
 }
 
@@ -52,7 +57,7 @@ fn create_uneven_model(shape: [usize; 3], rng: &mut impl Rng) -> CostModel {
 }
 
 fn choose_routes(model: &CostModel, routing: Routing) -> Candidate {
-    choose_candidate(model, routing, &mut ChaCha8Rng::seed_from_u64(0))
+    choose_candidate(model, routing, None, &mut ChaCha8Rng::seed_from_u64(0))
 }
 
 fn predict_seconds(model: &CostModel, assignment: Assignment) -> f64 {
@@ -147,32 +152,6 @@ fn halve_the_step_time_of_random_routes_on_uneven_links() {
 }
 
 #[test]
-fn predict_half_the_latency_or_the_whole_load_for_overlapped_steps() {
-    let predict_ratio = |microbatch_count| {
-        let model = create_model([16, 1, microbatch_count], |_| (None, 1000.0, 1.0));
-        let (assignment, overlapped) =
-            (routes::assign_equal_ranges(&model), CostModel { stale_stage_count: 9, ..model.extract_stages(0..16) });
-        predict_seconds(&overlapped, assignment.clone()) / predict_seconds(&model, assignment)
-    };
-    assert_eq!(predict_ratio(10), 0.5);
-    assert!(predict_ratio(100_000) > 0.6);
-}
-
-#[test]
-fn shorten_the_period_of_overlapped_steps_on_uneven_links() {
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let (mut synchronous_plan_seconds, mut seconds) = (0.0, 0.0);
-    for _ in 0..16 {
-        let mut model = create_uneven_model([16, 6, 512], &mut rng);
-        let synchronous_plan = choose_routes(&model, Routing::Measured);
-        model.stale_stage_count = 9;
-        synchronous_plan_seconds += synchronous_plan.predict_step_seconds(&model);
-        seconds += choose_routes(&model, Routing::Measured).predict_step_seconds(&model);
-    }
-    assert!(seconds < 0.95 * synchronous_plan_seconds, "{seconds} s against {synchronous_plan_seconds} s");
-}
-
-#[test]
 fn cover_the_batch_and_beat_equal_ranges_in_every_shape() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
     for shape in [[2, 3, 1], [2, 5, 7], [4, 3, 4097], [8, 12, 130], [32, 4, 256], [32, 20, 8192], [32, 64, 8192]] {
@@ -200,5 +179,20 @@ fn believe_a_small_difference_only_if_it_persists() {
         let estimates = history.estimate_values(Quantity::MicrobatchSeconds, &members, &performances);
         let values = [0, 1, 2].map(|index| estimates.get_value(members[index]));
         assert_eq!(values, [if step == 6 { 1.5 } else { 1.0 }, 1.0, 1.0], "step {step}");
+    }
+}
+
+#[test]
+fn believe_every_uplink_of_uneven_machines_but_no_single_outlier() {
+    let members: Vec<_> = (0..8).map(MemberId).collect();
+    let mut history = MeasurementHistory::default();
+    for step in 1..=6 {
+        let rates = [20.0, 50.0, 100.0, if step == 5 { 10.0 } else { 200.0 }, 20.0, 50.0, 100.0, 200.0];
+        let reports = rates.map(|rate| Performance { uplink_bytes_per_second: Some(rate), ..Default::default() });
+        let performances = members.iter().copied().zip(&reports).collect();
+        history.record_step(step, &performances);
+        let estimates = history.estimate_values(Quantity::UploadByteSeconds, &members, &performances);
+        let rates = [0, 1, 2, 3].map(|index| (1.0 / estimates.get_value(members[index])).round());
+        assert_eq!(rates, [20.0, 50.0, 100.0, 200.0], "step {step}");
     }
 }
