@@ -54,6 +54,8 @@ pub enum Feature {
     DetailedAnswers,
     /// A plan may divide a failed replica's microbatches by the capacity of the others.
     TakeoverWeights,
+    /// The ledger retains checkpoints, rolls back to them, and pauses a run that diverges.
+    Checkpoints,
 }
 
 impl Feature {

@@ -1,5 +1,6 @@
 //! Names for stage states, and the signed statement that a replica holds one durably.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -22,11 +23,31 @@ impl fmt::Debug for Digest {
     }
 }
 
-/// A point in the history of a run. An update raises `step` and a fold raises `epoch`, so the order is total.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A point in the history of a run. An update raises `step`, and a fold raises `epoch`. So does a rollback, which may
+/// lower `step`, so positions are ordered by epoch first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Position {
     pub step: u64,
     pub epoch: u64,
+}
+
+impl Position {
+    /// Whether updates and folds can lead from this position to the different position `other`.
+    pub fn precedes_position(self, other: Self) -> bool {
+        self < other && self.step <= other.step
+    }
+}
+
+impl Ord for Position {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.epoch, self.step).cmp(&(other.epoch, other.step))
+    }
+}
+
+impl PartialOrd for Position {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// One state of one stage.

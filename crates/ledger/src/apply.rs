@@ -64,6 +64,7 @@ impl Ledger {
             }
             Command::Admission(command) => self.apply_admission_command(command),
             Command::Lease(command) => self.serving.apply_command(borrow_run_view!(self), &mut self.metering, command),
+            Command::Checkpoint(command) => self.apply_checkpoint_command(command),
             Command::Save(save) => self.save_version(save),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
         }
@@ -125,6 +126,7 @@ impl Ledger {
             if let Some(saved) = &mut self.saved {
                 saved.stages[member.stage_index].holders.remove(&member_id);
             }
+            self.set_checkpoint_files(member_id, &[], None);
             self.set_availability(member_id, false);
         }
         Ok(())
@@ -207,7 +209,7 @@ impl Ledger {
         self.plans.drain(..current_index.unwrap_or(0));
     }
 
-    fn begin_rotation(&mut self, epoch: u64, after_step: u64) -> Result<(), Refusal> {
+    pub(crate) fn begin_rotation(&mut self, epoch: u64, after_step: u64) -> Result<(), Refusal> {
         let saved_step = self.get_saved_step();
         let last_step = if self.is_training() { self.get_last_scheduled_step() } else { saved_step };
         if self.rotation.is_some() || epoch != self.next_epoch || !(saved_step..=last_step).contains(&after_step) {
@@ -259,9 +261,13 @@ impl Ledger {
         } else if let Some(plan) = find_plan(&self.plans, save.position.step) {
             self.metering.credit_training_step(borrow_run_view!(self), plan, save.position.step);
         }
+        let is_new_step = !is_fold || self.saved.is_none();
         let training_loss = save.training_loss.or(self.saved.as_ref().and_then(|saved| saved.training_loss));
         self.saved = Some(SavedVersion { position: save.position, stages, training_loss });
         self.remove_finished_plans();
+        if is_new_step {
+            self.record_saved_step(save.training_loss);
+        }
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MemberId, Plan};
 use crate::admission::{AdmissionCommand, AdmissionRefusal};
+use crate::checkpoints::{CheckpointCommand, CheckpointRefusal};
 use crate::identity::{Signature, Signer};
 use crate::metering::MeteringError;
 use crate::serving::LeaseCommand;
@@ -61,6 +62,7 @@ pub enum Command {
     Admission(AdmissionCommand),
     /// Activates every feature up to this protocol version. A node that lacks the version exits.
     ActivateProtocolVersion(u32),
+    Checkpoint(CheckpointCommand),
     /// Sets the number of steps in flight, from the first step that no replica can have started.
     SetDepth(u64),
     /// Records when the saved epoch began, so that a restart does not prolong it.
@@ -74,6 +76,7 @@ impl Command {
     pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId, unix_time: u64) -> bool {
         match self {
             Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
+            Self::Checkpoint(command) => command.accepts_proposer(ledger, proposer),
             Self::Lease(command) => command.accepts_proposer(ledger, proposer),
             _ => false,
         }
@@ -174,6 +177,10 @@ pub enum Refusal {
     InvalidRegistration { member_id: MemberId, registration_count: u64 },
     #[error(transparent)]
     Metering(#[from] MeteringError),
+    #[error(transparent)]
+    Checkpoint(#[from] CheckpointRefusal),
+    #[error("the run's protocol_version must be at least {0}; upgrade its nodes first")]
+    InactiveProtocolVersion(u32),
     #[error("lease command {received_number} is not the expected command {expected_number}")]
     WrongLeaseNumber { expected_number: u64, received_number: u64 },
     #[error("protocol version {version} is not above the active version {active_version}")]

@@ -10,6 +10,7 @@ use shapeshift_model::{
 };
 
 use crate::admission::{ContainmentConfig, PlacementConfig, PlacementConfigError};
+use crate::checkpoints::CheckpointConfig;
 use crate::serving::ServingConfig;
 use crate::version::Digest;
 
@@ -35,6 +36,7 @@ pub struct RunConfig {
     /// The digest of each stage of an imported model. Without them the initial weights are random.
     pub imported_digests: Vec<Digest>,
     pub containment: ContainmentConfig,
+    pub checkpoints: CheckpointConfig,
 }
 
 /// The batch and the length of the run.
@@ -190,6 +192,10 @@ impl RunConfig {
         }
         let fraction = self.training.stale_stage_fraction;
         require(fraction > 0.0 && fraction <= 1.0, "training.stale_stage_fraction", fraction, "above 0 and at most 1")?;
+        let CheckpointConfig { interval_steps, periodic_count, divergence_loss_ratio: ratio, .. } = self.checkpoints;
+        require(interval_steps != Some(0), "checkpoints.interval_steps", 0, "positive")?;
+        require((1..=16).contains(&periodic_count), "checkpoints.periodic_count", periodic_count, "between 1 and 16")?;
+        require(ratio > 1.0 && ratio.is_finite(), "checkpoints.divergence_loss_ratio", ratio, "above 1 and finite")?;
         let stripe_bytes = self.training.reduction_stripe_bytes;
         require(stripe_bytes >= 256, "training.reduction_stripe_bytes", stripe_bytes, "at least 256")?;
         let (digest_count, stage_count) = (self.imported_digests.len(), self.model.stage_count);

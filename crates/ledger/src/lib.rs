@@ -6,6 +6,7 @@
 mod activation;
 pub mod admission;
 mod apply;
+pub mod checkpoints;
 mod command;
 mod compact;
 pub mod config;
@@ -42,6 +43,7 @@ pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
 use crate::admission::AdmissionState;
+use crate::checkpoints::CheckpointState;
 use crate::encoding::{DecodeError, encode_versioned};
 use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
 use crate::identity::PublicKey;
@@ -163,6 +165,8 @@ pub struct Ledger {
     pub admission: AdmissionState,
     pub serving: ServingLedger,
     pub metering: Metering,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub checkpoints: CheckpointState,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -197,6 +201,7 @@ impl Ledger {
             admission: AdmissionState::new(&genesis),
             serving: ServingLedger::default(),
             metering: Metering::default(),
+            checkpoints: CheckpointState::default(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {
@@ -237,6 +242,7 @@ impl Ledger {
             && self.next_member_id < u32::MAX / 2
             && self.get_config().training.batch_tokens.checked_mul(2 * step as usize).is_some()
             && self.replicas.len() == stage_count
+            && self.checkpoints.is_well_formed(stage_count)
             && self.members.values().all(|member| member.stage_index < stage_count)
             && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))
             && self.admission.get_proposed_voter_ids().all(|member_id| self.members.contains_key(member_id))
@@ -293,8 +299,14 @@ impl Ledger {
 
     /// The last step that may run. A scheduled rotation always gets the steps that it waits for.
     pub fn get_last_scheduled_step(&self) -> u64 {
-        let last_step = if self.is_paused { self.get_saved_step() } else { self.total_steps };
+        let is_stopped = self.is_paused || self.checkpoints.rollback.is_some();
+        let last_step = if is_stopped { self.get_saved_step() } else { self.total_steps };
         last_step.max(self.rotation.as_ref().map_or(0, |rotation| rotation.after_step))
+    }
+
+    /// The step that would have had the batch of `step` if no rollback had skipped data.
+    pub fn get_data_step(&self, step: u64) -> u64 {
+        step + self.checkpoints.skipped_step_count
     }
 
     pub fn is_training(&self) -> bool {

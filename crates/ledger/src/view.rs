@@ -12,6 +12,7 @@ pub(crate) struct RunView<'a> {
     pub genesis: &'a Genesis,
     pub members: &'a BTreeMap<MemberId, Member>,
     pub admission: &'a AdmissionState,
+    /// The version that answers requests: the saved one, unless it has diverged.
     pub saved: Option<&'a SavedVersion>,
     pub protocol_version: u32,
 }
@@ -34,7 +35,7 @@ macro_rules! borrow_run_view {
             genesis: &$ledger.genesis,
             members: &$ledger.members,
             admission: &$ledger.admission,
-            saved: $ledger.saved.as_ref(),
+            saved: $ledger.checkpoints.get_served_checkpoint().map(|served| &served.saved).or($ledger.saved.as_ref()),
             protocol_version: $ledger.protocol_version,
         }
     };

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use shapeshift_protocol::RunConfig;
-use shapeshift_protocol::ledger::disk_budget::LOG_BYTES_PER_PARAMETER;
+use shapeshift_protocol::ledger::disk_budget::{LOG_BYTES_PER_PARAMETER, SNAPSHOT_BYTES_PER_PARAMETER};
 
 use crate::error::NodeError;
 use crate::memory::{MemoryModel, Processor};
@@ -53,7 +53,9 @@ fn check_fixed_memory_limits(memory_bytes: u64, limits: &Limits) -> Result<(), N
 
 /// Returns the disk space that a replica of the stage needs.
 pub fn estimate_disk_bytes(config: &RunConfig, stage_index: usize) -> u64 {
-    BASE_BYTES + config.count_stage_parameters(stage_index) * DISK_BYTES_PER_PARAMETER
+    // The periodic checkpoints, their successor, and the version that a rollback or a recovery retains.
+    let archive_bytes = (config.checkpoints.periodic_count as u64 + 2) * SNAPSHOT_BYTES_PER_PARAMETER;
+    BASE_BYTES + config.count_stage_parameters(stage_index) * (DISK_BYTES_PER_PARAMETER + archive_bytes)
 }
 
 fn check_resource(

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::PublicKey;
 pub use crate::ledger::QuarantineCause;
+use crate::ledger::checkpoints::CheckpointCommand;
 use crate::ledger::{Command, Ledger};
 use crate::version::{Digest, Position, Version, VersionRecord};
 
@@ -62,6 +63,12 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         open_holders: Vec<PublicKey>,
         replica_count: usize,
+    },
+    /// The ledger has made a checkpoint the saved version. `digest` is that of this node's stage.
+    RolledBack {
+        ledger_index: u64,
+        position: Position,
+        digest: Digest,
     },
     RotationBegun {
         epoch: u64,
@@ -170,6 +177,10 @@ impl Event {
                 })
             }
             &Command::BeginRotation { epoch, after_step } => Some(Self::RotationBegun { epoch, after_step }),
+            Command::Checkpoint(CheckpointCommand::CompleteRollback { .. }) => {
+                let Version { position, digest } = ledger.get_saved_version(stage_index)?;
+                Some(Self::RolledBack { ledger_index: ledger.index, position, digest })
+            }
             &Command::Abort { attempt } => Some(Self::Aborted { attempt }),
             Command::SetAvailability { member_id, is_available, .. }
                 if ledger.get_member_stage(*member_id) == Some(stage_index) =>

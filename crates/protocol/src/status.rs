@@ -1,7 +1,11 @@
 //! A node's account of the run and of itself, for `status`, the dashboard and metrics. It contains no secrets.
 
+mod checkpoints;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::checkpoints::CheckpointStatus;
+use self::checkpoints::{describe_rollback_wait, list_checkpoints};
 use crate::event::QuarantineCause;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
@@ -45,6 +49,12 @@ pub struct Status {
     pub pending_epoch: Option<u64>,
     pub is_paused: bool,
     pub training_loss: Option<f32>,
+    /// The complete checkpoints, by step.
+    #[serde(default)]
+    pub checkpoints: Vec<CheckpointStatus>,
+    /// Why the run has paused itself.
+    #[serde(default)]
+    pub divergence: Option<String>,
     pub serving: ServingStatus,
     pub stages: Vec<StageStatus>,
     /// Whether no coordinator is reachable to record failures, so that `stages` may count failed replicas as available.
@@ -112,6 +122,8 @@ impl Status {
     pub fn from_ledger(ledger: &Ledger) -> Self {
         let saved_step = ledger.get_saved_step();
         let stages: Vec<_> = (0..ledger.get_stage_count()).map(|index| get_stage_status(ledger, index)).collect();
+        let divergence = ledger.checkpoints.divergence.as_ref().map(ToString::to_string);
+        let reasons = describe_rollback_wait(ledger).into_iter().chain(divergence.clone());
         Self {
             ledger_index: ledger.index,
             protocol_version: ledger.get_protocol_version(),
@@ -124,7 +136,9 @@ impl Status {
             pending_epoch: ledger.rotation.as_ref().map(|rotation| rotation.epoch),
             is_paused: ledger.is_paused,
             training_loss: ledger.saved.as_ref().and_then(|saved| saved.training_loss),
-            wait_reasons: stages.iter().filter_map(|stage| get_wait_reason(ledger, stage)).collect(),
+            checkpoints: list_checkpoints(ledger),
+            wait_reasons: reasons.chain(stages.iter().filter_map(|stage| get_wait_reason(ledger, stage))).collect(),
+            divergence,
             warnings: ledger.get_admission_warnings(),
             stages,
             ..Self::default()

@@ -42,9 +42,11 @@ pub(crate) enum Fault {
     VettedOutage,
     /// The founders pause, resume or extend the run, which invalidates unsaved work.
     ScheduleChange,
+    /// The founders pin, release or roll back to a checkpoint.
+    CheckpointProposal,
 }
 
-const FAULT_WEIGHTS: [(Fault, u32); 17] = [
+const FAULT_WEIGHTS: [(Fault, u32); 18] = [
     (Fault::Kill, 4),
     (Fault::PowerLoss, 6),
     (Fault::StagePowerLoss, 2),
@@ -62,6 +64,7 @@ const FAULT_WEIGHTS: [(Fault, u32); 17] = [
     (Fault::OpenJoin, 2),
     (Fault::VettedOutage, 2),
     (Fault::ScheduleChange, 2),
+    (Fault::CheckpointProposal, 5),
 ];
 
 pub(crate) enum Repair {
@@ -182,6 +185,16 @@ impl World {
             }
             Fault::Join | Fault::OpenJoin => {}
             Fault::VettedOutage => return self.isolate_open_members(),
+            Fault::CheckpointProposal => {
+                let checkpoint = self.consensus.ledger.checkpoints.retained.choose(&mut self.rng);
+                let step = checkpoint.map_or(0, |checkpoint| checkpoint.saved.position.step);
+                let action = match self.rng.random_range(0..8) {
+                    6 => FounderAction::PinCheckpoint,
+                    7 => FounderAction::ReleaseCheckpoint { step },
+                    skipped_step_count => FounderAction::RollBack { step, skipped_step_count },
+                };
+                self.submit_proposal(self.consensus.leader.unwrap_or(index), action);
+            }
             Fault::ScheduleChange => {
                 let ledger = &self.consensus.ledger;
                 let action = match (ledger.is_paused, self.rng.random()) {
@@ -226,7 +239,7 @@ impl World {
             (Fault::OldDisk, Some(backup)) => (machine.disk, machine.voter_disk) = backup,
             _ => machine.disk = MemoryFileSystem::new(),
         }
-        machine.has_damaged_disk = true;
+        (machine.has_damaged_disk, machine.had_damaged_disk) = (true, true);
         machine.confirmed_versions.clear();
         if stage_index == Some(0) && matches!(fault, Fault::OldDisk) {
             self.checkers.unwitnessed_indices = self.find_witnessed_index()..self.consensus.last_entry.index;

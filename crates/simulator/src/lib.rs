@@ -89,6 +89,7 @@ pub struct Statistics {
     /// Outages of a stage's vetted replicas in which open members were the majority of that stage.
     pub open_majority_count: u64,
     pub recovery_count: u64,
+    pub checkpoint_rollback_count: u64,
     /// Activations of a protocol version.
     pub activation_count: u64,
     /// Restarts that lost committed entries which no node had confirmed.
@@ -121,6 +122,7 @@ impl Statistics {
         self.resolved_fork_count += other.resolved_fork_count;
         self.reported_fork_count += other.reported_fork_count;
         self.activation_count += other.activation_count;
+        self.checkpoint_rollback_count += other.checkpoint_rollback_count;
         self.recovery_count += other.recovery_count;
     }
 }

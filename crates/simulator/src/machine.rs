@@ -48,6 +48,8 @@ pub(crate) struct Machine {
     pub max_protocol_version: u32,
     /// A fault has destroyed data on the disk, and the node has not yet held a saved version again.
     pub has_damaged_disk: bool,
+    /// A fault has damaged the disk at any time, possibly in a file that the node has not read since.
+    pub had_damaged_disk: bool,
     /// The saved versions that the node has held in memory since that fault, oldest first.
     pub confirmed_versions: Vec<Version>,
 }
@@ -70,6 +72,7 @@ impl Machine {
             memory_limits: MemoryLimits::UNLIMITED,
             max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             has_damaged_disk: false,
+            had_damaged_disk: false,
             confirmed_versions: Vec::new(),
         }
     }

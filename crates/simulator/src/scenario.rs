@@ -101,6 +101,7 @@ impl Scenario {
         if codec != CodecConfig::UNCOMPRESSED && config.training.microbatch_sequences == 1 {
             (config.codec.whitening_threshold, config.codec.whitening_step) = (Some(0), 0.025);
         }
+        config.checkpoints.interval_steps = Some(config.get_sequences_per_step() as u64);
         config.rotation.interval = draw_milliseconds(rng, 500..5000);
         config.membership.eviction_timeout = Duration::from_secs(*[3, 8, 600].choose(rng).expect("not empty"));
         config.placement.formation_sizes = (0..stage_count).map(|_| rng.random_range(2..=5)).collect();

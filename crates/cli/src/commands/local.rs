@@ -64,12 +64,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             signals.get_received_signal().filter(|_| !(is_training && supervisor.has_saved_last_step()))
         {
             crate::target::wait_for_charges(&supervisor.cluster.directory.0).await;
+            check_divergence(&mut supervisor, &arguments).await?;
             let message = format!("stopped by {signal} before the last step; the same command resumes the run");
             // With --keep-running a signal is the regular way to stop.
             ensure!(arguments.keep_running, message);
             supervisor.display.show_message(&message);
             return Ok(());
         }
+        check_divergence(&mut supervisor, &arguments).await?;
         finish_training(&mut supervisor, &arguments, &mut signals).await?;
         if let Some(signal) = signals.get_received_signal() {
             supervisor.display.show_message(&format!("Stopped by {signal} after the last step"));
@@ -80,6 +82,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         crate::target::wait_for_charges(&supervisor.cluster.directory.0).await;
         Ok(())
     })
+}
+
+/// Writes the report and fails if the run has paused itself.
+async fn check_divergence(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
+    let get_reason = |supervisor: &Supervisor| supervisor.get_run_status()?.divergence.clone();
+    if get_reason(supervisor).is_none() {
+        return Ok(());
+    }
+    // This also refreshes the status, which a rollback may have outdated.
+    let report = supervisor.build_report().await;
+    let Some(reason) = get_reason(supervisor) else { return Ok(()) };
+    arguments.report.write_report(&report)?;
+    anyhow::bail!("{reason}. Proposals need a running cluster, which the same command with --keep-running provides")
 }
 
 async fn prepare_run(supervisor: &mut Supervisor, arguments: &Arguments) -> anyhow::Result<()> {
@@ -103,7 +118,15 @@ async fn run_training(supervisor: &mut Supervisor, arguments: &Arguments) -> any
     if let Some(limit) = time_limit {
         supervisor.display.show_message(&format!("Training for at most {}", humantime::format_duration(limit)));
     }
-    if !supervisor.supervise_training(time_limit).await? {
+    let mut is_finished = supervisor.supervise_training(time_limit).await?;
+    while arguments.keep_running
+        && let Some(reason) = supervisor.get_run_status().and_then(|status| status.divergence.clone())
+    {
+        supervisor.display.show_message(&format!("warning: {reason}"));
+        supervisor.supervise_until(|status| status.divergence.is_none()).await?;
+        is_finished = supervisor.supervise_training(time_limit).await?;
+    }
+    if !is_finished {
         supervisor.display.finish_bar();
         supervisor.display.show_message("Ending training at the time limit; a larger --steps continues it");
         execute_action(supervisor, FounderAction::EndTraining).await?;

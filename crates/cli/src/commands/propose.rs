@@ -38,7 +38,7 @@ pub struct Arguments {
 enum Action {
     /// Stop training at the saved step. Rotation and serving continue.
     Pause,
-    /// Continue a paused run.
+    /// Continue a paused or diverged run, and cancel a pending rollback.
     Resume,
     /// Raise the run's total step count. The learning-rate schedule stretches with it.
     Extend {
@@ -48,6 +48,23 @@ enum Action {
     },
     /// Make the saved step the last. Rotation and serving continue.
     EndTraining,
+    /// Keep the saved version as a checkpoint until it is released.
+    Checkpoint,
+    /// Let a pinned checkpoint expire.
+    ReleaseCheckpoint {
+        /// The checkpoint's step.
+        #[arg(long, value_name = "N")]
+        step: u64,
+    },
+    /// Make a checkpoint the saved version. A paused or diverged run stays paused.
+    Rollback {
+        /// The checkpoint's step, as `status` lists it.
+        #[arg(long, value_name = "N")]
+        step: u64,
+        /// Skip the data of this many steps after the checkpoint.
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        skip_steps: u64,
+    },
     /// Set the time between rotations.
     RotationInterval {
         #[arg(value_name = "DURATION", value_parser = humantime::parse_duration)]
@@ -207,6 +224,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Resume => FounderAction::Resume,
         Action::Extend { steps } => FounderAction::Extend { total_steps: steps },
         Action::EndTraining => FounderAction::EndTraining,
+        Action::Checkpoint => FounderAction::PinCheckpoint,
+        Action::ReleaseCheckpoint { step } => FounderAction::ReleaseCheckpoint { step },
+        Action::Rollback { step, skip_steps } => FounderAction::RollBack { step, skipped_step_count: skip_steps },
         Action::RotationInterval { interval } => FounderAction::SetRotationInterval(interval),
         Action::Revoke { invitation } => FounderAction::RevokeInvitation(invitation),
         Action::Remove { identity } => FounderAction::RemoveIdentity(identity),

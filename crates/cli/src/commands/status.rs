@@ -92,7 +92,7 @@ fn raise_to_stored_progress(status: &mut Status, directory: &Path) -> anyhow::Re
     let Some((node_directory, node)) = read_newest_stopped_node(directory)? else { return Ok(()) };
     let stored = Status::from_ledger(&node.ledger);
     if stored.ledger_index > status.ledger_index
-        && (stored.saved_step, stored.epoch) > (status.saved_step, status.epoch)
+        && (stored.epoch, stored.saved_step) > (status.epoch, status.saved_step)
     {
         let Status {
             ledger_index, is_initialized, saved_step, saved_tokens, epoch, rotation_count, training_loss, ..
@@ -134,6 +134,10 @@ fn print_status(status: &Status, is_node: bool) {
     print_line(&format!("Saved:  step {saved_step} of {total_steps}, {saved_tokens} tokens{loss}{pause}"));
     let rotation = status.pending_epoch.map(|epoch| format!(", rotating to epoch {epoch}")).unwrap_or_default();
     print_line(&format!("Epoch:  {epoch} (rotations: {rotation_count}){rotation}"));
+    if !status.checkpoints.is_empty() {
+        let checkpoints = Vec::from_iter(status.checkpoints.iter().map(ToString::to_string));
+        print_line(&format!("Checkpoints: {}", checkpoints.join(", ")));
+    }
     status.wait_reasons.iter().for_each(|reason| print_line(&format!("Waits:  {reason}")));
     status.warnings.iter().for_each(|warning| print_line(&format!("Notice: {warning}")));
     if !status.stages.is_empty() {

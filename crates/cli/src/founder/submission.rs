@@ -145,6 +145,13 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
     loop {
         let node_directory = find_node(directory).await?;
         let ledger = ControlClient::get_ledger(&node_directory).await?;
+        if ledger.has_executed_proposal(proposal) && ledger.awaits_checkpoint(proposal) {
+            let reasons = ControlClient::get_status(&node_directory).await?.status.wait_reasons;
+            let timeout = format!("some stage has not prepared the checkpoint within {SUBMISSION_TIMEOUT:?}");
+            ensure!(Instant::now() < deadline, "{}", [vec![timeout], reasons].concat().join("; "));
+            tokio::time::sleep(MAX_POLL_INTERVAL / 5).await;
+            continue;
+        }
         if ledger.has_executed_proposal(proposal) {
             let status =
                 ControlClient::wait_for_confirmation(&node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;

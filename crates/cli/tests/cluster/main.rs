@@ -4,6 +4,7 @@ mod addresses;
 mod audit;
 mod billing;
 mod boundaries;
+mod checkpoints;
 mod corrupt_files;
 mod devices;
 mod disks;

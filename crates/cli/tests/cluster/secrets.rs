@@ -52,7 +52,7 @@ fn contains_seed(bytes: &[u8], commitments: &BTreeSet<[u8; 32]>) -> bool {
 }
 
 #[test]
-fn no_file_holds_a_seed_or_an_earlier_epoch_and_no_option_determines_a_seed() {
+fn no_file_or_option_reveals_a_seed_and_no_segment_holds_an_earlier_epoch() {
     let planted = Seed::from_bytes(std::array::from_fn(|index| 7 * index as u8));
     let encodings = [hex::encode(planted.as_bytes()), format!("{:?}", planted.as_bytes())].map(String::into_bytes);
     for encoding in encodings.into_iter().chain([planted.as_bytes().to_vec()]) {

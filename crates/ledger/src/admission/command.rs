@@ -241,6 +241,7 @@ impl Ledger {
             self.get_available_replicas(stage_index).filter(|member_id| *member_id != sender).count();
         if !self.is_replica(reporter)
             || !self.get_member_stage(reporter).is_some_and(is_neighbor)
+            || self.diagnose_refusal(reporter, sender)
             || substitute_count == 0
         {
             return;

@@ -29,7 +29,7 @@ struct Reports {
 
 /// The reports in the ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Containment {
+pub(crate) struct Containment {
     reports: BTreeMap<MemberId, Reports>,
     /// Members whose reports alone have evicted another. Each can do that once, which bounds what a Byzantine member
     /// achieves.
@@ -49,6 +49,11 @@ impl Containment {
         }
         reports.reporters.insert(reporter);
         ledger_index >= reports.ledger_index
+    }
+
+    /// Forgets the reports that have not led to a suspension.
+    pub fn forget_incidents(&mut self) {
+        self.reports.values_mut().for_each(|reports| (reports.count, reports.reporters) = Default::default());
     }
 
     /// Returns whether `sender` has reached `REPORT_LIMIT`.

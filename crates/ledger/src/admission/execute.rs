@@ -26,11 +26,22 @@ impl Ledger {
             return Err(AdmissionRefusal::ExpiredProposal { expires_at, unix_time }.into());
         }
         proposal.verify_signatures(&self.genesis).map_err(AdmissionRefusal::UnsignedProposal)?;
+        if let Some(feature) = proposal.terms.action.get_required_feature().filter(|feature| !self.is_active(*feature))
+        {
+            return Err(Refusal::InactiveProtocolVersion(feature.get_protocol_version()));
+        }
         let invalid_value =
             |name, value: String, requirement| AdmissionRefusal::InvalidValue { name, value, requirement };
         match &proposal.terms.action {
             FounderAction::Pause => self.set_schedule(self.total_steps, true),
-            FounderAction::Resume => self.set_schedule(self.total_steps, false),
+            FounderAction::Resume => {
+                self.cancel_rollback();
+                self.dismiss_divergence();
+                self.set_schedule(self.total_steps, false);
+            }
+            FounderAction::PinCheckpoint => self.pin_checkpoint()?,
+            FounderAction::ReleaseCheckpoint { step } => self.release_checkpoint(*step)?,
+            FounderAction::RollBack { step, skipped_step_count } => self.begin_rollback(*step, *skipped_step_count)?,
             FounderAction::Extend { total_steps } if *total_steps <= self.total_steps => {
                 let requirement = format!("greater than the current total of {}", self.total_steps);
                 return Err(invalid_value("total_steps", total_steps.to_string(), requirement).into());
@@ -43,12 +54,6 @@ impl Ledger {
             FounderAction::SetRotationInterval(interval) => self.rotation_interval = *interval,
             FounderAction::RevokeInvitation(key) => self.revoke_invitation(*key)?,
             FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
-            action if let Some(feature) = action.get_required_feature().filter(|feature| !self.is_active(*feature)) => {
-                let requirement = format!("at least {}", feature.get_protocol_version());
-                return Err(
-                    invalid_value("protocol_version", self.get_protocol_version().to_string(), requirement).into()
-                );
-            }
             FounderAction::AppointVetter(appointment) => self.appoint_vetter(appointment, proposal)?,
             FounderAction::RevokeMachine { operator, machine } => self.revoke_machine(*operator, *machine, proposal)?,
             FounderAction::Metering(command) => self.metering.apply_command(borrow_run_view!(self), command)?,
@@ -58,7 +63,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn set_schedule(&mut self, total_steps: u64, is_paused: bool) {
+    pub(crate) fn set_schedule(&mut self, total_steps: u64, is_paused: bool) {
         if (self.total_steps, self.is_paused) != (total_steps, is_paused) {
             (self.total_steps, self.is_paused) = (total_steps, is_paused);
             self.abort_attempt();

@@ -24,7 +24,7 @@ const PROPOSAL_PREFIX: &str = "proposal1_";
 pub enum FounderAction {
     /// Stops training at the saved step. Rotation and serving continue.
     Pause,
-    /// Continues a paused run.
+    /// Continues a paused or diverged run, and cancels a pending rollback.
     Resume,
     /// Raises the run's total step count.
     Extend {
@@ -52,6 +52,20 @@ pub enum FounderAction {
     AppointVetter(Appointment),
     /// Revokes a machine's identity or invitation ID. Its operator signs this action in place of the founders.
     RevokeMachine { operator: PublicKey, machine: PublicKey },
+    /// Keeps the saved version as a checkpoint until it is released.
+    PinCheckpoint,
+    /// Lets a pinned checkpoint expire.
+    ReleaseCheckpoint {
+        /// The checkpoint's step.
+        step: u64,
+    },
+    /// Makes a checkpoint the saved version.
+    RollBack {
+        /// The checkpoint's step.
+        step: u64,
+        /// The number of batches after that step which are not trained on again.
+        skipped_step_count: u64,
+    },
 }
 
 impl FounderAction {
@@ -60,13 +74,14 @@ impl FounderAction {
         match self {
             Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
             Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
+            Self::PinCheckpoint | Self::ReleaseCheckpoint { .. } | Self::RollBack { .. } => Some(Feature::Checkpoints),
             _ => None,
         }
     }
 
     /// Whether executing the action twice has twice the effect.
     pub fn is_cumulative(&self) -> bool {
-        matches!(self, Self::Metering(command) if command.is_cumulative())
+        matches!(self, Self::Metering(command) if command.is_cumulative()) || matches!(self, Self::RollBack { .. })
     }
 
     /// Whether the actions differ at most in who proposed them and when.
@@ -176,6 +191,12 @@ impl fmt::Display for FounderAction {
                 write!(formatter, "revoke machine {machine} of operator {operator}")
             }
             Self::Metering(command) => formatter.write_str(&command.describe_command(None)),
+            Self::PinCheckpoint => write!(formatter, "pin the saved version as a checkpoint"),
+            Self::ReleaseCheckpoint { step } => write!(formatter, "release the checkpoint of step {step}"),
+            Self::RollBack { step, skipped_step_count: 0 } => write!(formatter, "roll back to step {step}"),
+            Self::RollBack { step, skipped_step_count } => {
+                write!(formatter, "roll back to step {step} and skip the data of {skipped_step_count} steps")
+            }
             Self::Recover { generation, voters } => {
                 let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();
                 write!(formatter, "recover as generation {generation} with the voters {}", voters.join(", "))

@@ -81,7 +81,7 @@ pub struct AdmissionState {
     /// Identities that have spent an invitation and have no stage yet, oldest first.
     pub candidates: Vec<Candidate>,
     pub draw: Draw,
-    pub(super) containment: Containment,
+    pub(crate) containment: Containment,
     /// The members whose status is `Waiting`, oldest first.
     pub queue: Vec<MemberId>,
     /// The stages that newcomers have received in `newcomer_epoch`.

@@ -88,7 +88,8 @@ impl Inference {
             let Ok(status) = self.handle.get_status().await.map(|reply| reply.status) else { return };
             validated_step = status.serving.validation.map_or(validated_step, |validation| validation.position.step);
             if status.is_coordinator
-                && status.saved_step > validated_step
+                && status.saved_step != validated_step
+                && status.divergence.is_none()
                 && let Err(error) = self.validate_model(sequence_count).await
             {
                 tracing::debug!(%error, "periodic validation failed");

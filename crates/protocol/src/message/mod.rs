@@ -22,8 +22,8 @@ pub use self::feed::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapsh
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
 pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
+pub use self::transfer::{CheckpointMessage, OperationOffer, TransferMessage};
 pub(crate) use self::transfer::{MAX_OFFER_COUNT, PUSH_CREDIT_BYTES};
-pub use self::transfer::{OperationOffer, TransferMessage};
 use crate::compression::{compress_record, decompress_record};
 use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, decode_known_fields, encode_versioned, split_header};
 pub use crate::feature::PROTOCOL_VERSION;
@@ -146,6 +146,7 @@ impl Message {
         match self {
             Self::Step(message) if message.get_payload().is_some() => Priority::Tensor,
             Self::Transfer(TransferMessage::Chunk { .. }) => Priority::Bulk,
+            Self::Transfer(TransferMessage::Checkpoint(CheckpointMessage::Chunk { .. })) => Priority::Bulk,
             // A chunk that overtook its offer would be dropped, and then awaited until the source's timeout.
             Self::Transfer(TransferMessage::Successors { is_pushed: true, .. }) => Priority::Bulk,
             Self::Feed(FeedMessage::Snapshot(_)) => Priority::Serving,

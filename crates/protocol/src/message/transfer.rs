@@ -49,6 +49,7 @@ pub enum TransferMessage {
         chunk_index: usize,
         bytes: Option<Box<ProvenChunk>>,
     },
+    Checkpoint(CheckpointMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,4 +75,28 @@ impl OperationOffer {
             is_boundary_only: kind == FoldKind::Boundary,
         }
     }
+}
+
+/// Copies a checkpoint between two vetted members of a stage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CheckpointMessage {
+    /// Repeated until the source sends `Offer`.
+    Request {
+        version: Version,
+    },
+    /// The source is reading and verifying the requested checkpoint.
+    Preparing,
+    Offer {
+        blob_id: BlobId,
+        byte_count: usize,
+    },
+    ChunkRequest {
+        blob_id: BlobId,
+        chunk_index: usize,
+    },
+    Chunk {
+        blob_id: BlobId,
+        chunk_index: usize,
+        bytes: Box<ProvenChunk>,
+    },
 }

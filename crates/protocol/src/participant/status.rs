@@ -18,7 +18,11 @@ impl Participant {
             is_registered: self.is_registered,
             is_lead: self.group.is_lead(),
             confirmed_ledger_index: environment.confirmation.ledger_index,
-            confirmed_step: environment.confirmation.saved_position.map(|position| position.step),
+            confirmed_step: environment
+                .confirmation
+                .saved_position
+                .filter(|position| position.epoch >= ledger.checkpoints.timeline_epoch)
+                .map(|position| position.step),
             is_coordinator: self.coordinator.is_some(),
             coordinator: coordinator.map(|member| member.public_key),
             serving: self.serving.get_status(ledger),

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shapeshift_model::compute::{DeriveJob, JobError, StateId, StoredState};
+use shapeshift_model::EncodedBases;
+use shapeshift_model::compute::{DeriveJob, DerivedState, JobError, StateId, StoredState};
 use shapeshift_storage::ARCHIVE_SUFFIX;
 
 use super::ReplicaJobResult;
@@ -42,9 +43,22 @@ impl ArchiveKey {
     }
 }
 
+/// A state whose position depends on its use, because a rollback saves a checkpoint under a new epoch number.
+#[derive(Clone)]
+pub(crate) struct ArchivedState {
+    pub state: StateId,
+    pub bases: Option<EncodedBases>,
+}
+
+impl ArchivedState {
+    pub(super) fn into_version(self, version: Version) -> HeldVersion {
+        HeldVersion { bases: self.bases, ..HeldVersion::from_state(version, self.state) }
+    }
+}
+
 pub(crate) enum ArchiveJobResult {
     Encoded(Result<Vec<Bytes>, JobError>),
-    Decoded(Result<StateId, JobError>),
+    Decoded(Result<ArchivedState, JobError>),
 }
 
 impl From<ArchiveJobResult> for JobOutput {
@@ -60,7 +74,7 @@ pub(super) struct Archive {
     files: BTreeMap<ArchiveKey, bool>,
     /// The files to delete, each with the ledger index that must be durable first.
     unused_files: BTreeMap<ArchiveKey, u64>,
-    unwritten_states: BTreeMap<ArchiveKey, StateId>,
+    unwritten_states: BTreeMap<ArchiveKey, ArchivedState>,
     /// The write in progress, with its storage request once the state is encoded.
     write: Option<(ArchiveKey, Option<u64>)>,
     write_failure: Option<(Instant, String)>,
@@ -68,13 +82,31 @@ pub(super) struct Archive {
     load: Option<(Digest, Option<ArchiveKey>)>,
     load_failure_time: Option<Instant>,
     /// Each with the time of its last use.
-    loaded_states: BTreeMap<Digest, (StateId, Instant)>,
+    loaded_states: BTreeMap<Digest, (ArchivedState, Instant)>,
 }
 
 impl Archive {
     pub fn new(contents: &StoredContents) -> Self {
         let keys = contents.archives.keys().filter_map(|name| ArchiveKey::parse_file_name(name));
         Self { files: keys.map(|key| (key, false)).collect(), ..Self::default() }
+    }
+
+    pub fn has_file(&self, key: ArchiveKey) -> bool {
+        self.files.contains_key(&key)
+    }
+
+    /// Whether the file exists or is going to be written.
+    pub fn contains_version(&self, key: ArchiveKey) -> bool {
+        self.has_file(key) || self.unwritten_states.contains_key(&key)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        !self.unwritten_states.is_empty() && self.write_failure.is_none()
+    }
+
+    /// Returns a state that [`Self::acquire_state`] keeps in memory.
+    pub fn find_state(&self, digest: Digest) -> Option<StateId> {
+        self.loaded_states.get(&digest).map(|(archived, _)| archived.state.clone())
     }
 
     pub fn is_verified(&self, key: ArchiveKey) -> bool {
@@ -89,14 +121,14 @@ impl Archive {
         self.write_failure.as_ref().filter(|_| !self.unwritten_states.is_empty()).map(|(_, reason)| reason.as_str())
     }
 
-    pub fn store_state(&mut self, key: ArchiveKey, state: StateId) {
+    pub fn store_state(&mut self, key: ArchiveKey, state: ArchivedState) {
         if !self.is_verified(key) {
             self.unwritten_states.insert(key, state);
         }
     }
 
     /// Returns the state with `digest` if it is in memory, and otherwise starts to read it. The caller polls.
-    pub fn acquire_state(&mut self, context: &mut Context, digest: Digest) -> Option<StateId> {
+    pub fn acquire_state(&mut self, context: &mut Context, digest: Digest) -> Option<ArchivedState> {
         if let Some((state, use_time)) = self.loaded_states.get_mut(&digest) {
             *use_time = context.now;
             return Some(state.clone());
@@ -124,22 +156,24 @@ impl Archive {
     pub fn load_state(&mut self, context: &mut Context, digest: Digest, stored: StoredState) {
         self.load.get_or_insert((digest, None));
         context.submit_job(JobLane::Transfer, JobPriority::Deferred, DeriveJob::Restore(stored), |result| {
-            ArchiveJobResult::Decoded(result.map(|derived| derived.state)).into()
+            ArchiveJobResult::Decoded(result.map(|DerivedState { state, bases, .. }| ArchivedState { state, bases }))
+                .into()
         });
+    }
+
+    /// Like [`Self::load_state`], for a snapshot that includes its bases.
+    pub fn load_snapshot(&mut self, context: &mut Context, digest: Digest, snapshot_parts: Vec<Bytes>) {
+        self.load_state(
+            context,
+            digest,
+            StoredState { snapshot_parts, snapshot_digest: digest.0, updates: Vec::new(), bases: None },
+        );
     }
 
     pub fn handle_file_contents(&mut self, context: &mut Context, result: Result<Option<Bytes>, String>) {
         let Some((digest, Some(_))) = self.load else { return };
         match result {
-            Ok(bytes) => {
-                let stored = StoredState {
-                    bases: None,
-                    snapshot_parts: Vec::from_iter(bytes),
-                    snapshot_digest: digest.0,
-                    updates: Vec::new(),
-                };
-                self.load_state(context, digest, stored);
-            }
+            Ok(bytes) => self.load_snapshot(context, digest, Vec::from_iter(bytes)),
             Err(reason) => {
                 (self.load, self.load_failure_time) = (None, Some(context.now));
                 context.emit_event(Event::StorageFailed { reason });
@@ -204,7 +238,7 @@ impl Archive {
             && let Some((key, state)) = self.unwritten_states.last_key_value()
         {
             self.write = Some((*key, None));
-            let job = HeldVersion::from_state(key.version, state.clone()).create_snapshot_job();
+            let job = state.clone().into_version(key.version).create_snapshot_job();
             context.submit_job(JobLane::Transfer, JobPriority::Deferred, job, |parts| {
                 ArchiveJobResult::Encoded(parts).into()
             });

@@ -148,10 +148,10 @@ impl Chain {
     }
 
     /// Replaces all versions with one, unless a job is computing a version. Returns whether it did.
-    pub fn replace_base(&mut self, context: &mut Context, version: Version, state: StateId) -> bool {
+    pub fn replace_base(&mut self, context: &mut Context, base: HeldVersion) -> bool {
         if !self.is_deriving {
             self.clear(context);
-            self.versions.push_back(HeldVersion::from_state(version, state));
+            self.versions.push_back(base);
         }
         !self.is_deriving
     }
@@ -170,11 +170,11 @@ impl Chain {
         let saved = ledger.get_saved_version(context.stage_index);
         let mut confirmed = Vec::new();
         if let Some(saved) = saved {
-            let index = self.versions.partition_point(|held| held.version.position < saved.position);
+            let index = self.versions.partition_point(|held| held.version.position.precedes_position(saved.position));
             if self.versions.get(index).is_some_and(|held| held.version != saved) {
                 self.truncate_versions(context, index);
             }
-            while self.versions.get(1).is_some_and(|held| held.version.position <= saved.position) {
+            for _ in 0..index.min(self.versions.len().saturating_sub(1)) {
                 let parent = self.versions.pop_front();
                 let base = &mut self.versions[0];
                 if let Some(Operation::Fold { seeds, .. }) = &base.operation {

@@ -11,6 +11,8 @@ mod basis_files;
 mod catch_up;
 mod chain;
 mod checked_message;
+mod checkpoint_transfer;
+mod checkpoints;
 mod corpus;
 mod disk_format;
 mod offer_checks;
@@ -42,6 +44,7 @@ use self::archive::{Archive, ArchiveJobResult, ArchiveKey};
 pub(crate) use self::catch_up::check_download_records;
 use self::catch_up::{CatchUp, VerifiedChunk};
 use self::chain::{Chain, Derived};
+use self::checkpoint_transfer::{CheckpointJobResult, CheckpointTransfer};
 pub(crate) use self::disk_format::check_update_records;
 pub use self::disk_format::{RestoreError, restore_stored_version};
 use self::partners::ReductionPartners;
@@ -64,6 +67,7 @@ pub(crate) enum ReplicaJobResult {
     Derived(Box<Derived>),
     Encoded(EncodedVersion),
     Archive(ArchiveJobResult),
+    Checkpoint(Box<CheckpointJobResult>),
     Source(Box<SourceJobResult>),
     Chunk(VerifiedChunk),
     WarmedUp(Result<(), JobError>),
@@ -75,6 +79,8 @@ pub(crate) struct Replica {
     chain: Chain,
     persistence: Persistence,
     archive: Archive,
+    checkpoint_transfer: CheckpointTransfer,
+    last_checkpoint_report: checkpoints::LastReport,
     /// The version that a recovery has last asked this replica to keep.
     recovery_key: Option<ArchiveKey>,
     trainer: Trainer,
@@ -97,6 +103,8 @@ impl Replica {
             persistence: Persistence::new(&contents),
             archive: Archive::new(&contents),
             recovery_key: None,
+            checkpoint_transfer: CheckpointTransfer::default(),
+            last_checkpoint_report: None,
             trainer: Trainer::default(),
             seeds: SeedExchange::default(),
             source: TransferSource::default(),
@@ -124,7 +132,7 @@ impl Replica {
     }
 
     pub fn find_state(&self, version: Version) -> Option<StateId> {
-        self.chain.find(version).map(|held| held.state.clone())
+        self.chain.find(version).map(|held| held.state.clone()).or_else(|| self.archive.find_state(version.digest))
     }
 
     pub fn get_held_position(&self) -> Option<Position> {
@@ -143,6 +151,7 @@ impl Replica {
         self.seeds.exchange_seeds(context, is_lead);
         self.reconcile_with_ledger(context);
         self.update_archive(context);
+        self.maintain_checkpoints(context);
         self.trainer.handle_tick(context);
         self.partners.handle_tick(context);
     }
@@ -194,6 +203,9 @@ impl Replica {
             TransferMessage::ChunkRequest { blob_id, chunk_index } => {
                 self.source.send_chunk(context, &self.chain, sender, blob_id, chunk_index);
             }
+            TransferMessage::Checkpoint(message) => {
+                self.checkpoint_transfer.handle_message(context, &mut self.archive, sender, message)
+            }
             answer => {
                 self.catch_up.handle_answer(context, &self.chain, sender, answer);
                 self.reconcile_with_ledger(context);
@@ -216,6 +228,9 @@ impl Replica {
             }
             ReplicaJobResult::Encoded(encoded) => self.persistence.write_version(context, encoded),
             ReplicaJobResult::Archive(result) => self.archive.handle_job_result(context, result),
+            ReplicaJobResult::Checkpoint(result) => {
+                return self.checkpoint_transfer.handle_job_result(context, *result);
+            }
             ReplicaJobResult::Source(result) => return self.source.handle_job_result(context, *result),
             ReplicaJobResult::Chunk(chunk) => self.catch_up.store_chunk(context, chunk),
             ReplicaJobResult::WarmedUp(result) => {
@@ -242,6 +257,7 @@ impl Replica {
         if !context.is_registered() {
             return;
         }
+        self.capture_checkpoints(context);
         for (record, operation) in self.chain.reconcile(context) {
             self.source.store.record_operation(context, record, operation);
         }

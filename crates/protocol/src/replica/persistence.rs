@@ -141,8 +141,9 @@ impl Persistence {
         self.select_newly_saved_segment(context, chain);
         let Activity::Restoring { candidates, running: running @ None } = &mut self.activity else { return };
         let saved = context.ledger.get_saved_version(context.stage_index);
-        let is_usable =
-            |version: &Version| saved.is_some_and(|saved| *version == saved || version.position < saved.position);
+        let is_usable = |version: &Version| {
+            saved.is_some_and(|saved| *version == saved || version.position.precedes_position(saved.position))
+        };
         let versions = candidates.iter().enumerate().flat_map(|(index, segment)| {
             segment.get_versions().into_iter().filter(is_usable).map(move |version| (version, index))
         });
@@ -160,7 +161,8 @@ impl Persistence {
         if !matches!(self.activity, Activity::Idle) || chain.is_deriving() {
             return;
         }
-        self.unsaved_versions.retain(|version, _| *version == saved || version.position > saved.position);
+        self.unsaved_versions
+            .retain(|version, _| *version == saved || saved.position.precedes_position(version.position));
         if let Some(segment) = self.unsaved_versions.remove(&saved).filter(|_| chain.find(saved).is_none()) {
             chain.clear(context);
             self.activity = Activity::Restoring { candidates: vec![segment], running: None };

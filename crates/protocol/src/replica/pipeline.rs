@@ -255,7 +255,10 @@ impl Pipeline {
         else {
             return;
         };
-        let sequences = context.ledger.get_config().get_microbatch_sequences(scope.tag.position.step, index);
+        let sequences = context
+            .ledger
+            .get_config()
+            .get_microbatch_sequences(context.ledger.get_data_step(scope.tag.position.step), index);
         let is_backward = is_last_stage || gradient.is_some();
         if is_backward && self.weight_tape_count >= context.environment.memory_limits.weight_tape_count {
             self.postponed_indices.insert(index);

@@ -1,7 +1,7 @@
 //! Which versions a replica keeps in its archive, and how one of them becomes the base of its chain.
 
 use super::Replica;
-use super::archive::ArchiveKey;
+use super::archive::{ArchiveKey, ArchivedState};
 use crate::context::Context;
 use crate::version::Version;
 
@@ -23,17 +23,30 @@ impl Replica {
             self.archive_version(context, key);
         }
         let saved = context.ledger.get_saved_version(context.stage_index);
+        let (ledger, stage_index, is_registered) = (context.ledger, context.stage_index, context.is_registered());
         let newest_key = self.recovery_key.filter(|key| self.archive.is_verified(*key));
         self.archive.update_files(context, |key| match key.generation_number {
             Some(number) if number > generation_number => newest_key.is_none_or(|newest| newest == key),
-            _ => Some(key.version) == saved,
+            _ if saved.is_some_and(|saved| saved.digest == key.version.digest) => true,
+            Some(_) => false,
+            // The ledger of an unregistered process may be older than its files.
+            None => {
+                !is_registered
+                    || ledger
+                        .checkpoints
+                        .retained
+                        .iter()
+                        .any(|checkpoint| checkpoint.get_version(stage_index) == key.version)
+            }
         });
     }
 
     /// Archives the version from memory, from another file or from a segment, if this node has it.
-    fn archive_version(&mut self, context: &mut Context, key: ArchiveKey) {
+    pub(super) fn archive_version(&mut self, context: &mut Context, key: ArchiveKey) {
         let version = key.version;
-        if let Some(state) = self.find_state(version).or_else(|| self.archive.acquire_state(context, version.digest)) {
+        let held =
+            self.chain.find(version).map(|held| ArchivedState { state: held.state.clone(), bases: held.bases.clone() });
+        if let Some(state) = held.or_else(|| self.archive.acquire_state(context, version.digest)) {
             self.archive.store_state(key, state);
         } else if self.archive.can_load(context.now)
             && let Some(stored) = self.persistence.find_stored_state(version)
@@ -47,7 +60,7 @@ impl Replica {
         let saved = context.ledger.get_saved_version(context.stage_index).filter(|_| !self.chain.is_anchored(context));
         let Some(saved) = saved.filter(|saved| self.archive.find_file(saved.digest).is_some()) else { return false };
         match self.archive.acquire_state(context, saved.digest) {
-            Some(state) => !self.chain.replace_base(context, saved, state),
+            Some(state) => !self.chain.replace_base(context, state.into_version(saved)),
             None => self.archive.is_loading(),
         }
     }

@@ -75,7 +75,9 @@ impl Worker {
     /// Keeps exactly the pinned versions and the saved one. `find_state` returns what the replica holds.
     pub fn update_states(&mut self, context: &mut Context, find_state: impl Fn(Version) -> Option<StateId>) {
         let pinned_versions = context.ledger.serving.get_pinned_versions(context.stage_index);
-        let versions = pinned_versions.chain(context.ledger.get_saved_version(context.stage_index));
+        let served =
+            context.ledger.checkpoints.get_served_checkpoint().map(|served| served.get_version(context.stage_index));
+        let versions = pinned_versions.chain(served).chain(context.ledger.get_saved_version(context.stage_index));
         let find_held = |version: Version| {
             let held = self.states.get(&version.position).filter(|(digest, _)| *digest == version.digest);
             Some((version.position, held.cloned().or_else(|| Some((version.digest, find_state(version)?)))?))

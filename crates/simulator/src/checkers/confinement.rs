@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shapeshift_protocol::Message;
+use shapeshift_protocol::feature::PROTOCOL_VERSION;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::message::{SeedMessage, StepBody, StepMessage, TransferMessage};
 
@@ -45,7 +46,14 @@ impl World {
             ledger.find_member_id(&self.machines[recipient].public_key).and_then(|id| ledger.get_member_stage(id));
         let exposure = &mut self.checkers.exposure;
         let is_allowed = match message {
+            Message::Transfer(TransferMessage::Checkpoint(_))
+                if self.scenario.open_identities.contains(&self.machines[recipient].public_key)
+                    && self.scenario.genesis.get_protocol_version() == PROTOCOL_VERSION =>
+            {
+                false
+            }
             Message::Step(StepMessage { body: StepBody::Contribution(_) | StepBody::Shard(_), .. })
+            | Message::Transfer(TransferMessage::Checkpoint(_))
             | Message::Transfer(TransferMessage::Chunk { bytes: Some(_), .. } | TransferMessage::Successors { .. }) => {
                 let mut is_only_stage = |index| *exposure.stages.entry(index).or_insert(sender_stage) == sender_stage;
                 is_only_stage(sender) && is_only_stage(recipient) && recipient_stage == Some(sender_stage)

@@ -28,6 +28,7 @@ pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 #[derive(Clone)]
 pub(crate) struct StepSchedule {
     total_steps: u64,
+    data_step: u64,
     /// By stage.
     stale_sources: Vec<Option<StaleSource>>,
 }
@@ -36,6 +37,7 @@ impl StepSchedule {
     pub fn new(ledger: &Ledger) -> Self {
         Self {
             total_steps: ledger.total_steps,
+            data_step: ledger.get_data_step(ledger.get_saved_step() + 1),
             stale_sources: (0..ledger.get_stage_count())
                 .map(|index| ledger.get_stale_source(index, ledger.get_saved_step() + 1))
                 .collect(),
@@ -97,10 +99,8 @@ impl World {
     /// Returns the last saved version of `step`, after all later folds up to `epoch`.
     fn fold_saved_state(&self, step: u64, epoch: u64, stage_index: usize) -> Result<Arc<StageState>, String> {
         let models = &self.checkers.saved_models;
-        let (source, stages) = models
-            .range(..Position { step: step + 1, epoch: 0 })
-            .next_back()
-            .ok_or("a stale source was never saved")?;
+        let (source, stages) =
+            models.iter().rfind(|(position, _)| position.step <= step).ok_or("a stale source was never saved")?;
         let mut epochs = BTreeSet::from_iter(models.range(source..).map(|(position, _)| position.epoch));
         epochs.retain(|later_epoch| (source.epoch + 1..=epoch).contains(later_epoch));
         let kind = self.consensus.ledger.get_fold_kind(false);
@@ -114,13 +114,13 @@ impl World {
     fn check_update(
         &self,
         position @ Position { step, .. }: Position,
-        StepSchedule { total_steps, stale_sources }: StepSchedule,
+        StepSchedule { total_steps, data_step, stale_sources }: StepSchedule,
         parents: &[Arc<StageState>],
         stages: &[Arc<StageState>],
     ) -> Result<(), String> {
         let config = &self.scenario.genesis.config;
         let step_size = config.get_sequences_per_step() as u64;
-        let (data_seed, sequences) = (parents[0].get_data_seed(), (step - 1) * step_size..step * step_size);
+        let (data_seed, sequences) = (parents[0].get_data_seed(), (data_step - 1) * step_size..data_step * step_size);
         let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
         let batch = batch.map_err(|error| error.to_string())?;
         let stale_stages = stale_sources.iter().enumerate().map(|(index, source)| {

@@ -120,7 +120,7 @@ impl World {
         }
     }
 
-    fn check_saved_copy(&mut self, stage_index: usize, occasion: &str) {
+    pub(super) fn check_saved_copy(&mut self, stage_index: usize, occasion: &str) {
         let Some(version) = self.consensus.ledger.get_saved_version(stage_index) else { return };
         let has_copy = (0..self.machines.len()).any(|index| {
             self.machines[index].stage_index == Some(stage_index)

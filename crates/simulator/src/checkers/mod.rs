@@ -1,5 +1,6 @@
 //! One checker per promise. They observe disks, messages and results, and do not trust the nodes' own bookkeeping.
 
+mod checkpoints;
 mod confinement;
 mod consistency;
 mod durability;
@@ -7,7 +8,7 @@ mod gradients;
 mod inference;
 mod progress;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -65,6 +66,7 @@ pub(crate) struct Checkers {
     /// Every stage of every saved version, as read back from the holders' disks.
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
+    complete_checkpoints: BTreeSet<Position>,
     exposure: Exposure,
     clients: Clients,
     liveness_goal: Option<LivenessGoal>,
@@ -114,6 +116,7 @@ impl World {
                     self.checkers.fold_seeds.commitments.insert((*epoch, *boundary_index), commitment.0);
                 }
                 Command::ActivateProtocolVersion(_) if result.is_ok() => self.statistics.activation_count += 1,
+                Command::Checkpoint(command) if result.is_ok() => self.check_checkpoint_command(command),
                 Command::Save(save) if result.is_ok() => {
                     if let Some((stages, schedule)) = self.check_durability(save).zip(schedules.pop_front()) {
                         self.check_consistency(save.position, schedule, &stages);

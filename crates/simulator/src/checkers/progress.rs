@@ -19,6 +19,11 @@ pub(super) struct LivenessGoal {
 }
 
 impl Checkers {
+    /// After a rollback to `step`, the required steps count from there. The deadline stays.
+    pub(super) fn reset_step_goal(&mut self, step: u64) {
+        self.liveness_goal.iter_mut().for_each(|goal| goal.saved_step = step + REQUIRED_STEP_COUNT);
+    }
+
     pub fn restart_liveness_check(&mut self, ledger: &Ledger, now: Duration) {
         self.liveness_goal = Some(LivenessGoal {
             deadline: now + LIVENESS_TIMEOUT,

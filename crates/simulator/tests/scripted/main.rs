@@ -2,6 +2,7 @@
 
 mod boundary_folds;
 mod catching_up;
+mod checkpoints;
 mod coalition;
 mod confirmation;
 mod containment;

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde_json::Value;
 use shapeshift_node::{HistoryReader, HistoryRecord, NodeDirectory, RollingFile, get_unix_seconds};
 use shapeshift_protocol::Event;
+use shapeshift_protocol::version::Position;
 
 use crate::report::StepRecord;
 
@@ -27,6 +28,8 @@ pub struct SaveLog {
     /// When this session's first step began.
     pub training_start_time: Option<f64>,
     pub session_start_time: f64,
+    /// The position that the last rollback saved.
+    timeline_start: Position,
     readers: BTreeMap<usize, HistoryReader>,
     file: RollingFile,
 }
@@ -35,7 +38,7 @@ impl SaveLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file = RollingFile::open(path, u64::MAX).with_context(|| format!("cannot open {}", path.display()))?;
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut steps = Vec::new();
+        let (mut steps, mut timeline_start) = (Vec::new(), Position { step: 0, epoch: 0 });
         // A line that is not JSON was torn by a crash or a full disk.
         for line in bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice::<Value>(line).ok()) {
             let (version, path) = (&line["format_version"], path.display());
@@ -43,10 +46,15 @@ impl SaveLog {
                 version.is_null() || *version == FORMAT_VERSION,
                 "{path} has format_version {version}, but this build reads {FORMAT_VERSION}"
             );
+            if let Ok(position) = serde_json::from_value::<Position>(line["rollback"].clone()) {
+                steps.retain(|record: &StepRecord| record.step <= position.step);
+                timeline_start = position;
+            }
             steps.extend(serde_json::from_value::<StepRecord>(line).ok());
         }
         Ok(Self {
             steps,
+            timeline_start,
             training_start_time: None,
             session_start_time: get_unix_seconds(),
             readers: BTreeMap::new(),
@@ -63,11 +71,16 @@ impl SaveLog {
         self.readers.entry(node_index).or_insert_with(|| HistoryReader::new(&directory.get_history_path()));
     }
 
-    /// Appends the steps that were saved since the last call.
-    pub fn read_new_steps(&mut self) {
+    /// Appends the steps that were saved since the last call. Returns how many earlier steps no rollback has removed.
+    pub fn read_new_steps(&mut self) -> usize {
         let mut records: Vec<_> = self.readers.values_mut().flat_map(HistoryReader::read_new_records).collect();
         records.sort_by(|left, right| left.time.total_cmp(&right.time));
-        records.into_iter().for_each(|record| self.handle_record(record));
+        let mut kept_count = self.steps.len();
+        for record in records {
+            self.handle_record(record);
+            kept_count = kept_count.min(self.steps.len());
+        }
+        kept_count
     }
 
     fn handle_record(&mut self, HistoryRecord { time, event, .. }: HistoryRecord) {
@@ -75,7 +88,15 @@ impl SaveLog {
             Event::StepStarted { .. } if time >= self.session_start_time => {
                 self.training_start_time.get_or_insert(time);
             }
-            Event::Saved { position, training_loss, .. } if position.step > self.get_saved_step() => {
+            Event::RolledBack { position, .. } if position > self.timeline_start => {
+                self.timeline_start = position;
+                self.steps.retain(|record| record.step <= position.step);
+                let line = serde_json::json!({ "format_version": FORMAT_VERSION, "rollback": position });
+                let _ = self.file.write_all(format!("{line}\n").as_bytes());
+            }
+            Event::Saved { position, training_loss, .. }
+                if position.step > self.get_saved_step() && position.epoch >= self.timeline_start.epoch =>
+            {
                 let previous = self.steps.last();
                 let interval_seconds = match (previous.map(|record| record.time), self.training_start_time) {
                     (previous_time, Some(start_time)) => time - previous_time.unwrap_or(0.0).max(start_time),
@@ -99,7 +120,7 @@ impl SaveLog {
 
 #[cfg(test)]
 mod tests {
-    use shapeshift_protocol::version::{Digest, Position};
+    use shapeshift_protocol::version::Digest;
 
     use super::*;
 

@@ -119,12 +119,14 @@ impl Supervisor {
         self.get_run_status().is_some_and(|status| status.saved_step.max(logged_step) >= status.total_steps)
     }
 
-    /// Supervises until the last step is saved, and returns true, or until the training time reaches `time_limit`.
+    /// Supervises until the last step is saved or training diverges, and returns true, or until the training time
+    /// reaches `time_limit`.
     pub async fn supervise_training(&mut self, time_limit: Option<Duration>) -> anyhow::Result<bool> {
         loop {
             let saved_step = self.get_run_status().map_or(0, |status| status.saved_step);
-            let is_finished = |status: &Status| status.confirmed_step >= Some(status.total_steps);
-            self.supervise_until(|status| is_finished(status) || status.saved_step > saved_step).await?;
+            let is_finished =
+                |status: &Status| status.confirmed_step >= Some(status.total_steps) || status.divergence.is_some();
+            self.supervise_until(|status| is_finished(status) || status.saved_step != saved_step).await?;
             let is_finished = self.get_run_status().is_some_and(is_finished);
             let is_overdue = time_limit.is_some_and(|limit| self.get_training_seconds() >= limit.as_secs_f64());
             if is_finished || (is_overdue && !self.has_saved_last_step()) {
@@ -257,7 +259,7 @@ impl Supervisor {
     }
 
     fn show_new_steps(&mut self) {
-        self.save_log.read_new_steps();
+        self.shown_step_count = self.shown_step_count.min(self.save_log.read_new_steps());
         let confirmed_step = self.run_status.as_ref().and_then(|status| status.confirmed_step);
         let is_confirmed = |record: &&StepRecord| Some(record.step) <= confirmed_step;
         while let Some(record) = self.save_log.steps.get(self.shown_step_count).filter(is_confirmed) {

@@ -21,6 +21,7 @@ fn get_required_copy_count(replica_count: usize) -> usize {
 pub fn check_durability(histories: &[History], findings: &mut Findings) -> SavedDigests {
     let mut digests = SavedDigests::new();
     let mut positions = EntryPositions::new();
+    let mut rollbacks = BTreeSet::new();
     let mut required_counts = BTreeMap::new();
     let mut copies = BTreeMap::<(usize, Version), BTreeSet<PublicKey>>::new();
     for history in histories {
@@ -29,6 +30,9 @@ pub fn check_durability(histories: &[History], findings: &mut Findings) -> Saved
         for event in history.list_events() {
             if let &Event::VersionDurable { version } = event {
                 copies.entry((stage_index, version)).or_default().insert(history.owner.identity);
+            }
+            if let &Event::RolledBack { ledger_index, position, digest } = event {
+                rollbacks.insert((stage_index, ledger_index, position, digest));
             }
             let &Event::Saved { ledger_index, position, digest, ref holders, ref open_holders, replica_count, .. } =
                 event
@@ -53,6 +57,18 @@ pub fn check_durability(histories: &[History], findings: &mut Findings) -> Saved
         }
         merge_entry_positions(&mut positions, entry_positions, findings);
         check_own_votes(history, findings);
+    }
+    for (stage_index, ledger_index, position, digest) in rollbacks {
+        let saved = digests.entry(stage_index).or_default();
+        let origin = saved.iter().find(|(_, other)| **other == digest).map(|(origin, _)| *origin);
+        if origin.is_some_and(|origin| origin.step != position.step)
+            || *saved.entry(position).or_insert(digest) != digest
+        {
+            let text =
+                format!("stage {stage_index} rolled back to {digest:?}, which is not its version of {position:?}");
+            findings.report_violation(Promise::P1, text);
+        }
+        positions.entry(ledger_index).or_default().insert(position);
     }
     let saves = positions.iter().flat_map(|(index, saved)| saved.iter().map(|position| (*index, *position)));
     for ((earlier_index, earlier), (later_index, later)) in saves.clone().zip(saves.clone().skip(1)) {

@@ -1,0 +1,91 @@
+//! Checkpoints, rollbacks and divergence.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Workspace, send_signal, wait_for};
+use crate::outages::ENDLESS_RUN;
+use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
+
+/// Returns the step that answers, and its log-probabilities.
+fn probe_model(workspace: &Workspace) -> (u64, Vec<f64>) {
+    let probe = wait_for("a probe", || workspace.query_json("probe", "cluster"));
+    (probe["step"].as_u64().unwrap(), serde_json::from_value(probe["log_probabilities"].clone()).unwrap())
+}
+
+#[track_caller]
+fn assert_same_probe(workspace: &Workspace, (expected_step, expected): &(u64, Vec<f64>)) {
+    let (step, actual) = probe_model(workspace);
+    assert_eq!((step, actual.len()), (*expected_step, expected.len()));
+    assert!(actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 1e-3));
+}
+
+fn propose_action(workspace: &Workspace, action: &str) {
+    workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
+}
+
+fn has_checkpoint(status: &Value, step: u64, min_holder_count: usize) -> bool {
+    let mut checkpoints = status["checkpoints"].as_array().into_iter().flatten();
+    checkpoints.any(|checkpoint| checkpoint["step"] == step && checkpoint["min_holder_count"] == min_holder_count)
+}
+
+#[test]
+fn one_backup_of_a_pinned_checkpoint_rescues_a_lost_stage() {
+    let workspace = Workspace::new();
+    workspace.append_config("[checkpoints]\ninterval_steps = 3");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(4);
+    ["pause", "checkpoint"].iter().for_each(|action| propose_action(&workspace, action));
+    let (probe, nodes) = (probe_model(&workspace), workspace.read_stage_nodes(1));
+    let step = probe.0;
+    workspace.wait_for_status("cluster", |status| has_checkpoint(status, step, 3));
+    back_up_disks(&nodes[..1], "old");
+    propose_action(&workspace, "resume");
+    local.wait_for_step(step + 15);
+    propose_action(&workspace, "pause");
+    workspace.assert_failure("propose rollback --step 1 --data-dir cluster", "step 1 is not among");
+
+    kill_nodes(&nodes);
+    restore_disks(&nodes[..1], "old");
+    nodes[1..]
+        .iter()
+        .flat_map(crate::disks::list_state_directories)
+        .for_each(|path| std::fs::remove_dir_all(path).unwrap());
+    let _nodes = Vec::from_iter(nodes.iter().map(|node| workspace.restart_node(node)));
+    nodes
+        .iter()
+        .for_each(|node| drop(workspace.wait_for_status(&node.data_dir, |status| status["is_registered"] == true)));
+    workspace.wait_for_status("cluster", |status| has_checkpoint(status, step, 1));
+    propose_action(&workspace, &format!("rollback --step {step} --skip-steps 2"));
+    assert_eq!(get_saved_step(&workspace.wait_for_status("cluster", |_| true)), step);
+    assert_same_probe(&workspace, &probe);
+    workspace.wait_for_status("cluster", |status| has_checkpoint(status, step, 3));
+    propose_action(&workspace, "resume");
+    workspace.wait_for_progress("cluster");
+    workspace.check_history();
+}
+
+#[test]
+fn diverged_run_fails_and_serves_its_last_good_checkpoint() {
+    let workspace = Workspace::new();
+    workspace.append_config("[optimizer]\nhead_learning_rate = 100\nwarmup_fraction = 1");
+    let mut local = workspace.spawn_local("--stages 2 --steps 100 --seed 1");
+    assert!(!local.wait_for_exit().success());
+    assert!(local.read_output().contains("has diverged"), "{}", local.read_output());
+    assert!(get_saved_step(&workspace.read_json("report.json")) < 100);
+
+    let mut local = workspace.spawn_local("--stages 2 --steps 100 --seed 1 --keep-running");
+    local.wait_for_output("the loss rose from");
+    let status = workspace.wait_for_status("cluster", |status| status["is_paused"] == true);
+    let probe @ (step, _) = &probe_model(&workspace);
+    let loss = -probe.1.iter().sum::<f64>() / probe.1.len() as f64;
+    assert!(*step < get_saved_step(&status) && loss < status["training_loss"].as_f64().unwrap(), "{loss}: {status}");
+    assert!(status["wait_reasons"].to_string().contains(&format!("rollback --step {step}`")), "{status}");
+
+    propose_action(&workspace, &format!("rollback --step {step}"));
+    workspace.wait_for_status("cluster", |status| get_saved_step(status) == *step && status["divergence"].is_null());
+    assert_same_probe(&workspace, probe);
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_success();
+    workspace.check_history();
+}

@@ -1,0 +1,303 @@
+//! Checkpoints: saved versions that the vetted members of every stage keep (`journal/checkpoints.md`).
+
+mod divergence;
+mod rollback;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::divergence::Divergence;
+use self::divergence::LossTrend;
+pub use self::rollback::Rollback;
+use crate::admission::{FounderAction, Proposal};
+use crate::feature::Feature;
+use crate::version::{Position, Version};
+use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, SavedVersion};
+
+/// Bounds the disk space that founders can claim.
+const MAX_PINNED_COUNT: usize = 4;
+
+/// The `[checkpoints]` section of a run's configuration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CheckpointConfig {
+    /// The steps between periodic checkpoints. `None` means a tenth of the run, but from 10 to 500 steps.
+    pub interval_steps: Option<u64>,
+    /// How many complete periodic checkpoints are kept.
+    pub periodic_count: usize,
+    /// A loss is a spike if it exceeds the lowest smoothed loss by this factor, and by one nat.
+    pub divergence_loss_ratio: f32,
+    /// This many consecutive spikes pause the run. With 0, no loss does.
+    pub divergence_step_count: u64,
+}
+
+impl Default for CheckpointConfig {
+    fn default() -> Self {
+        Self { interval_steps: None, periodic_count: 3, divergence_loss_ratio: 1.5, divergence_step_count: 5 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CheckpointKind {
+    Periodic,
+    /// It stays until the founders release it.
+    Pinned,
+    /// The version that the last rollback replaced.
+    Superseded,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Its holders are the members that have reported the checkpoint's file and have not restarted since.
+    pub saved: SavedVersion,
+    pub kind: CheckpointKind,
+    /// Whether every stage has had two holders.
+    pub is_complete: bool,
+    skipped_step_count: u64,
+    loss_trend: Option<LossTrend>,
+}
+
+impl Checkpoint {
+    pub fn get_version(&self, stage_index: usize) -> Version {
+        Version { position: self.saved.position, digest: self.saved.stages[stage_index].digest }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointState {
+    /// In the order of expiry: those of abandoned timelines, and then the ancestors of the saved version.
+    pub retained: Vec<Checkpoint>,
+    pub rollback: Option<Rollback>,
+    pub divergence: Option<Divergence>,
+    /// The epoch with which the last rollback began the present timeline.
+    pub timeline_epoch: u64,
+    /// Step `n` trains on the batch that step `n + skipped_step_count` would have had.
+    pub skipped_step_count: u64,
+    loss_trend: Option<LossTrend>,
+    /// The reporters and senders of the tensors that were refused since the last saved step.
+    refusals: BTreeSet<(MemberId, MemberId)>,
+}
+
+impl CheckpointState {
+    pub fn find_checkpoint(&self, position: Position) -> Option<&Checkpoint> {
+        self.retained.iter().find(|checkpoint| checkpoint.saved.position == position)
+    }
+
+    /// The checkpoint that answers requests instead of a diverged saved version.
+    pub fn get_served_checkpoint(&self) -> Option<&Checkpoint> {
+        self.find_checkpoint(self.divergence.as_ref()?.served_position?)
+    }
+
+    pub(crate) fn is_well_formed(&self, stage_count: usize) -> bool {
+        let is_well_formed = |Checkpoint { saved, skipped_step_count, .. }: &Checkpoint| {
+            saved.stages.len() == stage_count && saved.position.step.max(*skipped_step_count) < MAX_COUNTER
+        };
+        self.retained.iter().all(is_well_formed) && self.skipped_step_count <= rollback::MAX_SKIPPED_STEP_COUNT
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CheckpointCommand {
+    /// Lists the checkpoints on one member's disk.
+    ReportFiles {
+        member_id: MemberId,
+        incarnation: u64,
+        positions: Vec<Position>,
+        /// The `Rollback::attempt` whose checkpoint the member has verified and loaded.
+        prepared_attempt: Option<u64>,
+    },
+    CompleteRollback {
+        attempt: u64,
+    },
+}
+
+impl CheckpointCommand {
+    pub fn accepts_proposer(&self, ledger: &Ledger, proposer: MemberId) -> bool {
+        ledger.is_active(Feature::Checkpoints)
+            && ledger.is_quorum_member(proposer)
+            && !matches!(self, Self::ReportFiles { member_id, .. } if *member_id != proposer)
+    }
+}
+
+/// Why a checkpoint cannot be pinned, released or restored.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CheckpointRefusal {
+    #[error("the run has not saved its initial weights")]
+    NoSavedVersion,
+    #[error(
+        "{MAX_PINNED_COUNT} checkpoints are pinned, which is the limit; release one with `propose release-checkpoint`"
+    )]
+    TooManyPins,
+    #[error("step {step} is not among the eligible checkpoints, whose steps are {steps:?}")]
+    UnknownStep { step: u64, steps: BTreeSet<u64> },
+    #[error("no running member of stage {stage_index} has reported the checkpoint of step {step}")]
+    NoHolder { step: u64, stage_index: usize },
+    #[error("the run would skip {0} steps of data, but the limit is {limit}", limit = rollback::MAX_SKIPPED_STEP_COUNT)]
+    TooManySkippedSteps(u64),
+    #[error("no rollback of attempt {0} is prepared in every stage")]
+    UnpreparedRollback(u64),
+}
+
+impl Ledger {
+    /// The holders of `checkpoint` that have access to `stage_index`.
+    pub fn get_checkpoint_holders<'a>(
+        &'a self,
+        checkpoint: &'a Checkpoint,
+        stage_index: usize,
+    ) -> impl Iterator<Item = &'a MemberId> + Clone {
+        checkpoint.saved.stages[stage_index].holders.iter().filter(|member_id| self.admission.is_active(**member_id))
+    }
+
+    /// Returns the lowest holder count of any stage, and that stage's index.
+    pub fn find_min_holder_count(&self, checkpoint: &Checkpoint) -> (usize, usize) {
+        let count_holders = |index| (self.count_quorum_members(self.get_checkpoint_holders(checkpoint, index)), index);
+        (0..self.get_stage_count()).map(count_holders).min().unwrap_or_default()
+    }
+
+    /// Whether the executed `proposal` still waits for the replicas to write or to load a checkpoint.
+    pub fn awaits_checkpoint(&self, proposal: &Proposal) -> bool {
+        let mut pinned =
+            self.checkpoints.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Pinned);
+        match proposal.terms.action {
+            FounderAction::PinCheckpoint => pinned.next_back().is_some_and(|checkpoint| !checkpoint.is_complete),
+            FounderAction::RollBack { .. } => self.checkpoints.rollback.is_some(),
+            _ => false,
+        }
+    }
+
+    pub(crate) fn apply_checkpoint_command(&mut self, command: &CheckpointCommand) -> Result<(), Refusal> {
+        match *command {
+            CheckpointCommand::CompleteRollback { attempt } => self.complete_rollback(attempt)?,
+            CheckpointCommand::ReportFiles { member_id, incarnation, ref positions, prepared_attempt } => {
+                if self.members.get(&member_id).is_none_or(|member| member.incarnation != incarnation) {
+                    return Err(Refusal::UnknownMember(member_id));
+                }
+                self.set_checkpoint_files(member_id, positions, prepared_attempt);
+            }
+        }
+        self.expire_checkpoints();
+        Ok(())
+    }
+
+    pub(crate) fn set_checkpoint_files(
+        &mut self,
+        member_id: MemberId,
+        positions: &[Position],
+        prepared_attempt: Option<u64>,
+    ) {
+        let Some(stage_index) = self.get_member_stage(member_id) else { return };
+        let update_members = |member_ids: &mut BTreeSet<MemberId>, is_included: bool| {
+            member_ids.retain(|id| *id != member_id && self.admission.is_active(*id));
+            member_ids.extend(is_included.then_some(member_id));
+        };
+        for Checkpoint { saved, .. } in &mut self.checkpoints.retained {
+            update_members(&mut saved.stages[stage_index].holders, positions.contains(&saved.position));
+        }
+        if let Some(rollback) = &mut self.checkpoints.rollback {
+            update_members(&mut rollback.prepared_members, prepared_attempt == Some(rollback.attempt));
+        }
+    }
+
+    /// Drops a checkpoint only once enough later ones are complete.
+    fn expire_checkpoints(&mut self) {
+        let mut retained = std::mem::take(&mut self.checkpoints.retained);
+        let CheckpointState { rollback, divergence, .. } = &self.checkpoints;
+        let positions_in_use = [
+            rollback.as_ref().map(|rollback| rollback.position),
+            divergence.as_ref().and_then(|divergence| divergence.served_position),
+        ];
+        let mut later_positions = Vec::new();
+        retained.reverse();
+        retained.retain_mut(|checkpoint| {
+            checkpoint.is_complete = checkpoint.is_complete || self.find_min_holder_count(checkpoint).0 >= 2;
+            let position = checkpoint.saved.position;
+            let later_count = match checkpoint.kind {
+                CheckpointKind::Periodic => later_positions.len(),
+                CheckpointKind::Superseded => later_positions.iter().filter(|later| **later > position).count(),
+                CheckpointKind::Pinned => 0,
+            };
+            later_positions
+                .extend((checkpoint.is_complete && checkpoint.kind == CheckpointKind::Periodic).then_some(position));
+            later_count < self.get_config().checkpoints.periodic_count || positions_in_use.contains(&Some(position))
+        });
+        retained.reverse();
+        self.checkpoints.retained = retained;
+    }
+
+    /// Runs after the initial weights or an update were saved.
+    pub(crate) fn record_saved_step(&mut self, training_loss: Option<f32>) {
+        if !self.is_active(Feature::Checkpoints) {
+            return;
+        }
+        self.checkpoints.refusals.clear();
+        let is_spike = training_loss.is_some_and(|loss| self.record_training_loss(loss));
+        let interval = self.get_config().checkpoints.interval_steps.unwrap_or((self.total_steps / 10).clamp(10, 500));
+        if !is_spike && self.get_saved_step().is_multiple_of(interval) {
+            self.add_periodic_checkpoint();
+        }
+    }
+
+    pub(crate) fn add_periodic_checkpoint(&mut self) {
+        // An incomplete checkpoint gets the time of two intervals.
+        let is_pending =
+            |checkpoint: &Checkpoint| checkpoint.kind == CheckpointKind::Periodic && !checkpoint.is_complete;
+        let last_position = self.checkpoints.retained.last().map(|checkpoint| checkpoint.saved.position);
+        self.checkpoints
+            .retained
+            .retain(|checkpoint| !is_pending(checkpoint) || Some(checkpoint.saved.position) == last_position);
+        self.add_checkpoint(CheckpointKind::Periodic);
+    }
+
+    fn add_checkpoint(&mut self, kind: CheckpointKind) {
+        let Some(mut saved) = self.saved.clone() else { return };
+        saved.stages.iter_mut().for_each(|stage| stage.holders.clear());
+        let CheckpointState { skipped_step_count, loss_trend, .. } = self.checkpoints;
+        self.checkpoints.retained.push(Checkpoint { saved, kind, is_complete: false, skipped_step_count, loss_trend });
+    }
+
+    /// Returns the index of a checkpoint that differs from the saved version only by folds, and is not lost.
+    fn find_current_checkpoint(&self) -> Option<usize> {
+        let (last, position) = (self.checkpoints.retained.last()?, self.get_saved_position()?);
+        let is_usable = last.saved.position == position || self.find_min_holder_count(last).0 >= 2;
+        (last.saved.position.step == position.step && is_usable).then_some(self.checkpoints.retained.len() - 1)
+    }
+
+    pub(crate) fn pin_checkpoint(&mut self) -> Result<(), CheckpointRefusal> {
+        self.saved.as_ref().ok_or(CheckpointRefusal::NoSavedVersion)?;
+        let current_index = self.find_current_checkpoint();
+        let others = self.checkpoints.retained.iter().enumerate().filter(|(index, _)| Some(*index) != current_index);
+        if others.filter(|(_, checkpoint)| checkpoint.kind == CheckpointKind::Pinned).count() >= MAX_PINNED_COUNT {
+            return Err(CheckpointRefusal::TooManyPins);
+        }
+        match current_index {
+            Some(index) => self.checkpoints.retained[index].kind = CheckpointKind::Pinned,
+            None => self.add_checkpoint(CheckpointKind::Pinned),
+        }
+        Ok(())
+    }
+
+    /// The checkpoint then expires like a periodic one.
+    pub(crate) fn release_checkpoint(&mut self, step: u64) -> Result<(), CheckpointRefusal> {
+        let index = self.find_checkpoint_index(step, |checkpoint| checkpoint.kind == CheckpointKind::Pinned)?;
+        self.checkpoints.retained[index].kind = CheckpointKind::Periodic;
+        self.expire_checkpoints();
+        Ok(())
+    }
+
+    /// Prefers the present timeline if several have a checkpoint of `step`.
+    fn find_checkpoint_index(
+        &self,
+        step: u64,
+        is_eligible: impl Fn(&Checkpoint) -> bool,
+    ) -> Result<usize, CheckpointRefusal> {
+        let steps = self
+            .checkpoints
+            .retained
+            .iter()
+            .map(|checkpoint| is_eligible(checkpoint).then_some(checkpoint.saved.position.step));
+        let index = steps.clone().rposition(|other| other == Some(step));
+        index.ok_or_else(|| CheckpointRefusal::UnknownStep { step, steps: steps.flatten().collect() })
+    }
+}

@@ -1,0 +1,95 @@
+//! A vetted replica's part in checkpoints: it writes them, replaces lost copies, and loads one when the ledger needs it.
+
+use std::time::{Duration, Instant};
+
+use super::Replica;
+use super::archive::ArchiveKey;
+use crate::context::Context;
+use crate::ledger::Command;
+use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand};
+
+/// Newcomers download a checkpoint while their stage has fewer available holders than this.
+const TARGET_HOLDER_COUNT: usize = 6;
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The last command that this replica has proposed, and when.
+pub(super) type LastReport = Option<(CheckpointCommand, Instant)>;
+
+fn get_key(context: &Context, checkpoint: &Checkpoint) -> ArchiveKey {
+    ArchiveKey { version: checkpoint.get_version(context.stage_index), generation_number: None }
+}
+
+/// Whether this node is among the newest replicas that bring `checkpoint` to `TARGET_HOLDER_COUNT`.
+fn is_designated_holder(context: &Context, checkpoint: &Checkpoint) -> bool {
+    let Context { ledger, stage_index, member_id, .. } = *context;
+    let holders = &checkpoint.saved.stages[stage_index].holders;
+    let others = ledger.replicas[stage_index]
+        .iter()
+        .filter(|id| ledger.is_available(**id) && (holders.contains(id) || **id > member_id));
+    ledger.is_available(member_id) && ledger.count_quorum_members(others) < TARGET_HOLDER_COUNT
+}
+
+impl Replica {
+    /// Must run before the chain drops the versions that the ledger has superseded.
+    pub(super) fn capture_checkpoints(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        for checkpoint in &ledger.checkpoints.retained {
+            let key = get_key(context, checkpoint);
+            if !self.archive.contains_version(key) && ledger.is_quorum_member(context.member_id) {
+                self.archive_version(context, key);
+            }
+        }
+    }
+
+    pub(super) fn maintain_checkpoints(&mut self, context: &mut Context) {
+        let Context { ledger, stage_index, member_id, .. } = *context;
+        if !context.is_registered() || !ledger.is_quorum_member(member_id) || !ledger.admission.is_active(member_id) {
+            return;
+        }
+        let checkpoints = &ledger.checkpoints;
+        let target = checkpoints.rollback.as_ref().and_then(|rollback| checkpoints.find_checkpoint(rollback.position));
+        let required = target.into_iter().chain(checkpoints.get_served_checkpoint());
+        for checkpoint in required.clone() {
+            self.archive.acquire_state(context, checkpoint.get_version(stage_index).digest);
+        }
+        let designated =
+            checkpoints.retained.iter().rev().filter(|checkpoint| is_designated_holder(context, checkpoint));
+        let missing = required.chain(designated).find(|checkpoint| {
+            !self.archive.contains_version(get_key(context, checkpoint))
+                && ledger.get_checkpoint_holders(checkpoint, stage_index).any(|holder| *holder != member_id)
+        });
+        self.checkpoint_transfer.advance_transfers(context, &mut self.archive, missing);
+
+        let is_prepared = target.map(|target| get_key(context, target)).is_some_and(|key| {
+            // The version that the rollback supersedes is written first, unless the disk refuses it.
+            self.archive.is_verified(key)
+                && self.archive.find_state(key.version.digest).is_some()
+                && !self.archive.is_writing()
+        });
+        let Some(command) = self.decide_checkpoint_command(context, is_prepared) else { return };
+        let is_recent =
+            |(last, time): &(CheckpointCommand, Instant)| *last == command && context.now - *time < REPORT_INTERVAL;
+        if !self.last_checkpoint_report.as_ref().is_some_and(is_recent) {
+            self.last_checkpoint_report = Some((command.clone(), context.now));
+            context.propose(Command::Checkpoint(command));
+        }
+    }
+
+    /// Returns the command that corrects the ledger's record of this member, or else one that completes the rollback.
+    fn decide_checkpoint_command(&self, context: &Context, is_prepared: bool) -> Option<CheckpointCommand> {
+        let Context { ledger, stage_index, member_id, incarnation, .. } = *context;
+        let (retained, rollback) = (ledger.checkpoints.retained.iter(), ledger.checkpoints.rollback.as_ref());
+        let is_held = |checkpoint: &&Checkpoint| self.archive.has_file(get_key(context, checkpoint));
+        let is_recorded = |checkpoint: &Checkpoint| checkpoint.saved.stages[stage_index].holders.contains(&member_id);
+        if retained.clone().any(|checkpoint| is_held(&checkpoint) != is_recorded(checkpoint))
+            || rollback.is_some_and(|rollback| rollback.prepared_members.contains(&member_id) != is_prepared)
+        {
+            let positions = retained.filter(is_held).map(|checkpoint| checkpoint.saved.position).collect();
+            let prepared_attempt = rollback.filter(|_| is_prepared).map(|rollback| rollback.attempt);
+            return Some(CheckpointCommand::ReportFiles { member_id, incarnation, positions, prepared_attempt });
+        }
+        let rollback =
+            rollback.filter(|rollback| stage_index == 0 && ledger.find_unprepared_stage(rollback).is_none())?;
+        Some(CheckpointCommand::CompleteRollback { attempt: rollback.attempt })
+    }
+}

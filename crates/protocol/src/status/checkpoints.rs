@@ -1,0 +1,49 @@
+//! Checkpoints and rollbacks in a node's status.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Ledger;
+use crate::ledger::checkpoints::CheckpointKind;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointStatus {
+    pub step: u64,
+    pub epoch: u64,
+    pub kind: CheckpointKind,
+    pub training_loss: Option<f32>,
+    /// The number of holders in the stage that has the fewest.
+    pub min_holder_count: usize,
+}
+
+impl fmt::Display for CheckpointStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let note = match self.kind {
+            _ if self.min_holder_count == 0 => " (a stage has no holder)",
+            CheckpointKind::Periodic => "",
+            CheckpointKind::Pinned => " (pinned)",
+            CheckpointKind::Superseded => " (before the last rollback)",
+        };
+        write!(formatter, "step {}{note}", self.step)
+    }
+}
+
+pub(super) fn list_checkpoints(ledger: &Ledger) -> Vec<CheckpointStatus> {
+    let complete = ledger.checkpoints.retained.iter().filter(|checkpoint| checkpoint.is_complete);
+    let mut statuses = Vec::from_iter(complete.map(|checkpoint| CheckpointStatus {
+        step: checkpoint.saved.position.step,
+        epoch: checkpoint.saved.position.epoch,
+        kind: checkpoint.kind,
+        training_loss: checkpoint.saved.training_loss,
+        min_holder_count: ledger.find_min_holder_count(checkpoint).0,
+    }));
+    statuses.sort_by_key(|status| status.step);
+    statuses
+}
+
+pub(super) fn describe_rollback_wait(ledger: &Ledger) -> Option<String> {
+    let rollback = ledger.checkpoints.rollback.as_ref()?;
+    let (step, stage_index) = (rollback.position.step, ledger.find_unprepared_stage(rollback)?);
+    Some(format!("the rollback waits for stage {stage_index} to load step {step}; `propose resume` cancels it"))
+}

@@ -1,0 +1,149 @@
+//! Checkpoints outlive their first holders, rollbacks restore them exactly, and a diverging run pauses.
+
+use std::time::Duration;
+
+use shapeshift_model::TrainingPrecision;
+use shapeshift_protocol::Message;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::{CheckpointMessage, TransferMessage};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+use shapeshift_storage::FileSystem;
+
+fn form_cluster() -> TestCluster {
+    let mut config = create_config(3, 3);
+    config.checkpoints.interval_steps = Some(4);
+    // Rounding to bf16 depends on the basis, which a rollback changes.
+    config.model.training_precision = TrainingPrecision::F32;
+    TestCluster::form(config)
+}
+
+fn list_steps(cluster: &TestCluster) -> Vec<u64> {
+    cluster.get_status(0).checkpoints.iter().map(|checkpoint| checkpoint.step).collect()
+}
+
+fn roll_back(cluster: &mut TestCluster, step: u64, skipped_step_count: u64) {
+    cluster.execute_action(0, FounderAction::RollBack { step, skipped_step_count });
+    cluster.wait_until(|cluster| cluster.ledger.checkpoints.rollback.is_none());
+    assert_eq!(cluster.ledger.get_saved_step(), step);
+}
+
+fn wait_for_loss(cluster: &mut TestCluster, step: u64) -> f32 {
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == step);
+    cluster.ledger.saved.as_ref().unwrap().training_loss.unwrap()
+}
+
+fn get_refusal(cluster: &mut TestCluster, action: FounderAction) -> String {
+    cluster.ledger.check_proposal(&cluster.run.create_proposal(action, 2), 0).unwrap_err().to_string()
+}
+
+#[test]
+fn rollback_repeats_or_skips_batches_and_can_be_undone() {
+    let mut cluster = form_cluster();
+    let expected_loss = wait_for_loss(&mut cluster, 7);
+    roll_back(&mut cluster, 4, 0);
+    let loss = wait_for_loss(&mut cluster, 7);
+    assert!((loss - expected_loss).abs() < 1e-4, "loss {loss}, expected {expected_loss}");
+    roll_back(&mut cluster, 4, 2);
+    assert!((wait_for_loss(&mut cluster, 7) - expected_loss).abs() > 1e-3);
+
+    wait_for_loss(&mut cluster, 9);
+    cluster.execute_action(0, FounderAction::Pause);
+    let superseded_step = cluster.ledger.get_saved_step();
+    roll_back(&mut cluster, 4, 0);
+    assert_eq!(cluster.ledger.get_data_step(5), 5);
+    cluster.wait_until(|cluster| list_steps(cluster).contains(&superseded_step));
+    roll_back(&mut cluster, superseded_step, 0);
+    assert_eq!(cluster.ledger.get_data_step(20), 22);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn pins_and_files_are_bounded() {
+    let mut cluster = form_cluster();
+    for _ in 0..4 {
+        cluster.execute_action(0, FounderAction::PinCheckpoint);
+        cluster.wait_for_steps(1);
+    }
+    assert!(get_refusal(&mut cluster, FounderAction::PinCheckpoint).contains("4 checkpoints are pinned"));
+    cluster.wait_for_steps(20);
+    cluster.execute_action(0, FounderAction::Pause);
+    let has_file_count =
+        |cluster: &TestCluster, count| (0..9).all(|index| cluster.read_disk(index).archives.len() == count);
+    cluster.wait_until(|cluster| list_steps(cluster).len() == 7 && has_file_count(cluster, 7));
+    let step = list_steps(&cluster)[0];
+    assert!(
+        get_refusal(&mut cluster, FounderAction::RollBack { step, skipped_step_count: u64::MAX }).contains("limit")
+    );
+    cluster.execute_action(0, FounderAction::ReleaseCheckpoint { step });
+    cluster.wait_until(|cluster| has_file_count(cluster, 6));
+    assert!(
+        get_refusal(&mut cluster, FounderAction::RollBack { step, skipped_step_count: 0 }).contains("is not among")
+    );
+}
+
+#[test]
+fn checkpoint_outlives_all_of_its_first_holders_and_reaches_no_open_member() {
+    let mut cluster = form_cluster();
+    let expected_loss = wait_for_loss(&mut cluster, 6);
+    cluster.execute_action(0, FounderAction::Pause);
+    let open_member = cluster.invite_node(false);
+    for holder in cluster.list_replicas(1) {
+        cluster.execute_action(0, FounderAction::RemoveIdentity(cluster.nodes[holder].identity));
+        let successor = cluster.invite_node(true);
+        cluster.wait_until(|cluster| cluster.is_serving(successor) && cluster.read_disk(successor).archives.len() == 2);
+        assert_eq!(cluster.nodes[successor].stage_index, Some(1));
+    }
+    let (holder, version) = (cluster.nodes.len() - 1, cluster.ledger.checkpoints.retained[0].get_version(1));
+    let request = TransferMessage::Checkpoint(CheckpointMessage::Request { version });
+    cluster.inject_message(open_member, holder, Message::Transfer(request));
+    cluster.wait_until(|cluster| cluster.nodes[holder].rejections.iter().any(|reason| reason.contains("only vetted")));
+    assert!(cluster.read_disk(open_member).archives.is_empty());
+
+    roll_back(&mut cluster, 4, 0);
+    cluster.execute_action(0, FounderAction::Resume);
+    assert!((wait_for_loss(&mut cluster, 6) - expected_loss).abs() < 1e-4);
+    cluster.wait_until(|cluster| cluster.is_serving(open_member));
+}
+
+#[test]
+fn damaged_copies_are_replaced_and_a_lost_checkpoint_supersedes_nothing() {
+    let mut cluster = form_cluster();
+    wait_for_loss(&mut cluster, 6);
+    cluster.execute_action(0, FounderAction::Pause);
+    let saved_step = cluster.ledger.get_saved_step();
+    for (rank, index) in cluster.list_replicas(2).into_iter().enumerate() {
+        let names = cluster.read_disk(index).archives.into_keys();
+        for name in names.filter(|name| rank > 0 || name.contains("-stage-0-")) {
+            cluster.get_file_system(index).truncate_file(&name, 100).unwrap();
+        }
+    }
+    cluster.execute_action(0, FounderAction::RollBack { step: 0, skipped_step_count: 0 });
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.ledger.get_saved_step(), saved_step);
+    assert!(cluster.get_status(0).wait_reasons[0].contains("waits for stage 2 to load step 0"));
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(1);
+    assert!(
+        get_refusal(&mut cluster, FounderAction::RollBack { step: 0, skipped_step_count: 0 }).contains("of stage 2")
+    );
+    roll_back(&mut cluster, 4, 0);
+    cluster.wait_for_steps(2);
+}
+
+#[test]
+fn containment_limit_pauses_the_run_without_evicting_a_replica() {
+    for (limit_index, replica_count) in [(0, 2), (0, 3), (0, 5), (1, 3), (2, 2), (2, 3)] {
+        let mut config = create_config(3, replica_count);
+        let limits = &mut config.containment;
+        let name = limits.list_limits()[limit_index].0;
+        *[&mut limits.max_activation_rms, &mut limits.max_gradient_rms, &mut limits.max_weight_gradient_norm]
+            [limit_index] = 1e-9;
+        let mut cluster = TestCluster::start(config);
+        (0..cluster.run.count_formation_volunteers()).for_each(|_| _ = cluster.invite_node(true));
+        cluster.wait_until(|cluster| cluster.ledger.is_paused);
+        cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
+        let reasons = cluster.get_status(0).wait_reasons;
+        assert!(reasons[0].contains("has diverged") && reasons[0].contains(name), "{reasons:?}");
+    }
+}
