@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use shapeshift_data::{Dataset, Sequences};
-use shapeshift_model::{MatrixRole, ModelError, OptimizerConfig, ReferenceTrainer, Seed, compute_mean_loss};
+use shapeshift_model::{MatrixRole, OptimizerConfig, ReferenceTrainer, Seed, compute_mean_loss};
 use shapeshift_protocol::RunConfig;
 
 use crate::matrix::update_matrix;
@@ -113,7 +113,7 @@ impl Benchmark {
     pub(crate) fn count_steps(
         &self,
         stages: &Pipeline,
-        train_step: impl Fn(&Pipeline, &Sequences, f32) -> Result<Pipeline, ModelError>,
+        train_step: impl Fn(&Pipeline, &Sequences, f32) -> Result<Pipeline, AuditError>,
         target_loss: f64,
         max_step_count: u64,
     ) -> Result<Option<f64>, AuditError> {
@@ -126,7 +126,7 @@ impl Benchmark {
         let train_steps = |start: Pipeline, schedule: &OptimizerConfig, mut steps: RangeInclusive<u64>, total_steps| {
             steps.try_fold(start, |stages, step| {
                 let batch = self.read_batch(DataOrder::FineTuning, step)?;
-                Ok::<_, AuditError>(train_step(&stages, &batch, schedule.get_learning_rate_scale(step, total_steps))?)
+                train_step(&stages, &batch, schedule.get_learning_rate_scale(step, total_steps))
             })
         };
         let (mut trunk, mut trunk_step) = (stages.clone(), 0);

@@ -46,7 +46,7 @@ pub fn measure_copy_cost(
             continue;
         }
         let copy = fitter.fit_gaps(fitting_steps as u64)?;
-        let train_step = |copy: &_, batch: &_, rate_scale| fitter.tune_copy(copy, batch, tuning, rate_scale);
+        let train_step = |copy: &_, batch: &_, rate_scale| Ok(fitter.tune_copy(copy, batch, tuning, rate_scale)?);
         let max_step_count = ((cost.best_share - fitting_share) * scratch_steps) as u64;
         if let Some(step_count) = benchmark.count_steps(&copy, train_step, target_loss, max_step_count)? {
             let (best_share, fitted_loss) =

@@ -25,6 +25,8 @@ pub type Pipeline = Vec<Arc<shapeshift_model::StageState>>;
 #[derive(Debug, thiserror::Error)]
 pub enum AuditError {
     #[error(transparent)]
+    Training(#[from] shapeshift_model::compute::JobError),
+    #[error(transparent)]
     Data(#[from] shapeshift_data::DataError),
     #[error(transparent)]
     Model(#[from] shapeshift_model::ModelError),

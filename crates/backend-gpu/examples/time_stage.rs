@@ -8,11 +8,10 @@ use std::time::Instant;
 
 use anyhow::{Context, bail};
 use serde_json::{Value, json};
-use shapeshift_backend_cpu::CpuDevice;
 use shapeshift_backend_gpu::{
     GpuDevice, compute_relative_error, create_benchmark_stage, find_adapter, generate_values,
 };
-use shapeshift_model::compute::{Device, JobError, StageConfig};
+use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig};
 use shapeshift_model::{FoldKind, InferenceRequest, Seed, StageInput, StageState};
 
 /// The allocator of a node.

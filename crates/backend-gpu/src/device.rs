@@ -3,8 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shapeshift_backend_cpu::CpuDevice;
-use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
+use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
     Buffer, FoldKind, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed,
     StageInput, StageState, Tape, WeightTape,
@@ -19,13 +18,13 @@ use crate::training::DeviceWeightTape;
 use crate::{ElementType, GpuDevice};
 
 /// The sum of the microbatches that ran on the CPU, and of those on the GPU.
-pub struct SplitSum<HostSum> {
-    pub(crate) state: Arc<StageState>,
-    pub(crate) host: HostSum,
-    pub(crate) device: DeviceSum,
+pub struct SplitSum {
+    state: Arc<StageState>,
+    host: Option<GradientAccumulator>,
+    device: DeviceSum,
 }
 
-impl SplitSum<Option<GradientAccumulator>> {
+impl SplitSum {
     /// Returns both sums. The host's takes no memory until it is needed.
     fn allocate_host_sum(&mut self) -> (&mut GradientAccumulator, &mut DeviceSum) {
         (self.host.get_or_insert_with(|| GradientAccumulator::new(self.state.clone(), 0)), &mut self.device)
@@ -38,7 +37,7 @@ impl Device for GpuDevice {
     type Update = (Arc<StageState>, PartialUpdate);
     type Tape = Placed<Tape, RecomputableTape>;
     type WeightTape = Placed<WeightTape, DeviceWeightTape>;
-    type GradientSum = SplitSum<Option<GradientAccumulator>>;
+    type GradientSum = SplitSum;
     type Cache = Placed<KeyValueCache, DeviceCache>;
 
     fn create_state(&self, state: StageState) -> Self::State {

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shapeshift_backend_cpu::CpuDevice;
-use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
+use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
     Buffer, FoldKind, GradientSum, InferenceRequest, KeyValueCache, MatrixUpdate, PartialUpdate, Seed, StageInput,
     StageSizes, StageState,

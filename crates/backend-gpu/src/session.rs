@@ -56,13 +56,12 @@ impl Session {
             }
             exactness => exactness,
         };
-        Ok(Self {
-            context,
-            exactness,
-            scaling: DynamicScaling::new(training_type),
-            resident_weights: Vec::new(),
-            resident_bases: Default::default(),
-        })
+        Ok(Self::new(context, exactness))
+    }
+
+    pub fn new(context: Context, exactness: Result<(), DeviceError>) -> Self {
+        let scaling = DynamicScaling::new(context.properties.get_operand_type());
+        Self { context, exactness, scaling, resident_weights: Vec::new(), resident_bases: Default::default() }
     }
 
     pub fn describe_fallback(&self) -> Option<String> {

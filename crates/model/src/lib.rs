@@ -15,7 +15,6 @@ mod numeric;
 mod optimizer;
 mod passes;
 mod reference;
-mod reference_device;
 mod reference_reduction;
 pub mod sampler;
 mod seed;
@@ -45,7 +44,6 @@ pub use passes::{
     KeyValueCache, NormalizedRows, ProductRecord, StageInput, Tape, WeightTape,
 };
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
-pub use reference_device::ReferenceDevice;
 pub use seed::Seed;
 pub use shapeshift_kernels::{Buffer, limit_buffer_pools};
 pub use sizes::StageSizes;

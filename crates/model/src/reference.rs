@@ -6,11 +6,11 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use crate::reference_device::HostDevice;
+use crate::compute::{CpuDevice, Device, JobError, StageConfig};
 use crate::reference_reduction::reduce_sums;
 use crate::{
-    Buffer, CodecConfig, FoldKind, GradientSum, ModelConfig, ModelError, OptimizerConfig, PartialUpdate,
-    ReferenceDevice, Residual, RowCodec, Seed, StageInput, StageState, compute_stage_lag,
+    Buffer, CodecConfig, FoldKind, ModelConfig, ModelError, OptimizerConfig, Residual, RowCodec, Seed, StageInput,
+    StageState, compute_stage_lag,
 };
 
 /// The approximate number of tokens in a microbatch.
@@ -19,7 +19,7 @@ const MICROBATCH_TOKEN_COUNT: usize = 512;
 const MAX_TAPE_BYTE_COUNT: usize = 4 << 30;
 
 /// The gradient of each replica of one stage.
-type Contributions = Vec<GradientSum>;
+type Contributions<D> = Vec<<D as Device>::GradientSum>;
 
 /// The numerical effects of a cluster, for convergence experiments. The default has none.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -124,31 +124,43 @@ impl ReferenceTrainer {
     }
 
     /// Runs the next step on a batch of whole sequences, and returns its mean loss in nats per token.
-    pub fn train_step(&mut self, inputs: &[u32], targets: &[u32]) -> Result<f64, ModelError> {
-        self.train_step_on(&HostDevice, inputs, targets)
+    pub fn train_step(&mut self, inputs: &[u32], targets: &[u32]) -> Result<f64, JobError> {
+        self.train_step_on(&CpuDevice, inputs, targets)
     }
 
     /// Like [`Self::train_step`], on `device`. After an error the trainer is unchanged.
-    pub fn train_step_on<D: ReferenceDevice>(
+    pub fn train_step_on<D: Device<State = Arc<StageState>>>(
         &mut self,
         device: &D,
         inputs: &[u32],
         targets: &[u32],
-    ) -> Result<f64, D::Error> {
+    ) -> Result<f64, JobError> {
         ModelError::check_config(!inputs.is_empty(), "batch_tokens", 0, "must be positive")?;
         ModelError::check_length("targets", targets.len(), inputs.len())?;
         let (loss, contributions) = self.compute_contributions(device, inputs, targets)?;
         let stages = (self.get_stages(), contributions, &self.residuals).into_par_iter();
-        let stages = stages.map(|(stage, sums, residuals)| {
-            let (gradient, residuals) = reduce_sums(stage, &self.emulation.codec, &sums, residuals)?;
+        let stages = stages.map(|(stage, mut sums, residuals)| {
+            let (weights, codec) = (stage.get_weights(), &self.emulation.codec);
+            let value_count = weights.get_layout().get_trainable_value_count();
+            let values: Vec<_> =
+                sums.iter_mut().map(|sum| device.complete_values(sum, 0..value_count)).collect::<Result<_, _>>()?;
+            let (gradient, residuals) = reduce_sums(stage, codec, &values, residuals)?;
             drop(sums);
             let learning_rate_scale = self.optimizer.get_learning_rate_scale(self.step + 1, self.total_steps);
-            let optimizer =
-                self.optimizer.with_staleness(stage.get_weights().get_stage_index() < self.emulation.stale_stage_count);
-            let update = PartialUpdate::new(stage, &optimizer, &self.emulation.codec, learning_rate_scale)?;
-            Ok((Arc::new(device.finish_update(stage, update, &gradient)?), residuals))
+            let (model, stage_index) = (weights.get_config(), weights.get_stage_index());
+            let config = StageConfig {
+                model,
+                optimizer: &self.optimizer,
+                codec,
+                containment: &Default::default(),
+                batch_tokens: inputs.len(),
+                stage_index,
+                is_stale: stage_index < self.emulation.stale_stage_count,
+            };
+            let update = device.start_update(config, stage, learning_rate_scale)?;
+            Ok((device.finish_update(update, &gradient)?, residuals))
         });
-        let (stages, residuals) = stages.collect::<Result<_, D::Error>>()?;
+        let (stages, residuals) = stages.collect::<Result<_, JobError>>()?;
         self.residuals = residuals;
         let parents = std::mem::replace(&mut self.stages, stages);
         for (stage_index, parent) in parents.into_iter().enumerate() {
@@ -202,12 +214,12 @@ impl ReferenceTrainer {
     }
 
     /// Returns the summed loss and the contributions of each stage.
-    fn compute_contributions<D: ReferenceDevice>(
+    fn compute_contributions<D: Device<State = Arc<StageState>>>(
         &self,
         device: &D,
         inputs: &[u32],
         targets: &[u32],
-    ) -> Result<(f64, Vec<Contributions>), D::Error> {
+    ) -> Result<(f64, Vec<Contributions<D>>), JobError> {
         let stages = self.select_weights();
         let config = stages[0].get_weights().get_config();
         let replica_count = self.emulation.replica_count;
@@ -219,8 +231,9 @@ impl ReferenceTrainer {
         let wave_length = (MAX_TAPE_BYTE_COUNT / tape_byte_count).clamp(1, rayon::current_num_threads());
 
         let mut loss = 0.0;
-        let create_sums = |state| Vec::from_iter((0..replica_count).map(|_| device.create_sum(state)));
-        let mut sums = Vec::from_iter(stages.iter().copied().map(create_sums));
+        let create_sums = |state| (0..replica_count).map(|_| device.create_sum(state, 0)).collect();
+        let mut sums: Vec<Contributions<D>> =
+            stages.iter().copied().map(create_sums).collect::<Result<_, JobError>>()?;
         for (wave_index, wave) in microbatches.chunks(wave_length).enumerate() {
             let token_weight = 1.0 / inputs.len() as f32;
             let results = wave.par_iter().map(|(inputs, targets)| {
@@ -232,34 +245,33 @@ impl ReferenceTrainer {
                 stage_tapes.iter_mut().rev().zip(tapes).for_each(|(stage_tapes, tape)| stage_tapes.push(tape));
             }
             // Accumulating in microbatch order makes the sums independent of `wave_length`.
-            (&stages, stage_tapes, &mut sums).into_par_iter().try_for_each(|(state, tapes, sums)| {
+            (stage_tapes, &mut sums).into_par_iter().try_for_each(|(tapes, sums)| {
                 for (microbatch_index, tape) in (wave_index * wave_length..).zip(tapes) {
-                    device.accumulate_gradient(state, tape, &mut sums[microbatch_index % replica_count])?;
+                    device.add_microbatch(&mut sums[microbatch_index % replica_count], tape)?;
                 }
-                Ok::<_, D::Error>(())
+                Ok::<_, JobError>(())
             })?;
         }
-        let contributions = sums.into_par_iter().map(|sums| sums.into_iter().map(|sum| device.read_sum(sum)).collect());
-        Ok((loss, contributions.collect::<Result<_, D::Error>>()?))
+        Ok((loss, sums))
     }
 }
 
 /// Runs the forward and backward passes. Returns the summed loss and the tapes from the last stage to the first.
-fn run_microbatch<D: ReferenceDevice>(
+fn run_microbatch<D: Device<State = Arc<StageState>>>(
     device: &D,
     stages: &[&Arc<StageState>],
     codec: &CodecConfig,
     inputs: &[u32],
     targets: &[u32],
     token_weight: f32,
-) -> Result<(f64, Vec<D::WeightTape>), D::Error> {
+) -> Result<(f64, Vec<D::WeightTape>), JobError> {
     let (last_stage, earlier_stages) = stages.split_last().expect("a trainer has at least one stage");
     let model = last_stage.get_weights().get_config();
     let transmit_rows = |values: &[f32], codec: RowCodec| codec.decode(&codec.encode(values), inputs.len());
     let (mut activations, mut input) = (Buffer::allocate(0), StageInput::Tokens(inputs));
     let mut tapes = Vec::new();
     for stage in earlier_stages {
-        let (output, tape) = device.forward(stage, input)?;
+        let (output, tape) = device.run_forward(stage, input)?;
         tapes.push(tape);
         activations = transmit_rows(&output, RowCodec::for_activations(model, codec))?;
         input = StageInput::Activations(&activations);
@@ -269,7 +281,7 @@ fn run_microbatch<D: ReferenceDevice>(
     let mut weight_tapes = vec![last_tape];
     for (stage, tape) in earlier_stages.iter().zip(tapes).rev() {
         let (input_gradient, weight_tape) =
-            device.backward(stage, tape, &transmit_rows(&gradient, RowCodec::for_gradients(model, codec))?)?;
+            device.run_backward(stage, tape, &transmit_rows(&gradient, RowCodec::for_gradients(model, codec))?)?;
         gradient = input_gradient;
         weight_tapes.push(weight_tape);
     }

@@ -10,7 +10,7 @@ const MAX_SHARD_BYTE_COUNT: usize = 512 << 10;
 pub(crate) fn reduce_sums(
     parent: &StageState,
     config: &CodecConfig,
-    sums: &[GradientSum],
+    sums: &[&GradientSum],
     residuals: &[Residual],
 ) -> Result<(Vec<u8>, Vec<Residual>), ModelError> {
     let weights = parent.get_weights();
@@ -21,7 +21,7 @@ pub(crate) fn reduce_sums(
         let blocks = start..block_count.min(start + shard_length);
         let residuals = residuals.iter().chain(std::iter::repeat(&empty_residual));
         let encode_sum = |(sum, residual)| codec.encode(parent, sum, residual, blocks.clone());
-        let (mut parts, mut errors): (Vec<_>, Vec<_>) = sums.iter().zip(residuals).map(encode_sum).unzip();
+        let (mut parts, mut errors): (Vec<_>, Vec<_>) = sums.iter().copied().zip(residuals).map(encode_sum).unzip();
         if parts.len() > 1 {
             let (total, owner_errors) = codec.reduce(&Vec::from_iter(parts.iter().map(Vec::as_slice)), blocks)?;
             errors[start / shard_length % sums.len()].add_residual(owner_errors);

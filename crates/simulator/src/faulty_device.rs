@@ -3,8 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use shapeshift_backend_cpu::CpuDevice;
-use shapeshift_model::compute::{Device, JobError, StageConfig, WarmUpJob};
+use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{Buffer, FoldKind, GradientSum, InferenceRequest, Seed, StageInput, StageState};
 
 #[derive(Default)]

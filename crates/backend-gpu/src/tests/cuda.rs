@@ -2,60 +2,26 @@
 
 use std::collections::HashSet;
 
+use parking_lot::Mutex;
+
+use super::idle_driver::create_idle_adapter;
 use super::*;
 use crate::context::Context;
-use crate::driver::{ArgumentBytes, Driver, STAGING_BYTE_COUNT, cuda, cuda_compiler};
+use crate::driver::{cuda, cuda_compiler};
 use crate::self_test::{check_exact_inference, check_exact_update, check_passes, list_examples};
-use crate::shaders::Program;
-use crate::{DeviceError, DeviceKind, DeviceProperties, ElementType};
+use crate::{DeviceError, ElementType};
 
-/// Compiles each kernel once for each element type, and runs nothing. Every value reads as 0.75.
-struct CompilingDriver {
-    staging_memory: Vec<f32>,
-    compiled_kernels: HashSet<(&'static str, usize, bool)>,
-}
-
-impl Driver for CompilingDriver {
-    fn allocate_block(&mut self, _: usize) -> Result<u64, DeviceError> {
-        Ok(0)
-    }
-
-    fn free_block(&mut self, _: u64) {}
-
-    fn get_staging_memory(&mut self) -> (&mut [u8], u64) {
-        (bytemuck::cast_slice_mut(&mut self.staging_memory), 0)
-    }
-
-    fn launch_program(&mut self, program: &Program, _: [u32; 2], _: &ArgumentBytes) -> Result<(), DeviceError> {
-        if self.compiled_kernels.insert((program.kernel.name, program.get_key(false).1, program.uses_warpgroups)) {
+#[test]
+fn compile_every_kernel_for_cuda() {
+    let compiled_variants = Mutex::new(HashSet::new());
+    let adapter = create_idle_adapter(Arc::new(move |program| {
+        if compiled_variants.lock().insert((program.kernel.name, program.get_key(false).1, program.uses_warpgroups)) {
             let architecture = if program.uses_warpgroups { cuda::HOPPER_ARCHITECTURE } else { cuda::MIN_ARCHITECTURE };
             cuda_compiler::compile_program(program, architecture)?;
         }
         Ok(())
-    }
-
-    fn wait_for_queue(&mut self) -> Result<(), DeviceError> {
-        self.staging_memory[..1 << 18].fill(0.75);
-        Ok(())
-    }
-}
-
-#[test]
-fn compile_every_kernel_for_cuda() {
-    let properties = DeviceProperties {
-        kind: DeviceKind::Discrete,
-        matrix_units: Some(cuda::MATRIX_UNITS),
-        has_warpgroups: true,
-        shared_memory_bytes: 227 << 10,
-        ..get_test_adapter().properties
-    };
-    let open_driver = Arc::new(|| {
-        Ok(Box::new(CompilingDriver {
-            staging_memory: vec![0.0; STAGING_BYTE_COUNT / 4],
-            compiled_kernels: HashSet::new(),
-        }) as _)
-    });
-    let mut context = Context::open(&Adapter { properties, open_driver }).unwrap();
+    }));
+    let mut context = Context::open(&adapter).unwrap();
     let mut results = Vec::new();
     for example in &list_examples(&context) {
         results.extend(

@@ -1,6 +1,6 @@
 //! Updates and inference, which must have the CPU's bits.
 
-use shapeshift_backend_cpu::CpuDevice;
+use shapeshift_model::compute::CpuDevice;
 use shapeshift_model::compute::StageConfig;
 use shapeshift_model::{CodecConfig, GradientCodec, GradientSum, InferenceRequest, MuonKernels, OptimizerConfig};
 

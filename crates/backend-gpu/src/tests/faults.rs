@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Instant;
 
-use shapeshift_backend_cpu::CpuDevice;
+use shapeshift_model::compute::CpuDevice;
 use shapeshift_model::{InferenceRequest, OptimizerConfig, Seed, StageWeights, TrainingPrecision};
 
 use super::exactness::{run_requests, run_updates};

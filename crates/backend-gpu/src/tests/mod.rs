@@ -4,6 +4,7 @@
 mod cuda;
 mod exactness;
 mod faults;
+mod idle_driver;
 mod memory;
 mod products;
 mod training;

@@ -1,7 +1,7 @@
 //! The passes of every kind of stage.
 
-use shapeshift_backend_cpu::CpuDevice;
 use shapeshift_model::TrainingPrecision;
+use shapeshift_model::compute::CpuDevice;
 
 use super::*;
 use crate::ElementType;

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_model::compute::Backend;
+use shapeshift_model::compute::CpuBackend;
 use shapeshift_network::{LinkConditions, Network, NetworkConfig, Priority};
 use shapeshift_node::{NodeDirectory, NodeSettings, get_unix_seconds};
 use shapeshift_protocol::io::TICK_INTERVAL;

@@ -5,6 +5,7 @@
 
 pub(crate) mod compression;
 mod containment;
+mod cpu;
 mod device;
 mod error;
 mod executor;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 
 pub use self::compression::compress_frame;
 pub use self::containment::ContainmentConfig;
+pub use self::cpu::{CpuBackend, CpuDevice};
 pub use self::device::Device;
 pub use self::error::JobError;
 pub use self::executor::{Executor, verify_shard};

@@ -4,6 +4,7 @@ mod codec;
 mod determinism;
 mod fixtures;
 mod pipelining;
+mod residuals;
 mod rotation;
 mod row_codec;
 mod snapshot;

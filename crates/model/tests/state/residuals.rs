@@ -1,6 +1,5 @@
 //! A replica's residual belongs to one state: encoding does not change it, and a fold rotates it.
 
-use shapeshift_backend_cpu::CpuBackend;
 use shapeshift_model::compute::*;
 use shapeshift_model::{
     CodecConfig, FoldKind, ModelConfig, Residual, RowCodec, Seed, TrainingPrecision, compute_squared_norm,

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shapeshift_model::compute::{Device, Executor, JobError, StageConfig, WarmUpJob};
-use shapeshift_model::{
+use super::{Device, Executor, JobError, StageConfig, WarmUpJob};
+use crate::{
     Buffer, FoldKind, GradientAccumulator, GradientSum, InferenceRequest, KeyValueCache, PartialUpdate, Seed,
     StageInput, StageState, Tape, WeightTape,
 };
