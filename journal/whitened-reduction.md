@@ -131,3 +131,9 @@ were not adopted. Microbatches of two sequences gained 11% in one pair of runs o
 The test on real processes first missed its 2% bound, at +5.4%. Besides the change of the defaults above, its tiny model
 now sets `whitening_step = 0.5`, which is an easier workload. It checks repairs, joins and folds; no test bounds the loss
 at the default step.
+
+## Feedback after clipping
+
+An update clips each matrix, but the residual kept the rounding errors of the unclipped gradient, so a spike of 1,000
+times the limit would return as noise of about 430 times the next gradient. Each replica now scales a matrix's residual by
+the factor that clipped it. The norm comes from the codes, which the decoder sums anyway.

@@ -93,7 +93,7 @@ impl PartialUpdate {
                     }
                     ReductionCodec::Whitened(codec) => {
                         let subspace = subspace.expect("PartialUpdate::new creates the subspaces");
-                        (codec.decode_matrix(encoded_prefix, index, subspace)?, 0)
+                        (codec.decode_matrix(encoded_prefix, index, subspace, config.max_gradient_norm)?, 0)
                     }
                 };
                 let gradient = &mut gradient[offset..][..weights.len()];

@@ -134,6 +134,25 @@ fn send_a_share_of_both_rounding_errors_in_the_next_step() {
 }
 
 #[test]
+fn clip_the_residual_of_a_clipped_gradient() {
+    let (state, _) = create_embedding_stage();
+    let config = create_codec_config().fit_to_length(1000);
+    let codec = ReductionCodec::new(state.get_weights().get_config(), 0, &config);
+    let [spike, gradient] = [1000.0, 1.0].map(|norm: f32| {
+        let mut gradient = create_gradient(&state, norm as u64);
+        let factor = norm / compute_dot_product(gradient.as_slice(), gradient.as_slice()).sqrt();
+        gradient.as_mut_slice().iter_mut().for_each(|value| *value *= factor);
+        gradient
+    });
+    let (bytes, residual) = codec.encode(&state, &spike, &Residual::default(), 0..codec.get_block_count());
+    let state = state.apply_update(&OptimizerConfig::default(), &config, 1.0, &bytes).unwrap();
+    let (bytes, _) = codec.encode(&state, &gradient, &residual, 0..codec.get_block_count());
+    // Each of the two roundings adds about 0.43. The unclipped residual would add 430.
+    let error = compute_relative_error(&decode_gradient(&state, &bytes).0, gradient.as_slice());
+    assert!((0.5..0.8).contains(&error), "the step after the spike has a relative error of {error}");
+}
+
+#[test]
 fn send_almost_nothing_for_absent_tokens() {
     let (state, codec) = create_embedding_stage();
     let (mut gradient, blocks) = (create_gradient(&state, 1), 0..codec.get_block_count());

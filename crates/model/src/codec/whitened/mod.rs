@@ -85,7 +85,12 @@ impl WhitenedCodec {
             let subspace = parent.optimizer.subspaces.get(tile.matrix_index);
             let subspace = subspace.map_or_else(|| Cow::Owned(Subspace::new(matrix)), Cow::Borrowed);
             let mut values = matrix.read_units(&gradient.as_slice()[matrix.layout.get_range()], tile.units.clone());
-            add_residual_to_nonzero_units(residual, &tile, self.feedback_factor, &mut values);
+            add_residual_to_nonzero_units(
+                residual,
+                &tile,
+                self.feedback_factor * subspace.clipping_factor,
+                &mut values,
+            );
             let mut coefficients = Buffer::allocate(unit_count * matrix.direction_count);
             multiply_with_precision(
                 MatrixViewMut::new(&mut coefficients, unit_count, matrix.direction_count),
@@ -149,6 +154,7 @@ impl WhitenedCodec {
         bytes: &[u8],
         matrix_index: usize,
         subspace: &mut Subspace,
+        max_gradient_norm: f32,
     ) -> Result<Buffer, ModelError> {
         let matrix = &self.matrices[matrix_index];
         let UnitMatrix { width, direction_count, .. } = *matrix;
@@ -169,6 +175,7 @@ impl WhitenedCodec {
                 matrix.write_units(&mut gradient, tile.units.clone(), &values);
             }
         }
+        subspace.clipping_factor = (f64::from(max_gradient_norm) / squared_norm.sqrt()).min(1.0) as f32;
         subspace.advance_directions(products, squared_norm);
         Ok(gradient)
     }

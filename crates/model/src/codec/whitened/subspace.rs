@@ -23,6 +23,9 @@ pub(crate) struct Subspace {
     /// Orthonormal rows, up to rounding.
     pub directions: Vec<f32>,
     pub eigenvalues: Vec<f32>,
+    /// The factor by which the last update clipped the gradient, and so its rounding errors. Like the residual that it
+    /// scales, it is in no digest and no snapshot.
+    pub clipping_factor: f32,
 }
 
 impl Subspace {
@@ -30,7 +33,7 @@ impl Subspace {
     pub fn new(matrix: &UnitMatrix) -> Self {
         let mut directions = vec![0.0; matrix.direction_count * matrix.width];
         directions.iter_mut().step_by(matrix.width + 1).for_each(|value| *value = 1.0);
-        Self { directions, eigenvalues: vec![0.0; matrix.direction_count] }
+        Self { directions, eigenvalues: vec![0.0; matrix.direction_count], clipping_factor: 1.0 }
     }
 
     fn get_width(&self) -> usize {
