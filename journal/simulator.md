@@ -65,3 +65,19 @@ One of 20,000 seeds then exceeded it: seed 15816 had 0.056 at one stage, with wh
 reference used exact rows, so the error included the 8-bit rounding of rows of eight values. It now rounds rows as the
 cluster does, and the same step has 0.042, with 0.018 to 0.022 at its other stages. The tolerance is unchanged. The
 remainder is probably the reduction's rounding and the previous step's residual; it was not separated.
+
+## The default codecs of a large model
+
+The whitened seeds used a step of 0.025, against defaults of 0.6 to 1.5, and never whitened rows. At a step of 1.5, each
+rounding adds 0.43 of a gradient's length, so no tolerance separates the noise from a lost microbatch.
+
+A quarter of the seeds now take their codec from the functions that give a large run its defaults. A recording backend
+follows each replica's exact sum through the encoded contributions and shards into the update. The checker repeats the
+update with those sums and applies the same tolerance of 0.05. That shows which microbatches a version contains, but not
+the codec's own error, so the seeds with a fine step remain.
+
+## The planted rollback
+
+Its test had gone from 3 detections in 60 seeds to 3 in 120. The checker had missed nothing: the sequence of faults
+seldom met all conditions of a rollback, each of which is drawn at random. With that bug planted they now all hold, 12
+of 60 seeds detect it, and the test requires 3 of 60 again.

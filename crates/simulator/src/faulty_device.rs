@@ -9,6 +9,7 @@ use shapeshift_model::{Buffer, FoldKind, GradientSum, InferenceRequest, Seed, St
 #[derive(Default)]
 pub struct FaultyDevice {
     next_error: Mutex<Option<JobError>>,
+    pub(crate) last_completed_sum: Mutex<Vec<f32>>,
     inference_scale: Mutex<Option<f32>>,
 }
 
@@ -29,8 +30,8 @@ impl FaultyDevice {
 }
 
 macro_rules! delegate_fallible_methods {
-    ($($method:ident$(<$lifetime:lifetime>)?($($argument:ident: $argument_type:ty),*) -> $output:ty;)*) => {$(
-        fn $method$(<$lifetime>)?(&self, $($argument: $argument_type),*) -> Result<$output, JobError> {
+    ($($method:ident($($argument:ident: $argument_type:ty),*) -> $output:ty;)*) => {$(
+        fn $method(&self, $($argument: $argument_type),*) -> Result<$output, JobError> {
             self.take_error()?;
             CpuDevice.$method($($argument),*)
         }
@@ -70,6 +71,17 @@ impl Device for FaultyDevice {
         Ok(outputs)
     }
 
+    fn complete_values<'a>(
+        &self,
+        sum: &'a mut Self::GradientSum,
+        value_indices: Range<usize>,
+    ) -> Result<&'a GradientSum, JobError> {
+        self.take_error()?;
+        let gradient = CpuDevice.complete_values(sum, value_indices)?;
+        gradient.as_slice().clone_into(&mut self.last_completed_sum.lock().unwrap());
+        Ok(gradient)
+    }
+
     delegate_fallible_methods! {
         fold_state(parent: &Self::State, incoming: &Seed, outgoing: Option<&Seed>, kind: FoldKind) -> Self::State;
         start_update(config: StageConfig, parent: &Self::State, learning_rate_scale: f32) -> Self::Update;
@@ -83,7 +95,6 @@ impl Device for FaultyDevice {
             -> (f64, Buffer, Self::WeightTape);
         create_sum(state: &Self::State, max_deferred_byte_count: usize) -> Self::GradientSum;
         add_microbatch(sum: &mut Self::GradientSum, tape: Self::WeightTape) -> ();
-        complete_values<'a>(sum: &'a mut Self::GradientSum, value_indices: Range<usize>) -> &'a GradientSum;
         retain_path(cache: &mut Self::Cache, rows: &[u32]) -> usize;
     }
 }

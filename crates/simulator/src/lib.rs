@@ -35,6 +35,7 @@ mod samples;
 mod scenario;
 pub mod scripted;
 mod spool;
+mod unrounded_sums;
 mod upgrades;
 mod voter;
 mod world;

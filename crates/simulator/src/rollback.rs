@@ -53,10 +53,15 @@ impl World {
         }
     }
 
+    /// Draws one of the conditions under which a bare majority could roll back. With that planted bug, all hold.
+    fn draw_rollback_condition(&mut self, probability: f64) -> bool {
+        self.rng.random_bool(probability) || self.options.planted_bug == Some(PlantedBug::TrustBareMajority)
+    }
+
     fn stop_minorities(&mut self) {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         let stops_witnesses =
-            self.rng.random_bool(0.25) || self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
+            !self.draw_rollback_condition(0.75) || self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
             let mut replicas = self.list_vetted_replicas(stage_index);
             if stops_witnesses && stage_index > 0 {
@@ -65,8 +70,8 @@ impl World {
             }
             replicas.shuffle(&mut self.rng);
             absent_machines.extend(replicas.drain(..replicas.len().saturating_sub(1) / 2));
-            restored_machines.extend(replicas.pop().filter(|_| self.rng.random_bool(0.85)));
-            holders.extend(replicas.into_iter().filter(|_| self.rng.random_bool(0.85)));
+            restored_machines.extend(replicas.pop().filter(|_| self.draw_rollback_condition(0.85)));
+            holders.extend(replicas.into_iter().filter(|_| self.draw_rollback_condition(0.85)));
         }
         self.trace(0, format_args!("FAULT machines {absent_machines:?} miss the next saves"));
         absent_machines.iter().for_each(|index| self.stop_process(*index, true));
@@ -81,7 +86,7 @@ impl World {
     fn restore_old_disks(&mut self, restored_machines: &[MachineIndex], holders: BTreeSet<MachineIndex>) {
         self.trace(0, format_args!("FAULT machines {restored_machines:?} get old disks while {holders:?} are absent"));
         self.statistics.fault_count += 1;
-        let (is_whole_cluster, is_power_loss) = (self.rng.random_bool(0.8), self.rng.random());
+        let (is_whole_cluster, is_power_loss) = (self.draw_rollback_condition(0.8), self.rng.random());
         for index in (0..self.machines.len()).filter(|index| is_whole_cluster || holders.contains(index)) {
             self.stop_process(index, is_power_loss);
         }

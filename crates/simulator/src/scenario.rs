@@ -20,11 +20,18 @@ use crate::corrupt_dataset::create_corrupt_dataset;
 pub(crate) const VOTER_COUNT: usize = 3;
 pub(crate) const SEQUENCE_LENGTH: usize = 8;
 pub(crate) const VOCABULARY_SIZE: u32 = 16;
+const FINE_WHITENING_STEP: f32 = 0.025;
 /// Far beyond the end of any simulation.
 pub(crate) const EXPIRY_SECONDS: u64 = 86_400;
 
 pub(crate) fn draw_milliseconds(rng: &mut impl Rng, range: Range<u64>) -> Duration {
     Duration::from_micros(rng.random_range(range.start * 1000..range.end * 1000))
+}
+
+fn draw_large_model_codec(rng: &mut impl Rng, overlaps_steps: bool) -> CodecConfig {
+    let model = ModelConfig { width: 4096, stage_count: 1 << rng.random_range(1..=5), ..ModelConfig::default() };
+    let codec = CodecConfig::create_for_model(&model).fit_to_length(10_u64.pow(rng.random_range(1..=4)));
+    CodecConfig { whitening_threshold: Some(0), ..if overlaps_steps { codec.fit_to_overlap() } else { codec } }
 }
 
 pub(crate) struct Scenario {
@@ -99,7 +106,12 @@ impl Scenario {
         }
         // Half of the quantized scenarios whiten their gradients, with a step that is as fine as that of 8 bits.
         if codec != CodecConfig::UNCOMPRESSED && config.training.microbatch_sequences == 1 {
-            (config.codec.whitening_threshold, config.codec.whitening_step) = (Some(0), 0.025);
+            (config.codec.whitening_threshold, config.codec.whitening_step) = (Some(0), FINE_WHITENING_STEP);
+        }
+        // A quarter of the scenarios have the defaults of a large model. Whitened rows depend on their microbatch, and
+        // the checker emulates microbatches of one sequence.
+        if rng.random_bool(0.25) {
+            (config.codec, config.training.microbatch_sequences) = (draw_large_model_codec(rng, overlaps_steps), 1);
         }
         config.checkpoints.interval_steps = Some(config.get_sequences_per_step() as u64);
         config.rotation.interval = draw_milliseconds(rng, 500..5000);
@@ -144,6 +156,12 @@ impl Scenario {
             fault_phase_duration: draw_milliseconds(rng, 6000..25_000),
             mean_fault_gap_ms: rng.random_range(500..6000),
         }
+    }
+
+    /// Whether the reduction's rounding could hide a wrong microbatch.
+    pub fn has_coarse_reduction(&self) -> bool {
+        let CodecConfig { whitening_threshold, whitening_step, .. } = self.genesis.config.codec;
+        whitening_threshold == Some(0) && whitening_step > FINE_WHITENING_STEP
     }
 
     pub fn sign_proposal(&self, action: FounderAction, id: [u8; 16], now: Duration) -> Proposal {

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shapeshift_model::compute::JobError;
 use shapeshift_protocol::MemoryLimits;
+use shapeshift_model::compute::{Backend, JobError};
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::{
     ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,
@@ -31,6 +31,7 @@ use crate::rollback::Rollback;
 use crate::scenario::{Scenario, VOTER_COUNT, draw_milliseconds};
 use crate::scripted::ScriptOutputs;
 use crate::spool::SimulatedSpool;
+use crate::unrounded_sums::RecordingBackend;
 use crate::{Options, Statistics};
 
 /// The period of consensus, fault injection and the liveness check.
@@ -335,7 +336,9 @@ impl World {
         if self.script.is_none() {
             process.backend.get_device().set_inference_scale(self.get_inference_scale(self.machines[index].public_key));
         }
-        let (lane, mut result) = (job.lane, job.run(&*process.backend));
+        let recorder = RecordingBackend { backend: &process.backend, sums: &self.checkers.unrounded_sums };
+        let backend: &dyn Backend = if self.scenario.has_coarse_reduction() { &recorder } else { &*process.backend };
+        let (lane, mut result) = (job.lane, job.run(backend));
         result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
         self.schedule_process(index, result.duration, ProcessTimer::JobFinished(lane, result));
     }

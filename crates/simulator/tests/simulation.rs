@@ -57,7 +57,7 @@ fn replay_a_seed_exactly() {
 
 #[test]
 fn catch_a_rollback_by_a_bare_majority() {
-    for (bug, seed_count) in [(PlantedBug::TrustBareMajority, 120), (PlantedBug::ReportUnconfirmed, 40)] {
+    for (bug, seed_count) in [(PlantedBug::TrustBareMajority, 60), (PlantedBug::ReportUnconfirmed, 40)] {
         let (_, failures) = simulate_seeds(0..seed_count, Options { planted_bug: Some(bug), ..Options::default() });
         let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
         assert!(caught_count >= 3, "{bug:?} was caught in {caught_count} of {seed_count} seeds: {failures:?}");

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use shapeshift_model::{ClusterEmulation, CodecConfig, ReferenceTrainer, Seed, StageState, compute_log_probabilities};
+use shapeshift_model::{
+    ClusterEmulation, CodecConfig, ReferenceTrainer, RowCoding, Seed, StageState, compute_log_probabilities,
+};
 use shapeshift_protocol::ledger::{Ledger, StaleSource};
 use shapeshift_protocol::version::Position;
 
@@ -130,10 +132,15 @@ impl World {
             )
         });
         // Rows are rounded alike on every route, so the reference does the same. Reductions depend on the plan.
-        let CodecConfig { activation_bits, gradient_bits, .. } = config.codec;
-        let codec = CodecConfig { activation_bits, gradient_bits, ..CodecConfig::UNCOMPRESSED };
-        let emulation =
-            ClusterEmulation { codec, stale_stage_count: config.get_stale_stage_count(), ..Default::default() };
+        let CodecConfig { activation_bits, gradient_bits, row_coding, .. } = config.codec;
+        let codec = CodecConfig { activation_bits, gradient_bits, row_coding, ..CodecConfig::UNCOMPRESSED };
+        let replica_count = if row_coding == RowCoding::Whitened { config.get_sequences_per_step() } else { 1 };
+        let emulation = ClusterEmulation {
+            codec,
+            replica_count,
+            stale_stage_count: config.get_stale_stage_count(),
+            ..Default::default()
+        };
         let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
             .and_then(|reference| reference.with_emulation(emulation))
             .map_err(|error| error.to_string())?
@@ -142,14 +149,18 @@ impl World {
         let tolerance =
             if config.codec == CodecConfig::UNCOMPRESSED { UPDATE_TOLERANCE } else { QUANTIZED_UPDATE_TOLERANCE };
         for (stage_index, expected) in reference.get_stages().iter().enumerate() {
-            let error =
-                compute_gradient_error(&config.optimizer, [&parents[stage_index], expected, &stages[stage_index]]);
+            let (parent, mut actual) = (&parents[stage_index], stages[stage_index].clone());
+            if self.scenario.has_coarse_reduction() {
+                let sums = self.checkers.unrounded_sums.lock().unwrap();
+                actual = Arc::new(sums.repeat_update(config.get_stage_config(stage_index), parent, &actual)?);
+            }
+            let error = compute_gradient_error(&config.optimizer, [parent, expected, &actual]);
             self.trace(0, format_args!("the gradient of step {step} at stage {stage_index} has error {error:.4}"));
             if error.is_nan() || error > GRADIENT_TOLERANCE {
                 return Err(format!("the gradient of stage {stage_index} has a relative error of {error}"));
             }
-            let error = compute_distance(expected, &stages[stage_index]);
-            let update_length = compute_distance(expected, &parents[stage_index]);
+            let error = compute_distance(expected, &actual);
+            let update_length = compute_distance(expected, parent);
             if error.is_nan() || error > tolerance * update_length {
                 return Err(format!("stage {stage_index} is {error} from the exact update, of length {update_length}"));
             }

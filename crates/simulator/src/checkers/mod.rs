@@ -10,7 +10,7 @@ mod progress;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use shapeshift_model::StageState;
 use shapeshift_protocol::Event;
@@ -23,6 +23,7 @@ pub(crate) use self::consistency::StepSchedule;
 use self::inference::Clients;
 use self::progress::LivenessGoal;
 use crate::machine::MachineIndex;
+use crate::unrounded_sums::UnroundedSums;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,7 @@ pub(crate) struct Checkers {
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
     complete_checkpoints: BTreeSet<Position>,
+    pub unrounded_sums: Mutex<UnroundedSums>,
     exposure: Exposure,
     clients: Clients,
     liveness_goal: Option<LivenessGoal>,
