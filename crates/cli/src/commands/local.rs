@@ -238,6 +238,7 @@ async fn generate_sample(directory: &Path) -> anyhow::Result<String> {
     // On slow links the sample is cut short, so that it does not prolong the run.
     let result = tokio::time::timeout_at(deadline, request_answer(directory, request, append_part)).await;
     let is_complete = result.ok().transpose()?.is_some();
+    ensure!(is_complete || text != SAMPLE_PROMPT, "no token arrived within {SAMPLE_DURATION:?}");
     Ok(escape_control_characters(&text) + if is_complete { "" } else { " [cut short]" })
 }
 
@@ -250,12 +251,14 @@ async fn finish_training(
     let mut report = supervisor.build_report().await;
     supervisor.display.finish_bar();
     let directory = supervisor.cluster.directory.0.clone();
+    let mut validation_result = Ok(());
     if report.saved_step > 0 {
         let max_sequence_count = get_validation_sequence_count(&supervisor.cluster.genesis.config);
         let request = ControlRequest::Validate { max_sequence_count };
         // Training has succeeded, so the report is written even if faults keep a stage away.
         match supervisor.supervise_during(signals.run_until_signal(request_scores(&directory, &request))).await? {
             Some(Ok(scores)) => report.validation_loss = Some(scores.compute_loss()),
+            Some(Err(error)) if !arguments.keep_running => validation_result = Err(error),
             Some(Err(error)) => supervisor.display.show_message(&format!("warning: no validation loss: {error:#}")),
             None => {}
         }
@@ -266,6 +269,7 @@ async fn finish_training(
         supervisor.display.show_message(&format!("warning: the faults {unfired_faults:?} have not fired"));
     }
     arguments.report.write_report(&report)?;
+    validation_result.context("all steps are saved, but the validation has failed; the same command repeats it")?;
     match supervisor.supervise_during(signals.run_until_signal(generate_sample(&directory))).await? {
         Some(Ok(text)) => supervisor.display.show_message(&format!("Sample: {text}")),
         Some(Err(error)) => supervisor.display.show_message(&format!("warning: no sample: {error:#}")),

@@ -98,3 +98,12 @@ fn trains_on_uneven_nodes_while_churn_replaces_identities() {
     local.wait_for_step(local.get_reported_step() + 3);
     workspace.check_history();
 }
+
+#[test]
+fn validation_finishes_on_slow_uplinks() {
+    let workspace = Workspace::new();
+    workspace.write_file("config.toml", "model = { stage_count = 2, width = 32 }\ntraining.batch_tokens = 1024");
+    workspace.write_file("scenario.toml", "[[links]]\nuplink = \"3mbit\"\ndownlink = \"100mbit\"");
+    workspace.spawn_local("--steps 1 --scenario scenario.toml").wait_for_success();
+    assert!(workspace.read_json("report.json")["validation_loss"].is_f64());
+}

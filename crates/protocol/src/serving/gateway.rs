@@ -11,6 +11,7 @@ use super::lanes::{
 };
 use super::lease::LeaseHolder;
 use super::pacing::Pacing;
+use super::prompt_window::PromptWindow;
 use super::request::{Billing, Phase, Request};
 use super::router::Router;
 use super::stream::Attempt;
@@ -30,9 +31,6 @@ use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
 use crate::metering::{MeteringError, ReservationRequest, TokenCounts};
 use crate::version::Position;
 
-/// Prompt activations in flight. It is half the bandwidth-delay product of 32 hops at 100 Mbit/s and 80 ms, so that
-/// prompts cannot build a long queue in front of answers in progress.
-const PROMPT_WINDOW_BYTES: usize = 8 << 20;
 /// A member may hold this multiple of the capacity that remains free: three quarters of the gateway when it is alone.
 const MEMBER_SHARE_FACTOR: usize = 3;
 
@@ -48,6 +46,7 @@ pub(super) struct Gateway {
     deferred_results: Vec<(MemberId, Position, ChunkResult)>,
     lease: LeaseHolder,
     pacing: Pacing,
+    prompt_window: PromptWindow,
     pub suspects: Suspects,
     verifier: Verifier,
     /// When a further wrong replica was last identified. That is progress for the requests that a disagreement delays,
@@ -321,7 +320,7 @@ impl Gateway {
             self.send_chunk(context, worker, location, draft_limit);
         }
         // Only half of the cache memory can be pending, so that scoring, which has no admission per stream, fits.
-        let window = (PROMPT_WINDOW_BYTES / get_row_bytes(&config.model))
+        let window = (self.prompt_window.get_byte_count(config.model.stage_count) / get_row_bytes(&config.model))
             .min(config.serving.cache_bytes / 2 / get_cache_bytes(&config.model, 1));
         let mut pending_token_count: usize = clients.values().map(|client| client.pending_token_count).sum();
         while pending_token_count <= window + answer_count
@@ -335,6 +334,7 @@ impl Gateway {
             pending_token_count += token_count;
             client.streams.pop_front_if(|_| !has_more);
         }
+        self.prompt_window.is_limiting = clients.values().any(|client| !client.streams.is_empty());
     }
 
     /// Sends a stream's next chunk. Returns its token count and whether the stream has more to send.

@@ -14,6 +14,7 @@ mod lanes;
 mod lease;
 mod pacing;
 mod probe;
+mod prompt_window;
 mod request;
 mod router;
 mod stream;

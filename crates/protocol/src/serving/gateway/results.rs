@@ -43,6 +43,9 @@ impl Gateway {
         let Some((chunk, mut results)) = attempt.add_result(lane_index, sender, stage_count, result) else { return };
         attempt.activity_time = Some(context.now);
         self.pacing.record_traversal(context.now - chunk.send_time, context.now);
+        let byte_count =
+            chunk.token_range.len() * crate::ledger::serving::get_row_bytes(&context.ledger.get_config().model);
+        self.prompt_window.record_traversal(byte_count, context.now - chunk.send_time);
         let mut wrong_replicas = Vec::new();
         let verdict = if results.len() > 1 {
             self.verifier.verify_results(context, chunk.transcript, results, &mut wrong_replicas)
