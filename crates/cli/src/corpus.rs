@@ -13,6 +13,8 @@ use shapeshift_protocol::config::RunConfig;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
 const VALIDATION_TOKEN_COUNT: usize = 1 << 16;
+/// More passes over the dataset get a warning.
+const MAX_USEFUL_PASS_COUNT: f64 = 4.0;
 /// The number of paths that one line of the summary names.
 const MAX_LISTED_PATH_COUNT: usize = 5;
 
@@ -137,6 +139,30 @@ pub fn fit_config_to_dataset(
         "{dataset_name} has {token_count} training tokens, too few for model.sequence_length = {sequence_length}"
     );
     Ok(())
+}
+
+/// Prints how often the run reads its dataset, and warns of repetition and of embedding rows that no token uses.
+pub fn print_dataset_use(config: &RunConfig, manifest: &DatasetManifest) {
+    let token_count = config.training.steps.saturating_mul(config.training.batch_tokens as u64);
+    let dataset_token_count = manifest.get_training_token_count();
+    let pass_count = token_count as f64 / dataset_token_count as f64;
+    println!(
+        "The run trains on {token_count} tokens: {pass_count:.2} passes over the dataset's {dataset_token_count}."
+    );
+    if pass_count > MAX_USEFUL_PASS_COUNT {
+        eprintln!(
+            "warning: with more than {MAX_USEFUL_PASS_COUNT} passes, a model tends to memorize its data; use a larger \
+             dataset, or lower training.steps or training.batch_tokens"
+        );
+    }
+    let (model_size, tokenizer_size) = (config.model.vocabulary_size, manifest.vocabulary_size);
+    if model_size > tokenizer_size && config.imported_digests.is_empty() {
+        eprintln!(
+            "warning: model.vocabulary_size is {model_size}, but the tokenizer has {tokenizer_size} tokens, so {} rows \
+             of the embedding and the head are unused",
+            model_size - tokenizer_size
+        );
+    }
 }
 
 /// Prints to standard error, so that standard output can be JSON.

@@ -9,7 +9,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
 
 use crate::address::parse_relay_url;
-use crate::corpus::fit_config_to_dataset;
+use crate::corpus::{fit_config_to_dataset, print_dataset_use};
 use crate::founder::{create_genesis, parse_contact};
 use crate::run_config::RunOptions;
 
@@ -58,6 +58,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         genesis.voters.len(),
         (0..stage_count).map(count_volunteers).sum::<usize>()
     );
+    print_dataset_use(&genesis.config, &manifest);
     if !genesis.voters.iter().flat_map(|voter| &voter.addresses).any(|address| is_relay_url(address)) {
         eprintln!(
             "warning: without --relay, volunteers behind NAT are reachable only if all nodes pass one `node --relay URL`"

@@ -70,3 +70,19 @@ fn trains_on_ranges_from_an_unreliable_http_server_without_copying_shards() {
         assert_eq!(manifest.find_missing_files(&directory), manifest.list_files());
     }
 }
+
+#[test]
+fn init_prints_the_passes_over_the_data_and_the_unused_rows() {
+    let workspace = Workspace::new();
+    workspace.write_file("corpus.txt", &"123456789\n".repeat(1000));
+    workspace.write_file("config.toml", "model.vocabulary_size = 1000");
+    workspace.run_successfully("prepare --corpus corpus.txt --output dataset");
+    let (options, _) = generate_genesis_keys(&workspace);
+    let mut process = workspace.spawn_process(&format!(
+        "init --config config.toml --dataset dataset --steps 900 --batch-tokens 1280 {options}"
+    ));
+    process.wait_for_success();
+    for expected_text in ["128.00 passes over the dataset's 9000", "memorize", "744 rows"] {
+        assert!(process.read_output().contains(expected_text), "{expected_text}");
+    }
+}
