@@ -36,3 +36,12 @@ set, and confirmations ran on demand. A voter that had never been asked therefor
 long ago. A scripted test reproduces such a stall. Nodes of stage 0 now confirm each change at once. Doing so on all 640
 nodes would cost about 25,000 messages a change, so the others keep the old behavior: with only bare majorities in every
 stage, their `status` can warn and their `submit` can report an unknown outcome.
+
+## Confirmed is not current
+
+`usage` printed outdated totals without a notice in 15 of 8,638 reports, just as a partition ended. Peers confirm any
+recent ancestor of their ledger, and did so before the node had caught up.
+
+Their replies could carry their own index, but an entry that another stage has confirmed need not have reached this
+one. Only consensus orders a read after every commit. The node therefore registers its own incarnation again, which changes
+nothing else and needs no new message, and reads once that entry has arrived. It costs one entry for each report.

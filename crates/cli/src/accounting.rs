@@ -155,7 +155,8 @@ fn format_csv(report: &Value, columns: &Columns) -> anyhow::Result<String> {
 
 /// Prefixes a cell that a spreadsheet would evaluate.
 fn escape_formula(cell: String) -> String {
-    if cell.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
+    let is_negative_amount = cell.parse::<i128>().is_ok_and(|amount| amount < 0);
+    if !is_negative_amount && cell.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
 }
 
 #[cfg(test)]

@@ -56,6 +56,8 @@ pub enum Feature {
     TakeoverWeights,
     /// The ledger retains checkpoints, rolls back to them, and pauses a run that diverges.
     Checkpoints,
+    /// Founders may reverse deposits and payouts.
+    Reversals,
 }
 
 impl Feature {

@@ -178,6 +178,12 @@ impl Node {
         self.participant.as_ref().map(Participant::get_ledger)
     }
 
+    /// Makes this process register again. Once the ledger shows the returned `registration_count`, it has every entry
+    /// that was committed before this call.
+    pub fn request_read_barrier(&mut self) -> Option<u64> {
+        self.participant.as_mut()?.request_read_barrier()
+    }
+
     /// Returns `Status::confirmed_ledger_index`.
     pub fn get_confirmed_index(&self) -> u64 {
         self.environment.confirmation.ledger_index

@@ -73,6 +73,8 @@ pub(crate) struct Participant {
     standby_reports: StandbyReports,
     is_registered: bool,
     registration: Option<Registration>,
+    /// The process registers again until its `registration_count` has reached this.
+    required_registration_count: u64,
     /// The `registration_count` of each member when its addresses were last given to the transport.
     announced_members: BTreeMap<MemberId, u64>,
     witnessed_index: u64,
@@ -126,6 +128,7 @@ impl Participant {
             standby_reports: StandbyReports::default(),
             is_registered: false,
             registration: None,
+            required_registration_count: 0,
             announced_members: BTreeMap::new(),
             witnessed_index: 0,
             witness_survey: None,
@@ -316,7 +319,7 @@ impl Participant {
         if self.admission.is_generation_suspended(context.ledger, context.now) {
             return context.environment.proposals.clear();
         }
-        refresh_registration(context, &mut self.registration);
+        refresh_registration(context, &mut self.registration, self.required_registration_count);
         let mut report = self.replica.get_report(context);
         report.registration.clone_from(&self.registration);
         report.health.is_current &= self.admission.has_access(context.ledger, context.member_id);
@@ -347,6 +350,15 @@ impl Participant {
         }
     }
 
+    /// See [`crate::Node::request_read_barrier`].
+    pub fn request_read_barrier(&mut self) -> Option<u64> {
+        let recorded_count = self.get_ledger().members.get(&self.process.member_id)?.registration_count;
+        // A registration that is already signed may have committed long ago.
+        let signed_count = self.registration.as_ref().map_or(0, |registration| registration.registration_count);
+        self.required_registration_count = recorded_count.max(signed_count) + 1;
+        Some(self.required_registration_count)
+    }
+
     fn describe_handover_wait(&self, now: Instant) -> Option<String> {
         let is_ledger_current = self.is_registered && self.group.has_coordinator_contact(now);
         describe_handover_wait(self.get_ledger(), self.process.member_id, is_ledger_current)
@@ -359,10 +371,12 @@ impl Participant {
 }
 
 /// Keeps a signed registration ready for as long as the ledger lacks this process or its addresses.
-fn refresh_registration(context: &Context, registration: &mut Option<Registration>) {
+fn refresh_registration(context: &Context, registration: &mut Option<Registration>, required_count: u64) {
     let Context { ledger, member_id, incarnation, .. } = *context;
     let Environment { addresses, signer, .. } = &*context.environment;
-    if context.is_registered() && ledger.members[&member_id].addresses == *addresses {
+    let is_current =
+        |member: &crate::ledger::Member| member.addresses == *addresses && member.registration_count >= required_count;
+    if context.is_registered() && is_current(&ledger.members[&member_id]) {
         *registration = None;
     } else if registration.as_ref().is_none_or(|next| !next.is_next(ledger) || next.addresses != *addresses) {
         *registration = Some(Registration::new(ledger, member_id, incarnation, addresses, signer));

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shapeshift_protocol::MemoryLimits;
 use shapeshift_model::compute::{Backend, JobError};
+use shapeshift_protocol::MemoryLimits;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::{
     ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,

@@ -12,7 +12,8 @@ use shapeshift_protocol::ledger::admission::{Appointment, FounderAction};
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 
 use crate::founder::{
-    DEFAULT_VALIDITY, FounderOptions, Founders, fetch_or_read_ledger, get_unix_time, parse_invitation_id, submit_action,
+    DEFAULT_VALIDITY, FounderOptions, Founders, fetch_or_read_ledger, get_unix_time, parse_invitation_id,
+    refuse_misspelled_name, submit_action,
 };
 use crate::inference::ensure_api_key;
 
@@ -108,6 +109,20 @@ enum Action {
         #[arg(value_name = "PUBLIC_KEY=AMOUNT", required = true, value_parser = parse_payout)]
         payouts: Vec<(PublicKey, u64)>,
     },
+    /// Subtract a mistaken or refunded deposit from a member's balance.
+    ReverseDeposit {
+        /// The account's name.
+        member: String,
+        /// At most the part of the balance that no request has reserved.
+        #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+        amount: u64,
+    },
+    /// Undo payouts that were recorded by mistake, so that the amounts are unpaid again.
+    ReversePayout {
+        /// A volunteer and an amount of at most its recorded payouts.
+        #[arg(value_name = "PUBLIC_KEY=AMOUNT", required = true, value_parser = parse_payout)]
+        payouts: Vec<(PublicKey, u64)>,
+    },
     /// End the open accounting period, which fixes its `statement`, and open the next.
     ClosePeriod,
     /// Set the prices per token, in the collective's smallest currency unit.
@@ -137,6 +152,9 @@ struct AccountOptions {
     /// Add the API key in FILE. If FILE does not exist, a new key is written to it. The proposal holds only its hash.
     #[arg(long, value_name = "FILE")]
     api_key_file: Option<PathBuf>,
+    /// Create the account even if its name looks like a misspelling of another account's.
+    #[arg(long, requires = "api_key_file", conflicts_with = "revoke_keys")]
+    create: bool,
     /// Revoke the member's existing API keys.
     #[arg(long)]
     revoke_keys: bool,
@@ -158,12 +176,15 @@ impl AccountOptions {
         founders: &Founders,
         directory: Option<&Path>,
     ) -> anyhow::Result<FounderAction> {
-        let Self { member, api_key_file, revoke_keys, deposit, quota, no_quota } = self;
+        let Self { member, api_key_file, create, revoke_keys, deposit, quota, no_quota } = self;
         validate_name(&member)?;
         let ledger = directory.map(fetch_or_read_ledger).transpose()?;
         let token_quota = (no_quota || quota.is_some()).then_some(quota);
         let new_key = api_key_file.as_deref().map(ensure_api_key).transpose()?;
         let update = AccountUpdate { member, revoke_keys, new_key, deposit, token_quota };
+        if let Some(ledger) = ledger.as_ref().filter(|_| update.may_create_account() && !create) {
+            refuse_misspelled_name(&update.member, founders.decrypt_names(ledger)?.into_values().collect())?;
+        }
         founders.create_account_action(genesis, ledger.as_ref(), &update)
     }
 }
@@ -181,7 +202,7 @@ fn parse_payout(text: &str) -> anyhow::Result<(PublicKey, u64)> {
     Ok((identity.parse()?, amount))
 }
 
-fn create_payout_command(payouts: Vec<(PublicKey, u64)>) -> anyhow::Result<MeteringCommand> {
+fn collect_payouts(payouts: Vec<(PublicKey, u64)>) -> anyhow::Result<BTreeMap<PublicKey, u64>> {
     ensure!(
         payouts.len() <= MAX_PAYOUT_COUNT,
         "{} payouts exceed a proposal's limit of {MAX_PAYOUT_COUNT}",
@@ -191,7 +212,7 @@ fn create_payout_command(payouts: Vec<(PublicKey, u64)>) -> anyhow::Result<Meter
     for (identity, amount) in payouts {
         ensure!(amounts.insert(identity, amount).is_none(), "identity {identity} is named more than once");
     }
-    Ok(MeteringCommand::RecordPayouts(amounts))
+    Ok(amounts)
 }
 
 /// Without `stages`, the ledger in `directory` gives the vetter's present stages or the default for a new vetter.
@@ -243,7 +264,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let ledger = arguments.founder.data_dir.as_deref().map(fetch_or_read_ledger).transpose()?;
             founders.create_top_count_action(&genesis, ledger.as_ref(), member, limit)?
         }
-        Action::Payout { payouts } => FounderAction::Metering(create_payout_command(payouts)?),
+        Action::Payout { payouts } => {
+            FounderAction::Metering(MeteringCommand::RecordPayouts(collect_payouts(payouts)?))
+        }
+        Action::ReversePayout { payouts } => {
+            FounderAction::Metering(MeteringCommand::ReversePayouts(collect_payouts(payouts)?))
+        }
+        Action::ReverseDeposit { member, amount } => {
+            let ledger = arguments.founder.data_dir.as_deref().map(fetch_or_read_ledger).transpose()?;
+            let update = AccountUpdate { member, ..AccountUpdate::default() };
+            let member = Box::new(founders.seal_account_name(&genesis, ledger.as_ref(), &update)?);
+            FounderAction::Metering(MeteringCommand::ReverseDeposit { member, amount })
+        }
         Action::ClosePeriod => FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: get_unix_time() }),
         Action::Prices { prompt, completion } => {
             FounderAction::Metering(MeteringCommand::SetPrices(Prices { prompt, completion }))

@@ -66,7 +66,8 @@ impl Founders {
         Ok(FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names }))
     }
 
-    fn seal_account_name(
+    /// Returns the sealed name of the account that `update` changes or creates.
+    pub fn seal_account_name(
         &self,
         genesis: &Genesis,
         ledger: Option<&Ledger>,

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use shapeshift_node::control::ControlClient;
+use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::ledger::Ledger;
 
@@ -42,7 +42,7 @@ pub async fn wait_for_accounting(directory: &Path) -> anyhow::Result<Ledger> {
     }
 }
 
-/// Like [`fetch_ledger`], but waits until the ledger is confirmed. Otherwise it returns the newest ledger in
+/// Like [`fetch_ledger`], but waits until the ledger is current and confirmed. Otherwise it returns the newest one in
 /// `directory`, with a notice. It refuses a ledger that a restarted node has not been able to compare with its run's.
 pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
     let read_stored = || anyhow::Ok(crate::target::read_newest_stopped_node(directory)?.map(|(_, node)| node.ledger));
@@ -50,13 +50,17 @@ pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
         let node_directory = crate::target::find_node(directory).await?;
         // A process confirms its first index once it is registered, which shows that its ledger is not an old copy.
         let mut status = ControlClient::wait_for_confirmation(&node_directory, 1, CONFIRMATION_TIMEOUT).await?;
+        // A confirmed ledger is durable, but may still be behind, as after a partition.
+        let request = ControlRequest::SynchronizeLedger(CONFIRMATION_TIMEOUT);
+        let is_current = status.confirmed_ledger_index > 0
+            && ControlClient::query_node(&node_directory, &request).await.unwrap_or(false);
         let ledger = ControlClient::get_ledger(&node_directory).await?;
-        if status.confirmed_ledger_index > 0 {
+        if is_current {
             status = ControlClient::wait_for_confirmation(&node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
         }
-        Ok((ledger, status, node_directory))
+        Ok((ledger, is_current, status, node_directory))
     });
-    let (ledger, status, node_directory) = match result {
+    let (ledger, is_current, status, node_directory) = match result {
         Ok(reply) => reply,
         Err(error) => {
             let ledger = read_stored()?.ok_or(error)?;
@@ -70,7 +74,7 @@ pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
         "the ledger in {path} may be outdated, because the node has not registered since its start. It is {}",
         status.activity
     );
-    if status.confirmed_ledger_index >= ledger.index {
+    if is_current && status.confirmed_ledger_index >= ledger.index {
         return Ok(ledger);
     }
     eprintln!("Too few replicas confirm the ledger in {path}; this state may be outdated, and is not final.");

@@ -4,6 +4,7 @@ mod accounts;
 mod invitation_signer;
 mod keys;
 mod ledger;
+mod misspelling;
 mod options;
 mod pending;
 mod submission;
@@ -22,6 +23,7 @@ pub use self::accounts::seal_proposal;
 pub use self::invitation_signer::InvitationSigner;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, request_ledger, wait_for_accounting};
+pub use self::misspelling::refuse_misspelled_name;
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
 pub use self::submission::{Execution, describe_replay, submit_action, submit_proposal};
 

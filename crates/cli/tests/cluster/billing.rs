@@ -4,6 +4,8 @@ use std::net::{SocketAddr, TcpListener};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use shapeshift_network::LinkConditions;
+use shapeshift_node::control::{ControlClient, ControlRequest};
 
 use crate::harness::{Process, Workspace, send_signal, snapshot_directory, wait_for, wait_until};
 use crate::released_data::{extract_fixture, request_completion, send_http_request};
@@ -131,6 +133,8 @@ fn misspelled_name_neither_creates_nor_changes_account() {
     }
     workspace
         .assert_failure("propose account alcie --revoke-keys --api-key-file new.key --data-dir cluster", "no account");
+    workspace
+        .assert_failure("propose account alcie --api-key-file new.key --deposit 5 --data-dir cluster", "[\"alice\"]");
     assert!(!workspace.get_path("new.key").exists() && workspace.get_path("other.key").exists());
     assert_eq!(list_fields(&purchase_answer(&workspace, address)["members"], "member"), ["alice", "local"]);
 
@@ -138,6 +142,62 @@ fn misspelled_name_neither_creates_nor_changes_account() {
     assert!(description.contains("account \"alice\": revoke its API keys"), "{description}");
     workspace.run_successfully(&format!("submit --data-dir cluster {proposal}"));
     wait_until("the revocation", || request_completion(address, &read_api_key(&workspace)).contains(" 401 "));
+
+    workspace.run_successfully("propose account alize --create --api-key-file new.key --deposit 5 --data-dir cluster");
+    assert_eq!(get_balance(&workspace, "alize"), 5);
+}
+
+#[test]
+fn reversals_correct_a_deposit_and_a_payout_of_a_closed_period() {
+    let (workspace, _local, address) = start_cluster();
+    workspace.run_successfully("propose prices --prompt 1000 --completion 1000 --data-dir cluster");
+    let volunteer = purchase_answer(&workspace, address)["volunteers"][0].clone();
+    let (identity, balance) = (volunteer["identity"].as_str().unwrap(), get_balance(&workspace, "alice"));
+    for action in [&format!("payout {identity}=3"), "close-period"] {
+        workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
+    }
+    let closed_statement = query_report(&workspace, "statement --period 1");
+    workspace
+        .assert_failure("propose reverse-deposit alice 100000 --data-dir cluster", &format!("balance of {balance}"));
+    workspace.assert_failure("propose reverse-deposit alcie 1 --data-dir cluster", "no account");
+    workspace.assert_failure(&format!("propose reverse-payout {identity}=4 --data-dir cluster"), "payouts of 3");
+    let (proposal, description) = sign_offline(&workspace, "reverse-deposit alice 500");
+    assert!(description.contains("reverse a deposit of 500 to account \"alice\""), "{description}");
+    workspace.run_successfully(&format!("submit --data-dir cluster {proposal}"));
+    workspace.run_successfully(&format!("propose reverse-payout {identity}=3 --data-dir cluster"));
+
+    assert_eq!(get_balance(&workspace, "alice"), balance.as_u64().unwrap() - 500);
+    assert_eq!(query_report(&workspace, "statement --period 1"), closed_statement);
+    let statement = query_report(&workspace, "statement");
+    let row = find_row(&statement["volunteers"], "identity", identity).unwrap();
+    assert_eq!([&statement["members"][0]["deposited_amount"], &row["paid_amount"]], [-500, -3]);
+    assert_eq!(row["closing_unpaid_amount"], volunteer["unpaid_amount"]);
+    assert!(workspace.run_successfully("statement --format csv --data-dir cluster").contains(",-500,"));
+}
+
+#[test]
+fn usage_on_a_reconnected_node_includes_the_deposits_that_it_missed() {
+    let workspace = Workspace::new();
+    let (_local, _) = spawn_serving_cluster(&workspace, "--config config.toml --steps 1 --link 100mbit,100ms");
+    workspace.wait_for_status("cluster", |status| status["saved_step"] == 1);
+    let node = workspace.read_stage_nodes(1).remove(2);
+    let command = format!("usage --json --data-dir {} --key cluster/founders/founder-2.key", node.data_dir);
+    // The node has then confirmed a ledger without the deposit.
+    workspace.run_successfully(&command);
+    let set_partition = |partition| {
+        let request = ControlRequest::SetLinkConditions(LinkConditions { partition, ..LinkConditions::default() });
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(ControlClient::query_node::<()>(node.data_dir.as_ref(), &request)).unwrap();
+    };
+    set_partition(1);
+    workspace.run_successfully("propose account local --deposit 7 --data-dir cluster");
+    let expected_balance = get_balance(&workspace, "local");
+    let mut usage = workspace.spawn_process(&command);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    set_partition(0);
+    usage.wait_for_success();
+    let output = usage.read_output();
+    assert!(output.contains(&expected_balance.to_string()) || output.contains("may be outdated"), "{output}");
 }
 
 #[test]

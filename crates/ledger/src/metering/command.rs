@@ -30,6 +30,10 @@ pub enum MeteringCommand {
     ClosePeriod { unix_time: u64 },
     /// Sets an account's `max_top_count`. Top log-probabilities make distillation cheaper, so it starts at zero.
     GrantTopLogProbabilities { member: Box<SealedName>, max_count: u8 },
+    /// Subtracts a mistaken or refunded deposit from a balance.
+    ReverseDeposit { member: Box<SealedName>, amount: u64 },
+    /// Makes amounts that were recorded as paid unpaid again.
+    ReversePayouts(BTreeMap<PublicKey, u64>),
 }
 
 /// Changes to one account, applied together or not at all.
@@ -69,7 +73,7 @@ impl<Name> AccountUpdate<Name> {
                 quota.map_or("remove its quota".to_owned(), |quota| format!("set its quota to {quota} tokens"))
             }),
         ];
-        let account = name.map_or("an account".to_owned(), |name| format!("account {name:?}"));
+        let account = describe_account(name);
         let verb = if self.may_create_account() { "create or update" } else { "update" };
         format!("{verb} {account}: {}", changes.into_iter().flatten().collect::<Vec<_>>().join(", "))
     }
@@ -81,12 +85,21 @@ pub fn format_unix_time(unix_time: u64) -> String {
     format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_time.min(MAX_UNIX_TIME))).to_string()
 }
 
+fn describe_account(name: Option<&str>) -> String {
+    name.map_or("an account".to_owned(), |name| format!("account {name:?}"))
+}
+
+fn describe_payouts(payouts: &BTreeMap<PublicKey, u64>) -> String {
+    Vec::from_iter(payouts.iter().map(|(identity, amount)| format!("{amount} to {identity}"))).join(", ")
+}
+
 impl MeteringCommand {
     /// Returns the name of the account that the command changes.
     pub fn get_sealed_name(&self) -> Option<&SealedName> {
         match self {
             Self::UpdateSealedAccount { update, .. } => Some(&update.member),
             Self::GrantTopLogProbabilities { member, .. } => Some(member),
+            Self::ReverseDeposit { member, .. } => Some(member),
             _ => None,
         }
     }
@@ -97,7 +110,10 @@ impl MeteringCommand {
             Self::SetPrices(_) | Self::GrantTopLogProbabilities { .. } => false,
             Self::UpdateAccount(update) => update.deposit > 0,
             Self::UpdateSealedAccount { update, .. } => update.deposit > 0,
-            Self::RecordPayouts(_) | Self::ClosePeriod { .. } => true,
+            Self::RecordPayouts(_)
+            | Self::ClosePeriod { .. }
+            | Self::ReverseDeposit { .. }
+            | Self::ReversePayouts(_) => true,
         }
     }
 
@@ -106,6 +122,9 @@ impl MeteringCommand {
         match (self, other) {
             (Self::UpdateSealedAccount { update, .. }, Self::UpdateSealedAccount { update: other, .. }) => {
                 update.member.is_same_name(&other.member) && update.replace_member(()) == other.replace_member(())
+            }
+            (Self::ReverseDeposit { member, amount }, Self::ReverseDeposit { member: other, amount: other_amount }) => {
+                member.is_same_name(other) && amount == other_amount
             }
             (Self::ClosePeriod { .. }, Self::ClosePeriod { .. }) => true,
             _ => self == other,
@@ -121,13 +140,13 @@ impl MeteringCommand {
             Self::UpdateAccount(update) => update.describe_update(Some(&update.member)),
             Self::UpdateSealedAccount { update, .. } => update.describe_update(name),
             Self::GrantTopLogProbabilities { max_count, .. } => {
-                let account = name.map_or("an account".to_owned(), |name| format!("account {name:?}"));
+                let account = describe_account(name);
                 format!("allow {account} {max_count} top log-probabilities a token")
             }
-            Self::RecordPayouts(payouts) => {
-                let payouts: Vec<_> =
-                    payouts.iter().map(|(identity, amount)| format!("{amount} to {identity}")).collect();
-                format!("record a payout of {}", payouts.join(", "))
+            Self::RecordPayouts(payouts) => format!("record a payout of {}", describe_payouts(payouts)),
+            Self::ReversePayouts(payouts) => format!("reverse a payout of {}", describe_payouts(payouts)),
+            Self::ReverseDeposit { amount, .. } => {
+                format!("reverse a deposit of {amount} to {}", describe_account(name))
             }
             Self::ClosePeriod { unix_time } => {
                 format!("close the accounting period as of {}", format_unix_time(*unix_time))
@@ -148,10 +167,15 @@ impl Metering {
                 self.update_sealed_account(run.genesis, update, *has_checked_names)?
             }
             (MeteringCommand::GrantTopLogProbabilities { member, max_count }, true) => {
-                let account_id = self.names.iter().find(|(_, name)| name.is_same_name(member)).map(|(id, _)| id);
-                let account = account_id.and_then(|account_id| self.accounts.get_mut(account_id));
-                account.ok_or(MeteringError::UnknownAccount)?.max_top_count = *max_count;
+                self.find_account_mut(member)?.max_top_count = *max_count;
             }
+            (MeteringCommand::ReverseDeposit { .. } | MeteringCommand::ReversePayouts(_), _)
+                if !run.is_active(Feature::Reversals) =>
+            {
+                return Err(MeteringError::UpgradePending);
+            }
+            (MeteringCommand::ReverseDeposit { member, amount }, true) => self.reverse_deposit(member, *amount)?,
+            (MeteringCommand::ReversePayouts(payouts), true) => self.reverse_payouts(payouts)?,
             (MeteringCommand::RecordPayouts(payouts), true) => self.record_payouts(payouts)?,
             (MeteringCommand::ClosePeriod { unix_time }, true) => self.close_period(*unix_time)?,
         }

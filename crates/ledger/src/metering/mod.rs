@@ -13,6 +13,7 @@ mod name;
 mod registry;
 mod report;
 mod revenue;
+mod reversal;
 mod stage_costs;
 mod statement;
 #[cfg(test)]
@@ -100,6 +101,12 @@ pub enum MeteringError {
     /// An attempt under the same idempotency key uses a step that this one cannot get.
     #[error("an earlier attempt with the same Idempotency-Key is still in progress at step {step}")]
     AttemptInProgress { step: u64 },
+    /// The member has spent or reserved part of the amount.
+    #[error("amount={amount} exceeds the account's available balance of {available_amount}")]
+    ExcessiveDepositReversal { amount: u64, available_amount: u64 },
+    /// Less than the amount has been recorded as paid.
+    #[error("amount={amount} exceeds the recorded payouts of {paid_amount} to identity {identity}")]
+    ExcessivePayoutReversal { identity: PublicKey, amount: u64, paid_amount: u64 },
 }
 
 /// Accounts, prices and credit.

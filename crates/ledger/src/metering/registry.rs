@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{AccountUpdate, Metering, MeteringError, NameSealer, SealedName, validate_name};
+use super::{Account, AccountUpdate, Metering, MeteringError, NameSealer, SealedName, validate_name};
 use crate::genesis::Genesis;
 use crate::identity::SecretKey;
 
@@ -14,6 +14,11 @@ impl Metering {
     /// Returns every account's name, by account ID.
     pub fn get_sealed_names(&self) -> &BTreeMap<String, SealedName> {
         &self.names
+    }
+
+    pub(super) fn find_account_mut(&mut self, member: &SealedName) -> Result<&mut Account, MeteringError> {
+        let account_id = self.names.iter().find_map(|(id, name)| name.is_same_name(member).then_some(id));
+        account_id.and_then(|id| self.accounts.get_mut(id)).ok_or(MeteringError::UnknownAccount)
     }
 
     /// Creates or changes the account whose ID is `update.member`.

@@ -51,7 +51,8 @@ pub struct MemberStatement {
     pub prompt_tokens: u64,
     pub completion_tokens: u64,
     pub opening_balance: u64,
-    pub deposited_amount: u64,
+    /// Net of reversals.
+    pub deposited_amount: i128,
     pub charged_amount: u64,
     pub closing_balance: u64,
 }
@@ -65,7 +66,8 @@ pub struct VolunteerStatement {
     pub served_tokens: u64,
     pub opening_unpaid_amount: u64,
     pub revenue: u64,
-    pub paid_amount: u64,
+    /// Net of reversals.
+    pub paid_amount: i128,
     pub closing_unpaid_amount: u64,
 }
 
@@ -97,14 +99,16 @@ impl Closing {
                 prompt_tokens,
                 completion_tokens,
                 opening_balance,
-                deposited_amount: closing_balance.saturating_add(charged_amount).saturating_sub(opening_balance),
+                deposited_amount: i128::from(closing_balance) + i128::from(charged_amount)
+                    - i128::from(opening_balance),
                 charged_amount,
                 closing_balance,
             }
         });
         let volunteers = self.volunteers.iter().map(|(identity, &end)| {
             let start = previous.volunteers.get(identity).copied().unwrap_or_default();
-            let [training_tokens, served_tokens, revenue, paid_amount] = subtract_totals(end, start);
+            let [training_tokens, served_tokens, revenue, _] = subtract_totals(end, start);
+            let [opening_payouts, closing_payouts] = [start, end].map(|[.., payouts]| i128::from(payouts));
             let [opening_unpaid_amount, closing_unpaid_amount] =
                 [start, end].map(|[.., earnings, payouts]| earnings.saturating_sub(payouts));
             VolunteerStatement {
@@ -113,7 +117,7 @@ impl Closing {
                 served_tokens,
                 opening_unpaid_amount,
                 revenue,
-                paid_amount,
+                paid_amount: closing_payouts - opening_payouts,
                 closing_unpaid_amount,
             }
         });

@@ -37,4 +37,7 @@ pub enum ControlRequest {
     SetLinkConditions(LinkConditions),
     /// Answered by `()` once the charges for the answers that this node has delivered are committed.
     WaitForCharges,
+    /// Answered by `true` once the node's ledger has every entry that was committed before the request, or by `false`
+    /// after the timeout.
+    SynchronizeLedger(std::time::Duration),
 }

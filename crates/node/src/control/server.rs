@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Serialize;
 use shapeshift_protocol::ledger::admission::Proposal;
@@ -9,9 +10,12 @@ use shapeshift_protocol::{Input, Ledger};
 
 use super::{Connection, ControlRequest, Listener};
 use crate::dataset::run_blocking;
+use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::handle::NodeHandle;
 use crate::serving::Inference;
+
+const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Serves requests until the task is dropped.
 pub(crate) async fn serve_control(listener: Listener, handle: NodeHandle, inference: Arc<Inference>) {
@@ -46,6 +50,10 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inferen
             inference.wait_for_charges().await;
             write_reply(connection, Ok(())).await
         }
+        ControlRequest::SynchronizeLedger(timeout) => {
+            let reply = tokio::time::timeout(timeout, synchronize_ledger(handle)).await;
+            write_reply(connection, reply.unwrap_or(Ok(false))).await
+        }
         ControlRequest::ExportStage => export_stage(connection, handle).await,
         ControlRequest::GetLedger => send_ledger(connection, handle).await,
         ControlRequest::SubmitProposal(text) => {
@@ -65,6 +73,19 @@ pub(crate) async fn write_reply<T: Serialize>(
     reply: Result<T, NodeError>,
 ) -> io::Result<()> {
     connection.write_frame(&reply.map_err(|error| error.to_string())).await
+}
+
+/// Returns false if the node has not joined its run.
+async fn synchronize_ledger(handle: &NodeHandle) -> Result<bool, NodeError> {
+    let Some(count) = handle.call_driver(|driver| driver.node.request_read_barrier()).await? else { return Ok(false) };
+    let get_count = |driver: &mut Driver| {
+        let ledger = driver.node.get_ledger()?;
+        Some(ledger.members[&ledger.find_member_id(&driver.identity)?].registration_count)
+    };
+    while handle.call_driver(get_count).await? < Some(count) {
+        tokio::time::sleep(BARRIER_POLL_INTERVAL).await;
+    }
+    Ok(true)
 }
 
 async fn send_ledger(connection: &mut Connection, handle: &NodeHandle) -> io::Result<()> {
