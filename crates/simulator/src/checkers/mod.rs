@@ -18,8 +18,8 @@ use shapeshift_protocol::ledger::{Command, Refusal};
 use shapeshift_protocol::version::Position;
 
 use self::confinement::Exposure;
-use self::consistency::FoldSeeds;
 pub(crate) use self::consistency::StepSchedule;
+use self::consistency::{ComputedVersions, FoldSeeds};
 use self::inference::Clients;
 use self::progress::LivenessGoal;
 use crate::machine::MachineIndex;
@@ -68,6 +68,7 @@ pub(crate) struct Checkers {
     saved_models: BTreeMap<Position, Vec<Arc<StageState>>>,
     fold_seeds: FoldSeeds,
     complete_checkpoints: BTreeSet<Position>,
+    computed_versions: ComputedVersions,
     pub unrounded_sums: Mutex<UnroundedSums>,
     exposure: Exposure,
     clients: Clients,
@@ -134,6 +135,7 @@ impl World {
     pub(crate) fn check_event(&mut self, index: MachineIndex, event: &Event) {
         self.trace(index, format_args!("{event:?}"));
         match event {
+            Event::VersionComputed { record } => self.checkers.computed_versions.add_record(record),
             Event::CaughtUp { .. } => self.statistics.catch_up_count += 1,
             Event::WrongResult { member } => self.check_wrong_result(*member),
             Event::CorruptionDetected { .. } => self.statistics.corruption_count += 1,
