@@ -73,7 +73,9 @@ def wait_until(condition: Callable[[], bool]) -> None:
 
 
 def read_queue_statistics(host: Namespace) -> Any:
-    return json.loads(subprocess.check_output(host.wrap_command("tc -json -statistics qdisc show dev wan".split())))[0]
+    return json.loads(
+        subprocess.check_output(host.wrap_command(["tc", "-json", "-statistics", "qdisc", "show", "dev", "wan"]))
+    )[0]
 
 
 @pytest.mark.parametrize(("megabits", "mtu"), [(1, 1500), (2, 60_000)])

@@ -1,10 +1,11 @@
 //! Authenticated, prioritized messaging between peers over QUIC.
 //!
 //! A [`Network`] addresses peers by public key and contacts only the addresses it is given. Messages are ordered and
-//! reliable per peer and [`Priority`] while a connection lasts; the caller retries across connections.
+//! reliable per peer, [`Priority`] and rank while a connection lasts; the caller retries across connections.
 //! `docs/network.md` describes the design.
 
 mod acceptor;
+mod ack_frequency;
 mod address;
 mod config;
 mod congestion;

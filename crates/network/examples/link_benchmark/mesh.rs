@@ -40,6 +40,9 @@ pub struct MeshOptions {
     /// The limit of a node's offered load, in Mbit/s.
     #[arg(long, default_value_t = 60.0)]
     max_rate: f64,
+    /// The smallest and the largest tensor, in kilobytes.
+    #[arg(long, num_args = 2, default_values_t = [16.0, 300.0])]
+    sizes: Vec<f64>,
     /// The measured duration, which follows 5 s of warm-up.
     #[arg(long, default_value_t = 15.0)]
     seconds: f64,
@@ -86,18 +89,19 @@ fn send_message(network: &Network, peer: PeerId, priority: Priority, byte_count:
     network.send(peer, priority, payload.into());
 }
 
-/// Sends messages of 16 to 300 KB, with log-uniform sizes and Poisson arrivals.
+/// Sends messages with log-uniform sizes and Poisson arrivals.
 async fn send_tensors(network: &Network, options: &MeshOptions, node_index: u8, peers: &[(PeerId, f64)]) {
     let mut random = SmallRng::seed_from_u64(node_index.into());
     let rate = options.get_rate(node_index);
     let get_seconds = |byte_count: f64, rate: f64| byte_count * WIRE_BYTES_PER_PAYLOAD_BYTE * 8e-6 / rate;
-    let size_ratio: f64 = 300.0 / 16.0;
-    let mean_interval = get_seconds(284e3 / size_ratio.ln(), options.max_rate.min(options.load * rate));
+    let (min_bytes, size_ratio) = (1e3 * options.sizes[0], options.sizes[1] / options.sizes[0]);
+    let mean_bytes = if size_ratio == 1.0 { min_bytes } else { min_bytes * (size_ratio - 1.0) / size_ratio.ln() };
+    let mean_interval = get_seconds(mean_bytes, options.max_rate.min(options.load * rate));
     let (mut send_time, mut ideal_time) = (time::Instant::now() + Duration::from_secs(1), 0.0_f64);
     while let Ok((peer, _)) = peers.choose_weighted(&mut random, |(_, rate)| *rate) {
         send_time += Duration::from_secs_f64(-mean_interval * (1.0 - random.random::<f64>()).ln());
         time::sleep_until(send_time).await;
-        let byte_count = 16e3 * size_ratio.powf(random.random());
+        let byte_count = min_bytes * size_ratio.powf(random.random());
         ideal_time = ideal_time.max(get_unix_seconds()) + get_seconds(byte_count, rate);
         send_message(network, *peer, Priority::Tensor, byte_count as usize, ideal_time);
     }

@@ -6,7 +6,9 @@ const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// The base is the minimum over one or two windows of this length, unless a route change is detected earlier.
 const WINDOW: Duration = Duration::from_secs(30);
 /// QUIC's default delay of the acknowledgement of a single packet.
-const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+const DEFAULT_MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+/// Until then the base may include a delayed acknowledgement, as on a path that carries only heartbeats.
+const MIN_PROMPT_SAMPLE_COUNT: u64 = 16;
 /// A route change is an increase of at least `MIN_INCREASE` that stays within `MAX_SPREAD` for `CHANGE_INTERVAL_COUNT`
 /// intervals. A queue would have grown or drained in that time.
 const MIN_INCREASE: Duration = Duration::from_millis(20);
@@ -31,15 +33,32 @@ pub(super) struct BaseRtt {
     /// The start and the minimum of the current interval.
     interval: Option<(Instant, Duration)>,
     plateau: Option<Plateau>,
+    pub max_ack_delay: Duration,
+    /// Samples of several packets, which the peer has probably acknowledged at once.
+    prompt_sample_count: u64,
 }
 
 impl BaseRtt {
     pub fn new(now: Instant) -> Self {
-        Self { min_rtts: [None; 2], window_start_time: now, interval: None, plateau: None }
+        Self {
+            min_rtts: [None; 2],
+            window_start_time: now,
+            interval: None,
+            plateau: None,
+            max_ack_delay: DEFAULT_MAX_ACK_DELAY,
+            prompt_sample_count: 0,
+        }
     }
 
     pub fn get_duration(&self) -> Duration {
         self.min_rtts.into_iter().flatten().min().unwrap_or(INITIAL_RTT)
+    }
+
+    /// Returns an upper bound on the queueing delay in `rtt`.
+    pub fn get_max_delay(&self, rtt: Duration) -> Duration {
+        let uncertainty =
+            if self.prompt_sample_count < MIN_PROMPT_SAMPLE_COUNT { self.max_ack_delay } else { Duration::ZERO };
+        rtt.saturating_sub(self.get_duration().saturating_sub(uncertainty))
     }
 
     /// Returns the queueing delay in `rtt`, and whether the sample completed a route change. `is_single_packet` means
@@ -52,8 +71,9 @@ impl BaseRtt {
         is_single_packet: bool,
         is_saturated: bool,
     ) -> (Duration, bool) {
+        self.prompt_sample_count += u64::from(!is_single_packet);
         if is_single_packet && self.min_rtts != [None; 2] {
-            rtt = rtt.saturating_sub(MAX_ACK_DELAY).max(rtt.min(self.get_duration()));
+            rtt = rtt.saturating_sub(self.max_ack_delay).max(rtt.min(self.get_duration()));
         }
         if now - self.window_start_time > WINDOW {
             (self.min_rtts, self.window_start_time) = ([self.min_rtts[1], None], now);

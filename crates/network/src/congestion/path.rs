@@ -11,6 +11,7 @@ use std::{
 };
 
 use iroh::endpoint::{Controller, ControllerFactory, RttEstimator};
+
 use parking_lot::Mutex;
 
 use super::{
@@ -18,7 +19,7 @@ use super::{
     base_rtt::BaseRtt,
     capacity::{CapacityFilter, TrainPosition},
 };
-use crate::statistics::DATAGRAM_OVERHEAD_BYTES;
+use crate::{ack_frequency::STARTUP_WINDOW_BYTES, statistics::DATAGRAM_OVERHEAD_BYTES};
 
 const MIN_WINDOW_BYTES: f64 = 6000.0;
 /// A jumbo frame alone can exceed `MIN_WINDOW_BYTES`.
@@ -92,6 +93,9 @@ pub(super) struct PathController {
     base_rtt: BaseRtt,
     packets: VecDeque<TrackedPacket>,
     batch: AckBatch,
+    /// The uplink's offset when an ACK_FREQUENCY frame was written, until a later packet is acknowledged.
+    startup_offset: Option<u64>,
+    last_sent_offset: u64,
     window: u64,
     mtu: u16,
     /// The time and the resulting window of the last reduction.
@@ -112,6 +116,8 @@ impl PathController {
             base_rtt: BaseRtt::new(now),
             packets: VecDeque::new(),
             batch: AckBatch::default(),
+            startup_offset: None,
+            last_sent_offset: 0,
             window: 0,
             mtu,
             reduction: None,
@@ -188,9 +194,11 @@ impl Controller for PathController {
         if self.packets.len() == MAX_TRACKED_PACKET_COUNT {
             self.packets.pop_front();
         }
+        let uplink = estimator.record_sent(now, byte_count);
+        self.last_sent_offset = uplink.offset;
         self.packets.push_back(TrackedPacket {
             packet_number,
-            uplink: estimator.record_sent(now, byte_count),
+            uplink,
             path_position: self.filter.record_sent(now, byte_count),
         });
     }
@@ -218,6 +226,7 @@ impl Controller for PathController {
         if self.packets.is_empty() {
             self.packets.shrink_to(IDLE_TRACKED_PACKET_CAPACITY);
         }
+        self.startup_offset.take_if(|offset| packet.offset > *offset);
         let rtt = now - packet.send_time;
         let (delay, has_route_changed) =
             self.base_rtt.record_sample(now, rtt, packet_count == 1, self.was_previous_round_saturated);
@@ -230,7 +239,7 @@ impl Controller for PathController {
         }
         self.round.acked_bytes += byte_count;
         self.round.min_delay = self.round.min_delay.min(delay);
-        let max_delay = rtt.saturating_sub(self.base_rtt.get_duration());
+        let max_delay = self.base_rtt.get_max_delay(rtt);
         let ack = Acknowledgement {
             path_id: self.path_id,
             packet,
@@ -260,8 +269,14 @@ impl Controller for PathController {
         self.mtu = mtu;
     }
 
+    fn on_ack_frequency_update(&mut self, _threshold: u64, max_ack_delay: Duration) {
+        self.base_rtt.max_ack_delay = max_ack_delay;
+        self.startup_offset = Some(self.last_sent_offset);
+    }
+
     fn window(&self) -> u64 {
-        self.window.max(MIN_WINDOW_PACKET_COUNT * u64::from(self.mtu))
+        let limit = if self.startup_offset.is_some() { STARTUP_WINDOW_BYTES } else { u64::MAX };
+        self.window.min(limit).max(MIN_WINDOW_PACKET_COUNT * u64::from(self.mtu))
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

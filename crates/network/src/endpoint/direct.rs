@@ -1,27 +1,22 @@
 //! Plain QUIC on one UDP socket or on the link emulator.
 
-use std::{
-    io,
-    net::{SocketAddr, UdpSocket},
-    sync::Arc,
-};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use iroh::TransportAddr;
-use noq::{ClientConfig, EndpointConfig, MtuDiscoveryConfig, Runtime, ServerConfig, TransportConfig};
-use socket2::SockRef;
+use noq::{ClientConfig, EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig};
 use tokio::task::JoinSet;
 
 use super::{
     Connection, ControllerFactory, DialError, KEEP_ALIVE_INTERVAL, apply_transport_settings,
-    jumbo::{JUMBO_MTU, JumboSocket, has_jumbo_route},
+    jumbo::{JUMBO_MTU, has_jumbo_route},
     runtime::QuicRuntime,
+    socket::QuicSocket,
     tls,
 };
-use crate::{NetworkConfig, PeerId, emulator::Emulator, timers::Timers};
+use crate::{NetworkConfig, PeerId, ack_frequency::build_ack_frequency_config, emulator::Emulator, timers::Timers};
 
 /// The UDP payload of a 1,500-byte IPv6 packet.
 const EMULATED_MTU: u16 = 1452;
-const SOCKET_BUFFER_BYTES: usize = 7 << 20;
 
 /// The configurations for the paths of one kind.
 struct PathConfig {
@@ -50,6 +45,7 @@ impl DirectEndpoint {
         let build_path_config = |configure_mtu: &dyn Fn(&mut TransportConfig)| {
             let mut transport = TransportConfig::default();
             apply_transport_settings!(transport, controller_factory).keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
+            transport.ack_frequency_config(Some(build_ack_frequency_config()));
             configure_mtu(&mut transport);
             let (transport, mut server) =
                 (Arc::new(transport), ServerConfig::with_crypto(credentials.build_server_config()));
@@ -63,15 +59,11 @@ impl DirectEndpoint {
             });
             (emulator.create_socket(timers)?, path, None)
         } else {
-            let socket = UdpSocket::bind(config.listen)?;
-            // Some systems refuse a size above their limit instead of capping it. The default size also works.
-            let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES);
-            let _ = SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES);
             endpoint_config.max_udp_payload_size(JUMBO_MTU).map_err(io::Error::other)?;
             let jumbo_path = build_path_config(&|transport| {
                 transport.mtu_discovery_config(Some(MtuDiscoveryConfig::default().upper_bound(JUMBO_MTU).clone()));
             });
-            (Box::new(JumboSocket(runtime.wrap_udp_socket(socket)?)) as _, build_path_config(&|_| {}), Some(jumbo_path))
+            (Box::new(QuicSocket::bind(config.listen, timers)?) as _, build_path_config(&|_| {}), Some(jumbo_path))
         };
         let server_config = Some((*standard_path.server).clone());
         let endpoint = noq::Endpoint::new_with_abstract_socket(endpoint_config, server_config, socket, runtime)?;

@@ -7,6 +7,7 @@ mod connection;
 mod direct;
 mod jumbo;
 mod runtime;
+mod socket;
 mod tls;
 mod traversing;
 
@@ -35,8 +36,6 @@ pub(crate) type ControllerFactory = Arc<dyn noq::congestion::ControllerFactory +
 pub(crate) type DialError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Configures noq's or iroh's transport builder. They have the same methods, but no common trait.
-///
-/// The ACK frequency extension stays off: noq 1.7 panics when it retransmits that frame in a small loss probe.
 macro_rules! apply_transport_settings {
     ($builder:expr, $controller_factory:expr) => {
         $builder

@@ -1,10 +1,13 @@
 //! Random faults under load.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use shapeshift_network::{LinkConditions, PeerId, Priority};
+use shapeshift_network::{LinkConditions, Network, PeerId, Priority};
 
 use crate::support::*;
 
@@ -80,6 +83,36 @@ async fn messages_stay_intact_and_all_links_recover() {
             }
         }
         is_recovered
+    })
+    .await;
+}
+
+/// noq retransmits an unacknowledged ACK_FREQUENCY frame in a loss probe, and panics if the probe is too small for it.
+#[tokio::test]
+async fn connections_survive_heavy_loss_right_after_their_handshakes() {
+    const CLIENT_COUNT: u8 = 60;
+    let lossy_link = LinkConditions { loss_probability: 0.5, ..build_link() };
+    let mut server = Node::start(build_emulated_config(0, lossy_link.clone())).await;
+    let mut clients = Vec::new();
+    for key in 1..=CLIENT_COUNT {
+        let (client, receiver) = Network::bind(build_emulated_config(key, lossy_link.clone())).await.unwrap();
+        client.set_peer_addresses(server.id, server.network.get_local_addresses());
+        client.connect(server.id);
+        clients.push((client, receiver));
+    }
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let networks = || clients.iter().map(|(client, _)| client);
+    for network in networks().chain([&server.network]) {
+        network.set_link_conditions(build_link()).unwrap();
+        // A panic in a connection's task poisons its lock, so this would panic too.
+        assert!(network.get_traffic().connection_count <= 4 * usize::from(CLIENT_COUNT));
+    }
+    let mut senders = BTreeSet::new();
+    wait_until(|| {
+        senders.extend(std::iter::from_fn(|| server.receiver.try_recv().ok()).map(|message| message.peer));
+        let waiting_clients = networks().filter(|client| !senders.contains(&client.get_local_id()));
+        waiting_clients.for_each(|client| client.send(server.id, Priority::Control, "request".into()));
+        senders.len() == usize::from(CLIENT_COUNT)
     })
     .await;
 }
