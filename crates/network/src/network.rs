@@ -184,12 +184,13 @@ impl Network {
     /// unreachable for 10 s, the connection fails, or the queue is full. A [`Priority::Tensor`] queue is never full:
     /// the caller bounds it with [`Self::wait_until_dequeued`].
     pub fn send(&self, peer: PeerId, priority: Priority, bytes: Bytes) {
-        self.send_with_prefix(peer, priority, Bytes::new(), bytes);
+        self.send_parts(peer, priority, 0, [Bytes::new(), bytes]);
     }
 
-    /// Like [`Self::send`] with the concatenation of `prefix` and `bytes`, but copies neither.
-    pub fn send_with_prefix(&self, peer: PeerId, priority: Priority, prefix: Bytes, bytes: Bytes) {
-        self.shared.peers.push_message(&self.shared, peer, priority, prefix, bytes);
+    /// Like [`Self::send`] with the concatenation of `parts`, but copies neither. The message overtakes those of the
+    /// same priority that have a higher `rank`, for all peers.
+    pub fn send_parts(&self, peer: PeerId, priority: Priority, rank: u64, parts: [Bytes; 2]) {
+        self.shared.peers.push_message(&self.shared, peer, priority, rank, parts);
     }
 
     /// Resolves once every message that is now queued for `peer` at `priority` is being written, sent or expired.

@@ -180,8 +180,8 @@ impl PeerTable {
         }
     }
 
-    pub fn push_message(&self, shared: &Arc<Shared>, id: PeerId, priority: Priority, prefix: Bytes, bytes: Bytes) {
-        let message = Outgoing::new(prefix, bytes, &self.queued_bytes[priority as usize]);
+    pub fn push_message(&self, shared: &Arc<Shared>, id: PeerId, priority: Priority, rank: u64, parts: [Bytes; 2]) {
+        let message = Outgoing::new(rank, parts, &self.queued_bytes[priority as usize]);
         let (byte_count, limit) = (message.get_length(), shared.get_max_message_bytes(priority));
         let mut state = self.state.lock();
         if byte_count > limit {
@@ -189,7 +189,11 @@ impl PeerTable {
         } else if let Some(peer) = state.request_connection(shared, id)
             && peer.queues[priority as usize].push(priority, message)
         {
-            peer.sessions.first().inspect(|session| session.wake_writer(priority));
+            if let Some(session) = peer.sessions.first() {
+                session.ranks[priority as usize]
+                    .send_if_modified(|lowest| std::mem::replace(lowest, rank.min(*lowest)) > rank);
+                session.wake_writer(priority);
+            }
             return;
         }
         state.past_traffic.dropped_message_count += 1;
@@ -204,6 +208,7 @@ impl PeerTable {
             return None;
         }
         let message = peer.queues[priority as usize].pop()?;
+        session.ranks[priority as usize].send_replace(message.rank);
         session.record_write(priority, message.bytes.len());
         Some(message)
     }

@@ -30,6 +30,8 @@ pub(crate) struct Outgoing {
     pub prefix: Bytes,
     pub bytes: Bytes,
     pub enqueue_time: Instant,
+    /// Within a priority, lower ranks are sent first.
+    pub rank: u64,
     cost: usize,
     total_bytes: Arc<AtomicUsize>,
     /// Dropped when the message leaves its queue.
@@ -37,11 +39,11 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn new(prefix: Bytes, bytes: Bytes, total_bytes: &Arc<AtomicUsize>) -> Self {
+    pub fn new(rank: u64, [prefix, bytes]: [Bytes; 2], total_bytes: &Arc<AtomicUsize>) -> Self {
         let cost = prefix.len() + bytes.len() + MESSAGE_OVERHEAD_BYTES;
         total_bytes.fetch_add(cost, Ordering::Relaxed);
         let (enqueue_time, total_bytes) = (Instant::now(), total_bytes.clone());
-        Self { prefix, bytes, enqueue_time, cost, total_bytes, dequeue_waiters: Vec::new() }
+        Self { prefix, bytes, enqueue_time, rank, cost, total_bytes, dequeue_waiters: Vec::new() }
     }
 
     pub fn get_length(&self) -> usize {
@@ -68,7 +70,7 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
-    /// Appends a message, or returns `false` if this queue or all of `priority` together are at their limit.
+    /// Inserts a message by rank, or returns `false` if this queue or all of `priority` together are at their limit.
     pub fn push(&mut self, priority: Priority, message: Outgoing) -> bool {
         let is_full = self.byte_count + message.cost > MAX_QUEUE_BYTES
             || message.get_backlog_bytes() + message.cost > MAX_TOTAL_BYTES;
@@ -76,7 +78,7 @@ impl SendQueue {
             return false;
         }
         self.byte_count += message.cost;
-        self.messages.push_back(message);
+        self.messages.insert(self.messages.partition_point(|other| other.rank <= message.rank), message);
         true
     }
 
@@ -123,7 +125,7 @@ mod tests {
         let message = Bytes::from(vec![0; (32 << 20) - MESSAGE_OVERHEAD_BYTES]);
         let mut queues: [SendQueue; 5] = Default::default();
         let push_message = |queue: &mut SendQueue| {
-            queue.push(Priority::Bulk, Outgoing::new(Bytes::new(), message.clone(), &total_bytes))
+            queue.push(Priority::Bulk, Outgoing::new(0, [Bytes::new(), message.clone()], &total_bytes))
         };
         let accepted_counts = queues.each_mut().map(|queue| (0..10).filter(|_| push_message(queue)).count());
         assert_eq!(accepted_counts, [4, 4, 4, 4, 0]);

@@ -23,8 +23,8 @@ const BULK_SHARE_DIVISOR: i64 = 4;
 /// Wire bytes per payload byte in full packets.
 const WIRE_OVERHEAD_FACTOR: f64 = 1.045;
 
-/// The position of a writer: by priority, then by the age of its message, then by arrival.
-type WaiterKey = (Priority, Instant, u64);
+/// The position of a writer: by priority, then by the rank and the age of its message, then by arrival.
+type WaiterKey = (Priority, u64, Instant, u64);
 
 pub(crate) struct Scheduler {
     /// `None` with a per-connection congestion controller.
@@ -100,11 +100,15 @@ impl Scheduler {
     }
 
     /// Waits for the caller's turn and returns how many of `byte_count` bytes it may write.
-    pub async fn acquire_bytes(&self, priority: Priority, enqueue_time: Instant, byte_count: usize) -> usize {
+    pub async fn acquire_bytes(
+        &self,
+        (priority, rank, enqueue_time): (Priority, u64, Instant),
+        byte_count: usize,
+    ) -> usize {
         let notify = Arc::new(Notify::new());
         let registration = {
             let mut state = self.state.lock();
-            let key = (priority, enqueue_time, state.next_waiter_index);
+            let key = (priority, rank, enqueue_time, state.next_waiter_index);
             state.next_waiter_index += 1;
             state.waiters.insert(key, notify.clone());
             Registration { scheduler: self, key }
@@ -141,7 +145,8 @@ impl Scheduler {
             return Err(Some(now + (backlog - burst_duration) + SLICE_DURATION));
         }
         let slice_bytes = ((rate * SLICE_DURATION.as_secs_f64()) as usize).clamp(MIN_SLICE_BYTES, MAX_SLICE_BYTES);
-        let mut granted_bytes = byte_count.min(slice_bytes);
+        // Splitting a short message would cost a wakeup and a partly filled packet.
+        let mut granted_bytes = if byte_count <= 2 * slice_bytes { byte_count } else { slice_bytes };
         if let Some(estimator) = self.estimator.as_ref().filter(|_| key.0 != Priority::Control) {
             let mut estimator = estimator.lock();
             match estimator.get_window_allowance(now.into_std()) as usize {
@@ -175,7 +180,7 @@ mod tests {
             tokio::spawn(async move {
                 let mut granted_bytes = 0;
                 while Instant::now() < deadline {
-                    granted_bytes += scheduler.acquire_bytes(priority, Instant::now(), 1 << 20).await;
+                    granted_bytes += scheduler.acquire_bytes((priority, 0, Instant::now()), 1 << 20).await;
                 }
                 granted_bytes
             })
@@ -198,7 +203,7 @@ mod tests {
         for _ in 0..50 {
             tokio::time::sleep(Duration::from_millis(101)).await;
             let start_time = Instant::now();
-            assert_eq!(scheduler.acquire_bytes(Priority::Control, start_time, 200).await, 200);
+            assert_eq!(scheduler.acquire_bytes((Priority::Control, 0, start_time), 200).await, 200);
             assert_eq!(start_time.elapsed(), Duration::ZERO);
         }
     }
@@ -208,7 +213,7 @@ mod tests {
         let (scheduler, writers) = saturate_scheduler([Priority::Serving]);
         tokio::time::sleep(Duration::from_secs(1)).await;
         let successor =
-            tokio::spawn(async move { scheduler.acquire_bytes(Priority::Tensor, Instant::now(), 100).await });
+            tokio::spawn(async move { scheduler.acquire_bytes((Priority::Tensor, 0, Instant::now()), 100).await });
         tokio::task::yield_now().await;
         writers[0].abort();
         assert_eq!(tokio::time::timeout(Duration::from_secs(1), successor).await.unwrap().unwrap(), 100);

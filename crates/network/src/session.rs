@@ -10,7 +10,10 @@ use std::{
 
 use noq::{ConnectionError, VarInt};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, task::JoinSet};
+use tokio::{
+    sync::{Notify, watch},
+    task::JoinSet,
+};
 
 use crate::{
     PeerId, Priority,
@@ -45,6 +48,8 @@ pub(crate) struct Session {
     /// The start time of the remote process, once its hello message has arrived.
     pub remote_start_time: OnceLock<u64>,
     pub creation_time: Instant,
+    /// For each priority, the lowest rank of the message that is being written and those that wait behind it.
+    pub ranks: [watch::Sender<u64>; 4],
     wakeups: [Notify; 4],
     /// The unwritten part of the `Tensor` message that has left the queue.
     unwritten_tensor_bytes: AtomicUsize,
@@ -95,6 +100,7 @@ impl Session {
             connection,
             remote_start_time: OnceLock::new(),
             creation_time: Instant::now(),
+            ranks: Default::default(),
             wakeups: Default::default(),
             unwritten_tensor_bytes: AtomicUsize::new(0),
             activity: Mutex::new(activity),
@@ -210,13 +216,14 @@ impl Session {
             activity.unanswered_since.get_or_insert(now);
         }
         activity.received_datagram_count = statistics.udp_rx.datagrams;
-        activity.sent_frame_count = sent_frame_count;
+        let is_sending = std::mem::replace(&mut activity.sent_frame_count, sent_frame_count) != sent_frame_count;
         let transmitted_bytes = statistics.udp_tx.bytes.saturating_sub(statistics.lost_bytes);
-        let drained_bytes =
-            transmitted_bytes.saturating_sub(std::mem::replace(&mut activity.transmitted_bytes, transmitted_bytes));
-        activity.buffered_tensor_bytes = (activity.buffered_tensor_bytes
-            + std::mem::take(&mut activity.new_tensor_bytes))
-        .saturating_sub(drained_bytes);
+        let required_bytes = std::mem::replace(&mut activity.transmitted_bytes, transmitted_bytes)
+            + activity.buffered_tensor_bytes
+            + std::mem::take(&mut activity.new_tensor_bytes);
+        // Some lost packets need no retransmission, so the difference alone might never reach zero.
+        let is_idle = !is_sending && activity.unanswered_since.is_none();
+        activity.buffered_tensor_bytes = if is_idle { 0 } else { required_bytes.saturating_sub(transmitted_bytes) };
         activity.is_unresponsive = activity.unanswered_since.is_some_and(|time| {
             now - time >= RESPONSE_TIMEOUT + timeout_margin + 2 * self.connection.get_path_state().unwrap_or_default().0
         });

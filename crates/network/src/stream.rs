@@ -57,6 +57,7 @@ impl From<ReadError> for StreamError {
 /// Writes the peer's queued messages of one priority whenever `session` is the peer's current session.
 pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority: Priority) -> Result<(), StreamError> {
     let (mut opened_stream, mut writer) = (None, FrameWriter::default());
+    let mut rank = session.ranks[priority as usize].subscribe();
     loop {
         let Some(message) = shared.peers.pop_message(session, priority) else {
             session.wait_for_message(priority).await;
@@ -74,7 +75,14 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
             let (mut header, mut remaining) =
                 writer.encode_frame(frame, has_parity && unframed_bytes <= 2 * CHUNK_BYTES);
             while !header.is_empty() || !remaining.is_empty() {
-                let byte_count = shared.scheduler.acquire_bytes(priority, queue_time, remaining.len()).await;
+                let byte_count = loop {
+                    let position = (priority, *rank.borrow_and_update(), queue_time);
+                    tokio::select! {
+                        biased;
+                        byte_count = shared.scheduler.acquire_bytes(position, remaining.len()) => break byte_count,
+                        _ = rank.changed() => {}
+                    }
+                };
                 stream.write_all_chunks(&mut [std::mem::take(&mut header), remaining.split_to(byte_count)]).await?;
                 shared.sent_bytes[priority as usize].fetch_add(byte_count as u64, Ordering::Relaxed);
                 session.record_write(priority, remaining.len() + unframed_bytes);

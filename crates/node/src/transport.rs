@@ -74,8 +74,7 @@ impl Transport {
             message::Priority::Tensor => Priority::Tensor,
             message::Priority::Bulk => Priority::Bulk,
         };
-        let (prefix, bytes) = encode_protocol_message(message);
-        self.network.send_with_prefix(peer.0, priority, prefix, bytes);
+        self.network.send_parts(peer.0, priority, message.get_rank(), encode_protocol_message(message).into());
     }
 
     pub fn request_credit(&self, credit: SendCredit, handle: NodeHandle) {

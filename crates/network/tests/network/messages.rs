@@ -84,6 +84,47 @@ async fn control_overtakes_tensors_for_other_peers() {
 }
 
 #[tokio::test]
+async fn lower_rank_overtakes_tensors_for_all_peers() {
+    let config = NetworkConfig { upload_limit_bits_per_second: Some(1_000_000), ..build_config(1) };
+    let (sender, mut first) = Node::start_pair(config, build_config(2)).await;
+    let mut second = Node::start(build_config(3)).await;
+    sender.add_peer(&second);
+    sender.deliver_text(&mut second, "connected").await;
+    let send_tensor = |receiver: &Node, rank: u8| {
+        sender.network.send_parts(
+            receiver.id,
+            Priority::Tensor,
+            rank.into(),
+            [Bytes::new(), vec![rank; 17_000].into()],
+        );
+    };
+    (0..1000).for_each(|_| send_tensor(&first, 2));
+    (0..1000).for_each(|_| send_tensor(&second, 3));
+    first.receive_message().await;
+    // A tensor of rank 3 has left the queue already, and must not wait for those of rank 2.
+    send_tensor(&second, 1);
+    while second.receive_message().await.bytes[0] != 1 {}
+    assert!([first.id, second.id].iter().all(|id| sender.get_link(*id).queued_tensor_bytes > 10_000_000));
+}
+
+#[tokio::test]
+async fn tensors_that_wait_for_a_slow_path_count_as_queued() {
+    let slow_link = LinkConditions { downlink_bits_per_second: Some(1_000_000), ..build_link() };
+    let (sender, mut receiver) =
+        Node::start_pair(build_emulated_config(1, build_link()), build_emulated_config(2, slow_link)).await;
+    let mut fast_receiver = Node::start(build_emulated_config(3, build_link())).await;
+    sender.add_peer(&fast_receiver);
+    sender.network.send(fast_receiver.id, Priority::Tensor, vec![0; 5_000_000].into());
+    fast_receiver.receive_message().await;
+    // The scheduler now passes all of these to QUIC long before the path has carried them.
+    (0..100).for_each(|_| sender.network.send(receiver.id, Priority::Tensor, vec![0; 17_000].into()));
+    for _ in 0..15 {
+        receiver.receive_message().await;
+    }
+    assert!(sender.get_link(receiver.id).queued_tensor_bytes > 0);
+}
+
+#[tokio::test]
 async fn sender_drops_only_oversized_messages() {
     let (first, mut second) = Node::start_pair(build_config(1), build_config(2)).await;
     first.network.send(second.id, Priority::Bulk, vec![0; MAX_MESSAGE_BYTES + 1].into());
@@ -98,7 +139,7 @@ async fn delivers_tensors_beyond_the_queue_limit_and_the_receive_budget() {
     let payload = Bytes::from(build_payload(2).repeat(8000));
     [&first, &second].into_iter().for_each(|node| node.network.set_max_tensor_bytes(payload.len() + 1));
     for index in 0..3 {
-        first.network.send_with_prefix(second.id, Priority::Tensor, vec![index].into(), payload.clone());
+        first.network.send_parts(second.id, Priority::Tensor, 0, [vec![index].into(), payload.clone()]);
     }
     let dequeued = tokio::spawn(first.network.wait_until_dequeued(second.id, Priority::Tensor));
     for index in 0..3 {
@@ -117,7 +158,7 @@ async fn delivers_chunked_tensors_with_parity() {
         Node::start_pair(build_emulated_config(1, link), build_emulated_config(2, build_link())).await;
     let payload = Bytes::from(build_payload(2).repeat(200));
     for length in [payload.len(), 0, 1 << 20, (1 << 20) + 1, 32_764, 32_765, payload.len()] {
-        first.network.send_with_prefix(second.id, Priority::Tensor, "prefix".into(), payload.slice(..length));
+        first.network.send_parts(second.id, Priority::Tensor, 0, ["prefix".into(), payload.slice(..length)]);
         assert!(second.receive_message().await.bytes == [b"prefix", &payload[..length]].concat(), "length = {length}");
     }
     let sent_bytes = first.network.get_traffic().sent_bytes[Priority::Tensor as usize];

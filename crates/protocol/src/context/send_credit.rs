@@ -65,7 +65,8 @@ impl SendWindows {
     ) {
         let window = self.peers.entry(peer).or_default();
         window.waiting_bytes += byte_count;
-        window.waiting_messages.push_back((byte_count, message));
+        let index = window.waiting_messages.partition_point(|(_, other)| other.get_rank() <= message.get_rank());
+        window.waiting_messages.insert(index, (byte_count, message));
         window.release_messages(peer, self.window_bytes, outputs);
     }
 

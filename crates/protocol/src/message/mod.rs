@@ -157,6 +157,14 @@ impl Message {
         }
     }
 
+    /// Orders messages within a priority. The oldest step goes first, because all later ones depend on its update.
+    pub fn get_rank(&self) -> u64 {
+        match self {
+            Self::Step(message) if message.get_payload().is_some() => message.tag.position.step,
+            _ => 0,
+        }
+    }
+
     /// The stages that may receive this message, or `None` if it contains nothing derived from weights or seeds.
     pub fn get_audience(&self, ledger: &Ledger) -> Option<Audience> {
         match self {
