@@ -58,6 +58,8 @@ pub enum Feature {
     Checkpoints,
     /// Founders may reverse deposits and payouts.
     Reversals,
+    /// Proposals can change the learning rate, some settings and the founders' keys.
+    Amendments,
 }
 
 impl Feature {

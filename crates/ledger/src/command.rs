@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ledger, MemberId, Plan};
 use crate::admission::{AdmissionCommand, AdmissionRefusal};
+use crate::amendments::AmendmentRefusal;
 use crate::checkpoints::{CheckpointCommand, CheckpointRefusal};
 use crate::identity::{Signature, Signer};
 use crate::metering::MeteringError;
@@ -179,6 +180,8 @@ pub enum Refusal {
     Metering(#[from] MeteringError),
     #[error(transparent)]
     Checkpoint(#[from] CheckpointRefusal),
+    #[error(transparent)]
+    Amendment(#[from] AmendmentRefusal),
     #[error("the run's protocol_version must be at least {0}; upgrade its nodes first")]
     InactiveProtocolVersion(u32),
     #[error("lease command {received_number} is not the expected command {expected_number}")]

@@ -58,6 +58,8 @@ pub struct Genesis {
     protocol_version: u32,
     json: Box<RawValue>,
     run_id: [u8; 32],
+    /// This genesis before the last replacement of a founder.
+    previous: Option<Box<Self>>,
 }
 
 /// A genesis whose key lists are invalid.
@@ -99,7 +101,7 @@ impl Genesis {
         }
         let json = serde_json::to_string_pretty(&GenesisFile { protocol_version, contents: &contents });
         let json = json.and_then(RawValue::from_string).expect("a genesis is serializable");
-        Self { contents, protocol_version, run_id: compute_run_id(json.get()), json }
+        Self { contents, protocol_version, run_id: compute_run_id(json.get()), json, previous: None }
     }
 
     fn parse_json(json: String) -> serde_json::Result<Self> {
@@ -116,7 +118,25 @@ impl Genesis {
             protocol_version,
             json: RawValue::from_string(json)?,
             run_id,
+            previous: None,
         })
+    }
+
+    pub(crate) fn replace_config(&self, config: RunConfig) -> Self {
+        let mut amended = self.clone();
+        amended.contents.config = config;
+        amended
+    }
+
+    pub(crate) fn replace_founder(&self, founder_index: usize, key: PublicKey) -> Self {
+        let mut amended = Self { previous: Some(Box::new(self.clone())), ..self.clone() };
+        amended.contents.founders[founder_index] = key;
+        amended
+    }
+
+    /// Returns this genesis with each set of founders that it has had, newest first.
+    pub fn list_founder_sets(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |genesis| genesis.previous.as_deref())
     }
 
     /// Returns the digest that identifies the run.

@@ -5,6 +5,7 @@
 
 mod activation;
 pub mod admission;
+pub mod amendments;
 mod apply;
 pub mod checkpoints;
 mod command;
@@ -43,6 +44,7 @@ pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
 use crate::admission::AdmissionState;
+use crate::amendments::Amendments;
 use crate::checkpoints::CheckpointState;
 use crate::encoding::{DecodeError, encode_versioned};
 use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
@@ -167,6 +169,8 @@ pub struct Ledger {
     pub metering: Metering,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub checkpoints: CheckpointState,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub amendments: Amendments,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -202,6 +206,7 @@ impl Ledger {
             serving: ServingLedger::default(),
             metering: Metering::default(),
             checkpoints: CheckpointState::default(),
+            amendments: Amendments::default(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {
@@ -221,7 +226,7 @@ impl Ledger {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut ledger: Self = decode_snapshot(bytes)?;
         check_protocol_version(ledger.protocol_version, PROTOCOL_VERSION)?;
-        if !ledger.is_well_formed() {
+        if !ledger.is_well_formed() || ledger.restore_amendments().is_err() {
             return Err(DecodeError::Inconsistent("ledger snapshot"));
         }
         ledger.member_ids = ledger.members.iter().map(|(id, member)| (member.public_key, *id)).collect();

@@ -51,5 +51,5 @@ pub use snapshot::read_basis_digest;
 pub use staleness::compute_stage_lag;
 pub use state::StageState;
 pub use transform::create_boundary_transform;
-pub use update::PartialUpdate;
+pub use update::{MAX_LEARNING_RATE_SCALE, PartialUpdate};
 pub use weights::{GradientSum, StageWeights};

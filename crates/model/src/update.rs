@@ -7,6 +7,9 @@ use crate::numeric::{copy_in_parallel, get_min_task_length, split_buffer};
 use crate::optimizer::{MatrixUpdate, OptimizerState, Step, get_second_moment_count};
 use crate::{CodecConfig, ModelError, OptimizerConfig, ReductionCodec, StageState, StageWeights};
 
+/// The largest factor on the configured peak learning rates.
+pub const MAX_LEARNING_RATE_SCALE: f32 = 10.0;
+
 /// A copy of a state in which the leading matrices are updated. The result does not depend on how the gradient was
 /// divided among the calls. After an error it must be discarded.
 pub struct PartialUpdate {
@@ -28,8 +31,13 @@ impl PartialUpdate {
         codec_config: &CodecConfig,
         learning_rate_scale: f32,
     ) -> Result<Self, ModelError> {
-        let is_valid = (0.0..=1.0).contains(&learning_rate_scale);
-        ModelError::check_config(is_valid, "learning_rate_scale", learning_rate_scale, "must be between 0 and 1")?;
+        let is_valid = (0.0..=MAX_LEARNING_RATE_SCALE).contains(&learning_rate_scale);
+        ModelError::check_config(
+            is_valid,
+            "learning_rate_scale",
+            learning_rate_scale,
+            format!("must be between 0 and {MAX_LEARNING_RATE_SCALE}"),
+        )?;
         let weights = parent.get_weights();
         weights.release_packed_matrices();
         let (model, stage_index) = (weights.get_config(), weights.get_stage_index());

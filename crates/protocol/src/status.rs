@@ -2,6 +2,8 @@
 
 mod checkpoints;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::checkpoints::CheckpointStatus;
@@ -49,6 +51,12 @@ pub struct Status {
     pub pending_epoch: Option<u64>,
     pub is_paused: bool,
     pub training_loss: Option<f32>,
+    /// The founders' factor on the learning rates of the next step, unless it is 1.
+    #[serde(default)]
+    pub learning_rate_factor: Option<f32>,
+    /// The settings that proposals have changed.
+    #[serde(default)]
+    pub changed_settings: BTreeMap<String, String>,
     /// The complete checkpoints, by step.
     #[serde(default)]
     pub checkpoints: Vec<CheckpointStatus>,
@@ -137,6 +145,8 @@ impl Status {
             is_paused: ledger.is_paused,
             training_loss: ledger.saved.as_ref().and_then(|saved| saved.training_loss),
             checkpoints: list_checkpoints(ledger),
+            learning_rate_factor: Some(ledger.get_learning_rate_factor(saved_step + 1)).filter(|factor| *factor != 1.0),
+            changed_settings: ledger.amendments.settings.clone(),
             wait_reasons: reasons.chain(stages.iter().filter_map(|stage| get_wait_reason(ledger, stage))).collect(),
             divergence,
             warnings: ledger.get_admission_warnings(),

@@ -54,8 +54,7 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
         }
         (Transition::Update(_), Forgery::Gradient | Forgery::LearningRate) => {
             let factor = if forgery == Forgery::LearningRate { 0.5 } else { 1.0 };
-            let learning_rate_scale =
-                factor * config.optimizer.get_learning_rate_scale(position.step, ledger.total_steps);
+            let learning_rate_scale = factor * ledger.get_learning_rate_scale(position.step);
             let codec = ReductionCodec::new(&config.model, stage_index, &config.codec);
             let zero_sum = GradientSum::new(state.get_weights());
             let (gradient, _) = codec.encode(state, &zero_sum, &Residual::default(), 0..codec.get_block_count());

@@ -7,6 +7,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::amendments::LearningRateChange;
 use shapeshift_protocol::{Event, Input};
 use shapeshift_storage::MemoryFileSystem;
 
@@ -199,6 +200,11 @@ impl World {
                 let ledger = &self.consensus.ledger;
                 let action = match (ledger.is_paused, self.rng.random()) {
                     (true, _) => FounderAction::Resume,
+                    _ if self.rng.random_bool(0.3) => FounderAction::SetLearningRate(LearningRateChange {
+                        factor: self.rng.random_range(0.3..1.5),
+                        first_step: self.rng.random_bool(0.5).then_some(ledger.get_saved_step() + 3),
+                        warmup_step_count: self.rng.random_range(0..3),
+                    }),
                     (false, true) => FounderAction::Pause,
                     (false, false) => FounderAction::Extend { total_steps: ledger.total_steps + 3 },
                 };

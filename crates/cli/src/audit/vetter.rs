@@ -26,5 +26,5 @@ pub(super) fn appoint_vetter(directory: &Path, quota: usize) -> anyhow::Result<C
         None,
         humantime::parse_duration(DEFAULT_VALIDITY)?,
     )?;
-    Ok(CommandLineHost { founders, vetter: Some(InvitationSigner::Vetter(key)) })
+    Ok(CommandLineHost { directory: directory.to_owned(), founders, vetter: Some(InvitationSigner::Vetter(key)) })
 }

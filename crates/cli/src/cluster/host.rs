@@ -9,12 +9,15 @@ use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Genesis, PublicKey, RunConfig, SecretKey};
 use shapeshift_testbed::cluster::{ClusterHost, PendingAnswer, ProgressObserver};
 
-use crate::founder::{DEFAULT_VALIDITY, Founders, InvitationSigner, generate_random_bytes, read_key, write_key};
+use crate::founder::{
+    DEFAULT_VALIDITY, Founders, InvitationSigner, apply_founder_changes, generate_random_bytes, read_key, write_key,
+};
 use crate::inference::request_answer;
 use crate::process_tuning;
 use crate::progress::ProgressDisplay;
 
 pub struct CommandLineHost {
+    pub directory: PathBuf,
     pub founders: Founders,
     /// Signs vetted invitations in place of the founders.
     pub vetter: Option<InvitationSigner>,
@@ -45,7 +48,7 @@ impl ClusterHost for CommandLineHost {
             Some(vetter) => {
                 vetter.issue_invitation(genesis, invitee, contacts, humantime::parse_duration(DEFAULT_VALIDITY)?)
             }
-            None => self.founders.invite(genesis, invitee, contacts),
+            None => self.founders.invite(&apply_founder_changes(genesis, &self.directory)?, invitee, contacts),
         }
     }
 

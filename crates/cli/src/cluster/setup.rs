@@ -139,7 +139,11 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
         })?;
     }
     let genesis = read_genesis(&directory.get_genesis_path())?;
-    let host = Box::new(CommandLineHost { founders: Founders::open(&directory.0)?, vetter: None });
+    let host = Box::new(CommandLineHost {
+        directory: directory.0.clone(),
+        founders: Founders::open(&directory.0)?,
+        vetter: None,
+    });
     Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, options.http, device, host)
 }
 

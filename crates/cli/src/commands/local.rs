@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::address::check_http_address;
 use crate::cluster::{AppliedOptions, ClusterOptions, open_cluster};
 use crate::corpus::get_validation_sequence_count;
-use crate::founder::{Founders, request_ledger, submit_action, wait_for_accounting};
+use crate::founder::{Founders, apply_founder_changes, request_ledger, submit_action, wait_for_accounting};
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
@@ -187,8 +187,11 @@ async fn apply_changed_options(supervisor: &mut Supervisor, arguments: &Argument
 /// Has the founders sign `action`, and waits until the ledger has executed it.
 async fn execute_action(supervisor: &mut Supervisor, action: FounderAction) -> anyhow::Result<()> {
     let cluster = &supervisor.cluster;
-    let (directory, genesis, founders) =
-        (cluster.directory.0.clone(), cluster.genesis.clone(), Founders::open(&cluster.directory.0)?);
+    let (directory, genesis, founders) = (
+        cluster.directory.0.clone(),
+        apply_founder_changes(&cluster.genesis, &cluster.directory.0)?,
+        Founders::open(&cluster.directory.0)?,
+    );
     let submit = move || submit_action(&directory, (&genesis, &founders), &action, None, PROPOSAL_VALIDITY);
     supervisor.supervise_during(tokio::task::spawn_blocking(submit)).await??
 }
@@ -208,11 +211,11 @@ async fn create_api_key(supervisor: &mut Supervisor) -> anyhow::Result<()> {
         let (cluster, new_key) = (&supervisor.cluster, Some(key_hash));
         let update = AccountUpdate { member: "local".into(), new_key, deposit: LOCAL_DEPOSIT, ..Default::default() };
         let action =
-            Founders::open(&cluster.directory.0)?.create_account_action(&cluster.genesis, Some(&ledger), &update)?;
+            Founders::open(&cluster.directory.0)?.create_account_action(&ledger.genesis, Some(&ledger), &update)?;
         execute_action(supervisor, action).await?;
     }
     if ledger.is_active(Feature::DetailedAnswers) {
-        let (founders, genesis) = (Founders::open(&directory)?, supervisor.cluster.genesis.clone());
+        let (founders, genesis) = (Founders::open(&directory)?, ledger.genesis.clone());
         let ledger = supervisor.supervise_during(wait_for_accounting(&directory)).await??;
         // The node that answers may not have the new account yet. Only a converted account's name must be looked up.
         let ledger = Some(&ledger).filter(|ledger| ledger.metering.get_member(&key_hash).is_ok());

@@ -9,6 +9,7 @@ use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
 use shapeshift_protocol::inference::MAX_TOP_COUNT;
 use shapeshift_protocol::ledger::admission::{Appointment, FounderAction};
+use shapeshift_protocol::ledger::amendments::LearningRateChange;
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 
 use crate::founder::{
@@ -66,6 +67,33 @@ enum Action {
         #[arg(long, value_name = "N", default_value_t = 0)]
         skip_steps: u64,
     },
+    /// Multiply the scheduled learning rates by a factor, which replaces any earlier one.
+    LearningRate {
+        /// From 0 to 10.
+        #[arg(long, value_name = "FACTOR")]
+        factor: f32,
+        /// The first step with this factor. [default: every step from now on, also after a rollback]
+        #[arg(long, value_name = "N")]
+        from_step: Option<u64>,
+        /// Raise the factor from 0 over this many steps.
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        warmup_steps: u64,
+    },
+    /// Change the [containment] or [checkpoints] settings, the warmup or decay fraction, or the eviction timeout.
+    Configure {
+        /// A setting and its value, such as containment.max_activation_rms=1e7.
+        #[arg(value_name = "NAME=VALUE", required = true, value_parser = parse_setting)]
+        settings: Vec<(String, String)>,
+    },
+    /// Give one founder's vote to a new key. If the run has accounts, continue with `reseal-names`.
+    ReplaceFounder {
+        #[arg(value_name = "OLD_PUBLIC_KEY")]
+        old_key: PublicKey,
+        #[arg(value_name = "NEW_PUBLIC_KEY")]
+        new_key: PublicKey,
+    },
+    /// Encrypt the accounts' names for the present founders. Needs --data-dir.
+    ResealNames,
     /// Set the time between rotations.
     RotationInterval {
         #[arg(value_name = "DURATION", value_parser = humantime::parse_duration)]
@@ -196,6 +224,11 @@ fn parse_proposal_id(text: &str) -> anyhow::Result<[u8; 16]> {
     Ok(hex::FromHex::from_hex(text).unwrap_or(std::array::from_fn(|index| digest[index])))
 }
 
+fn parse_setting(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
 fn parse_payout(text: &str) -> anyhow::Result<(PublicKey, u64)> {
     let (identity, amount) = text.split_once('=').context("expected PUBLIC_KEY=AMOUNT")?;
     let amount = amount.parse().ok().filter(|amount| *amount > 0).context("expected a positive integer as AMOUNT")?;
@@ -240,11 +273,38 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     // Only before submission: a submitted proposal may take effect although the command fails.
     let remove_new_key = |_: &anyhow::Error| new_key_path.iter().for_each(|path| drop(std::fs::remove_file(path)));
+    let propose_action = |action: FounderAction| {
+        let proposal = founders
+            .create_proposal(&genesis, action.clone(), arguments.id, arguments.expires_in)
+            .inspect_err(remove_new_key)?;
+        match (proposal.verify_signatures(&genesis), &arguments.founder.data_dir) {
+            (Ok(()), Some(directory)) => {
+                return submit_action(directory, (&genesis, &founders), &action, arguments.id, arguments.expires_in);
+            }
+            (Ok(()), None) => eprintln!("The proposal is fully signed. Pass it to `shapeshift submit`."),
+            (Err(error), _) => eprintln!("The proposal has {error}. Pass it to another founder for `shapeshift sign`."),
+        }
+        println!("{proposal}");
+        Ok(())
+    };
     let action = match arguments.action {
         Action::Pause => FounderAction::Pause,
         Action::Resume => FounderAction::Resume,
         Action::Extend { steps } => FounderAction::Extend { total_steps: steps },
         Action::EndTraining => FounderAction::EndTraining,
+        Action::LearningRate { factor, from_step, warmup_steps } => {
+            FounderAction::SetLearningRate(LearningRateChange {
+                factor,
+                first_step: from_step,
+                warmup_step_count: warmup_steps,
+            })
+        }
+        Action::Configure { settings } => FounderAction::Configure(settings.into_iter().collect()),
+        Action::ReplaceFounder { old_key, new_key } => FounderAction::ReplaceFounder { old_key, new_key },
+        Action::ResealNames => {
+            let ledger = fetch_or_read_ledger(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?;
+            return founders.create_resealing_actions(&ledger)?.into_iter().try_for_each(propose_action);
+        }
         Action::Checkpoint => FounderAction::PinCheckpoint,
         Action::ReleaseCheckpoint { step } => FounderAction::ReleaseCheckpoint { step },
         Action::Rollback { step, skip_steps } => FounderAction::RollBack { step, skipped_step_count: skip_steps },
@@ -282,16 +342,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Action::Recover { voters, generation } => FounderAction::Recover { generation, voters },
     };
-    let proposal = founders
-        .create_proposal(&genesis, action.clone(), arguments.id, arguments.expires_in)
-        .inspect_err(remove_new_key)?;
-    match (proposal.verify_signatures(&genesis), &arguments.founder.data_dir) {
-        (Ok(()), Some(directory)) => {
-            return submit_action(directory, (&genesis, &founders), &action, arguments.id, arguments.expires_in);
-        }
-        (Ok(()), None) => eprintln!("The proposal is fully signed. Pass it to `shapeshift submit`."),
-        (Err(error), _) => eprintln!("The proposal has {error}. Pass it to another founder for `shapeshift sign`."),
-    }
-    println!("{proposal}");
-    Ok(())
+    propose_action(action)
 }

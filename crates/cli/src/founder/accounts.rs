@@ -15,6 +15,9 @@ use shapeshift_protocol::metering::{
 
 use super::{Founders, wait_for_accounting};
 
+/// Keeps a proposal well below the size limit of a ledger entry.
+const MAX_RESEALED_NAME_COUNT: usize = 32;
+
 /// Replaces a version 1 proposal that holds a plaintext name by a sealed one with the same ID and expiry, if
 /// `directory` is a local cluster's and so holds the keys to sign it. Any other proposal is returned unchanged.
 pub fn seal_proposal(directory: &Path, proposal: Proposal) -> anyhow::Result<Proposal> {
@@ -33,25 +36,49 @@ pub fn seal_proposal(directory: &Path, proposal: Proposal) -> anyhow::Result<Pro
 }
 
 impl Founders {
-    fn get_first_key(&self, genesis: &Genesis) -> anyhow::Result<&SecretKey> {
-        let public_key = self.keys[0].get_public_key();
+    fn get_first_key<'a>(&'a self, genesis: &'a Genesis) -> anyhow::Result<&'a SecretKey> {
+        let key = self.select_keys(genesis).next().context("pass a founder's key with --key FILE")?;
+        let public_key = key.get_public_key();
         ensure!(genesis.founders.contains(&public_key), "{public_key} is not a founder of this run");
-        Ok(&self.keys[0])
+        Ok(key)
+    }
+
+    /// Decrypts a name that may be sealed for earlier founders.
+    fn decrypt_name(&self, genesis: &Genesis, name: &SealedName) -> anyhow::Result<String> {
+        let key = self.get_first_key(genesis)?;
+        let name = genesis.list_founder_sets().find_map(|genesis| name.decrypt_name(genesis, key));
+        name.context("the account's name is altered or belongs to another run, or it needs `propose reseal-names`")
+    }
+
+    /// Returns the actions that seal every account's name for the present founders.
+    pub fn create_resealing_actions(&self, ledger: &Ledger) -> anyhow::Result<Vec<FounderAction>> {
+        let genesis = &ledger.genesis;
+        let sealer = NameSealer::new(genesis, self.get_first_key(genesis)?);
+        let reseal_name = |name: &SealedName| Ok((name.clone(), sealer.seal_name(&self.decrypt_name(genesis, name)?)?));
+        let pairs: anyhow::Result<Vec<_>> = ledger.metering.get_sealed_names().values().map(reseal_name).collect();
+        let pairs = pairs.context("pass the key of a founder from before the replacement")?;
+        Ok(pairs.chunks(MAX_RESEALED_NAME_COUNT).map(|chunk| FounderAction::ResealNames(chunk.to_vec())).collect())
     }
 
     /// Returns the accounts' names, by account ID.
     pub fn decrypt_names(&self, ledger: &Ledger) -> anyhow::Result<BTreeMap<String, String>> {
-        let key = self.get_first_key(&ledger.genesis)?;
+        self.get_first_key(&ledger.genesis)?;
         let names = ledger.metering.get_sealed_names().iter();
-        Ok(names.filter_map(|(id, name)| Some((id.clone(), name.decrypt_name(&ledger.genesis, key)?))).collect())
+        Ok(names.filter_map(|(id, name)| Some((id.clone(), self.decrypt_name(&ledger.genesis, name).ok()?))).collect())
     }
 
     /// Describes `action`, including the name of its account. It fails if that name cannot be verified.
     pub fn describe_action(&self, genesis: &Genesis, action: &FounderAction) -> anyhow::Result<String> {
+        if let FounderAction::ResealNames(names) = action {
+            for (old_name, new_name) in names {
+                let (old_name, new_name) =
+                    (self.decrypt_name(genesis, old_name)?, self.decrypt_name(genesis, new_name)?);
+                ensure!(old_name == new_name, "the proposal renames the account {old_name:?} to {new_name:?}");
+            }
+        }
         let FounderAction::Metering(command) = action else { return Ok(action.to_string()) };
         let Some(sealed_name) = command.get_sealed_name() else { return Ok(action.to_string()) };
-        let name = sealed_name.decrypt_name(genesis, self.get_first_key(genesis)?);
-        Ok(command.describe_command(Some(&name.context("the account's name is altered or belongs to another run")?)))
+        Ok(command.describe_command(Some(&self.decrypt_name(genesis, sealed_name)?)))
     }
 
     /// Seals the name in `update`. With `ledger`, it also refuses a name that is probably a mistake.

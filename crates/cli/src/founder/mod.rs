@@ -2,6 +2,7 @@
 
 mod accounts;
 mod invitation_signer;
+mod key_changes;
 mod keys;
 mod ledger;
 mod misspelling;
@@ -21,6 +22,7 @@ use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Pro
 
 pub use self::accounts::seal_proposal;
 pub use self::invitation_signer::InvitationSigner;
+pub use self::key_changes::apply_founder_changes;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, request_ledger, wait_for_accounting};
 pub use self::misspelling::refuse_misspelled_name;
@@ -135,9 +137,17 @@ impl Founders {
         Ok(token)
     }
 
+    /// Omits the keys that the founders have replaced, unless no other remains.
+    fn select_keys<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = &'a SecretKey> {
+        let is_replaced = |key: &SecretKey| {
+            genesis.has_had_founder(&key.get_public_key()) && !genesis.founders.contains(&key.get_public_key())
+        };
+        self.keys.iter().filter(move |key| !is_replaced(key) || self.keys.iter().all(is_replaced))
+    }
+
     /// Adds signatures until the invitation has enough, which keeps the token short.
     pub fn sign_invitation(&self, genesis: &Genesis, token: &mut InvitationToken) -> anyhow::Result<()> {
-        for key in &self.keys {
+        for key in self.select_keys(genesis) {
             if token.verify_signatures(genesis).is_err() {
                 token.sign(genesis, key)?;
             }
@@ -162,6 +172,6 @@ impl Founders {
 
     /// Adds these founders' signatures to `proposal`.
     pub fn sign_proposal(&self, genesis: &Genesis, proposal: &mut Proposal) -> anyhow::Result<()> {
-        Ok(self.keys.iter().try_for_each(|key| proposal.sign(genesis, key))?)
+        Ok(self.select_keys(genesis).try_for_each(|key| proposal.sign(genesis, key))?)
     }
 }

@@ -8,7 +8,8 @@ use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::admission::InvitationToken;
 
-use super::{Founders, fetch_ledger, read_genesis};
+use super::{Founders, apply_founder_changes, fetch_ledger, read_genesis};
+use crate::target::is_node_directory;
 
 /// Where a command finds the run and the keys that sign for it.
 #[derive(clap::Args)]
@@ -26,14 +27,19 @@ pub struct FounderOptions {
 
 impl FounderOptions {
     pub fn load_genesis(&self) -> anyhow::Result<Genesis> {
-        Ok(match (&self.genesis, &self.data_dir) {
-            (Some(path), _) => read_genesis(path)?,
-            (None, Some(directory)) if directory.join("genesis.json").exists() => {
-                read_genesis(&directory.join("genesis.json"))?
+        let path = match (&self.genesis, &self.data_dir) {
+            (Some(path), _) => path.clone(),
+            (None, Some(directory)) => {
+                let path = directory.join("genesis.json");
+                // Only the ledger has the changes of founders that were submitted through other nodes.
+                match (is_node_directory(directory) || !path.exists()).then(|| fetch_ledger(directory)) {
+                    Some(ledger) if ledger.is_ok() || !path.exists() => return Ok(Genesis::clone(&ledger?.genesis)),
+                    _ => path,
+                }
             }
-            (None, Some(directory)) => Genesis::clone(&fetch_ledger(directory)?.genesis),
             (None, None) => bail!("pass --genesis FILE or --data-dir DIR to name the run"),
-        })
+        };
+        apply_founder_changes(&read_genesis(&path)?, &path.with_file_name(""))
     }
 
     /// Returns the genesis and the keys that the options name.

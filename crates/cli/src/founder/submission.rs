@@ -8,6 +8,7 @@ use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 
+use super::key_changes::write_founder_changes;
 use super::ledger::CONFIRMATION_TIMEOUT;
 use super::pending::PendingProposal;
 use super::{Founders, fetch_ledger, get_unix_time};
@@ -156,6 +157,9 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             let status =
                 ControlClient::wait_for_confirmation(&node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
             if status.confirmed_ledger_index >= ledger.index {
+                if matches!(proposal.terms.action, FounderAction::ReplaceFounder { .. }) {
+                    write_founder_changes(&ledger, directory)?;
+                }
                 return Ok(());
             }
             let timeout = format!("too few replicas have confirmed its entry within {SUBMISSION_TIMEOUT:?}");

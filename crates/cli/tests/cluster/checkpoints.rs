@@ -66,7 +66,7 @@ fn one_backup_of_a_pinned_checkpoint_rescues_a_lost_stage() {
 }
 
 #[test]
-fn diverged_run_fails_and_serves_its_last_good_checkpoint() {
+fn diverged_run_serves_a_good_checkpoint_and_finishes_with_a_lower_rate() {
     let workspace = Workspace::new();
     workspace.append_config("[optimizer]\nhead_learning_rate = 100\nwarmup_fraction = 1");
     let mut local = workspace.spawn_local("--stages 2 --steps 100 --seed 1");
@@ -85,7 +85,29 @@ fn diverged_run_fails_and_serves_its_last_good_checkpoint() {
     propose_action(&workspace, &format!("rollback --step {step}"));
     workspace.wait_for_status("cluster", |status| get_saved_step(status) == *step && status["divergence"].is_null());
     assert_same_probe(&workspace, probe);
+
+    // With a lower rate the run finishes, and its report has each step of the new timeline once.
+    ["learning-rate --factor 0.03", "resume"].iter().for_each(|action| propose_action(&workspace, action));
+    local.wait_for_output("Rotating and serving");
+    let report = workspace.read_json("report.json");
+    assert!(report["validation_loss"].as_f64().unwrap() < 4.0, "{report}");
+    assert_eq!(report["loss_curve"].as_array().unwrap().iter().filter(|loss| loss.is_number()).count(), 100);
     send_signal(local.get_id(), Signal::TERM);
     local.wait_for_success();
+    workspace.check_history();
+}
+
+#[test]
+fn run_that_reaches_a_containment_limit_continues_once_that_is_raised() {
+    let workspace = Workspace::new();
+    workspace.append_config("[containment]\nmax_activation_rms = 1.5");
+    let mut local = workspace.spawn_local("--stages 2 --steps 60 --seed 1 --keep-running");
+    local.wait_for_output("exceed containment.max_activation_rms");
+    let status = workspace.wait_for_status("cluster", |status| status["stages"][0]["available_replica_count"] == 3);
+    assert!(get_saved_step(&status) > 0, "{status}");
+    ["configure containment.max_activation_rms=1e6", "resume"]
+        .iter()
+        .for_each(|action| propose_action(&workspace, action));
+    local.wait_for_step(60);
     workspace.check_history();
 }

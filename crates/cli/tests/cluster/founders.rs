@@ -133,3 +133,31 @@ fn key_files_are_private_and_never_replaced() {
     workspace.assert_failure("keygen --show founder.key", "chmod 600");
     workspace.assert_failure("keygen --show config.toml", "is not a key file");
 }
+
+#[test]
+fn new_founder_signs_and_reads_account_names_and_the_replaced_one_cannot() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--stages 2 --steps 2 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100 --data-dir cluster");
+    let (genesis, new_key) = (workspace.read_json("cluster/genesis.json"), generate_key(&workspace, "new"));
+    let old_key = genesis["founders"][0].as_str().unwrap();
+    workspace.run_successfully(&format!("propose replace-founder {old_key} {new_key} --data-dir cluster"));
+    let create_account = "propose account bob --api-key-file bob.key --data-dir cluster";
+    workspace.assert_failure(create_account, "propose reseal-names");
+    workspace.run_successfully("propose reseal-names --data-dir cluster");
+    workspace.run_successfully(create_account);
+
+    let deposit = "propose account alice --deposit 5 --genesis cluster/genesis.json";
+    workspace.assert_failure(&format!("{deposit} --key cluster/founders/founder-0.key"), "is not a founder");
+    let proposal = workspace.run_successfully(&format!("{deposit} --key new.key --key cluster/founders/founder-2.key"));
+    workspace.run_successfully(&format!("submit --data-dir cluster {proposal}"));
+    let usage = workspace.query_json("usage --key new.key", "cluster").unwrap();
+    let mut members = usage["members"].as_array().unwrap().iter();
+    assert!(members.any(|member| member["balance"] == 105 && member.to_string().contains("alice")), "{usage}");
+
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_success();
+    workspace.spawn_local("--stages 2 --steps 5").wait_for_success();
+    workspace.check_history();
+}

@@ -94,11 +94,14 @@ impl CertificateVerifier {
         certificate: &Certificate,
     ) -> Result<(), CertificateError> {
         let Certificate { stage_index, ref redemption, ref attestation } = *certificate;
-        redemption.verify(&ledger.genesis, identity)?;
+        ledger.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, identity))?;
         if let Some(vetter) = redemption.terms.get_vetter() {
             let appointment = ledger.admission.get_appointment(vetter);
             if appointment.is_none_or(|appointment| !appointment.stage_indices.contains(&stage_index))
-                || ledger.admission.vetters[&vetter].verify_signatures(&ledger.genesis).is_err()
+                || ledger
+                    .genesis
+                    .verify_with_any_founders(|genesis| ledger.admission.vetters[&vetter].verify_signatures(genesis))
+                    .is_err()
             {
                 return Err(CertificateError::UnappointedVetter { vetter, stage_index });
             }

@@ -39,6 +39,12 @@ impl Ledger {
                 self.dismiss_divergence();
                 self.set_schedule(self.total_steps, false);
             }
+            FounderAction::SetLearningRate(change) => self.change_learning_rate(*change)?,
+            FounderAction::Configure(settings) => self.change_settings(settings)?,
+            FounderAction::ReplaceFounder { .. } => {
+                self.replace_founder(proposal).map(|()| self.metering.require_resealing())?
+            }
+            FounderAction::ResealNames(names) => self.metering.reseal_names(&self.genesis, names)?,
             FounderAction::PinCheckpoint => self.pin_checkpoint()?,
             FounderAction::ReleaseCheckpoint { step } => self.release_checkpoint(*step)?,
             FounderAction::RollBack { step, skipped_step_count } => self.begin_rollback(*step, *skipped_step_count)?,

@@ -1,5 +1,6 @@
 //! Founder proposals: changes to a run that take effect once a majority of founders has signed them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -11,10 +12,11 @@ use super::invitation::{InvitationTerms, NotFounderError, add_founder_signature}
 use super::signatures::{QuorumError, SignatureSet};
 use super::text::{TextError, decode_text, encode_text};
 use super::vetters::Appointment;
+use crate::amendments::LearningRateChange;
 use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
-use crate::metering::MeteringCommand;
+use crate::metering::{MeteringCommand, SealedName};
 
 const PROPOSAL_DOMAIN: &str = "shapeshift proposal v1";
 const PROPOSAL_PREFIX: &str = "proposal1_";
@@ -66,6 +68,14 @@ pub enum FounderAction {
         /// The number of batches after that step which are not trained on again.
         skipped_step_count: u64,
     },
+    /// Multiplies the scheduled learning rates.
+    SetLearningRate(LearningRateChange),
+    /// Changes settings, given as names and the text of their values.
+    Configure(BTreeMap<String, String>),
+    /// Gives one founder's vote to another key.
+    ReplaceFounder { old_key: PublicKey, new_key: PublicKey },
+    /// Replaces the first of each pair of account names with the second, which the present founders can read.
+    ResealNames(Vec<(SealedName, SealedName)>),
 }
 
 impl FounderAction {
@@ -75,6 +85,9 @@ impl FounderAction {
             Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
             Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
             Self::PinCheckpoint | Self::ReleaseCheckpoint { .. } | Self::RollBack { .. } => Some(Feature::Checkpoints),
+            Self::SetLearningRate(_) | Self::Configure(_) | Self::ReplaceFounder { .. } | Self::ResealNames(_) => {
+                Some(Feature::Amendments)
+            }
             _ => None,
         }
     }
@@ -191,6 +204,18 @@ impl fmt::Display for FounderAction {
                 write!(formatter, "revoke machine {machine} of operator {operator}")
             }
             Self::Metering(command) => formatter.write_str(&command.describe_command(None)),
+            Self::SetLearningRate(LearningRateChange { factor, first_step, warmup_step_count }) => {
+                let start = first_step.map_or("now".to_owned(), |step| format!("step {step}"));
+                write!(
+                    formatter,
+                    "set the learning-rate factor to {factor} from {start}, with {warmup_step_count} warmup steps"
+                )
+            }
+            Self::Configure(settings) => write!(formatter, "change the settings {settings:?}"),
+            Self::ReplaceFounder { old_key, new_key } => write!(formatter, "replace founder {old_key} with {new_key}"),
+            Self::ResealNames(names) => {
+                write!(formatter, "encrypt {} account names for the present founders", names.len())
+            }
             Self::PinCheckpoint => write!(formatter, "pin the saved version as a checkpoint"),
             Self::ReleaseCheckpoint { step } => write!(formatter, "release the checkpoint of step {step}"),
             Self::RollBack { step, skipped_step_count: 0 } => write!(formatter, "roll back to step {step}"),

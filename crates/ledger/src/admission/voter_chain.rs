@@ -76,6 +76,23 @@ impl AdmissionState {
     }
 }
 
+impl Ledger {
+    /// Whether this ledger undoes a replacement of a founder that `current` has, or adds a recovery that needs the
+    /// signature of a key which `current` has replaced.
+    pub fn relies_on_replaced_founders(&self, current: &Self) -> bool {
+        let Some(later_changes) = self.amendments.founder_changes.strip_prefix(&current.amendments.founder_changes[..])
+        else {
+            return true;
+        };
+        self.admission.voter_set_changes.iter().any(|change| {
+            let ChangeAuthority::Founders(proposal) = &change.authority else { return false };
+            let mut founder_sets = self.genesis.list_founder_sets().take(later_changes.len() + 1);
+            !current.admission.voter_set_changes.contains(change)
+                && founder_sets.all(|genesis| proposal.verify_signatures(genesis).is_err())
+        })
+    }
+}
+
 impl VoterSet {
     /// Returns the first set of the chain.
     pub fn from_genesis(genesis: &Genesis) -> Self {
@@ -105,7 +122,8 @@ impl VoterSet {
             }
             ChangeAuthority::Founders(proposal) => {
                 let named_voters = BTreeSet::from_iter(proposal.get_recovery_voters()?);
-                named_voters.into_iter().eq(&next.voters) && proposal.verify_signatures(genesis).is_ok()
+                named_voters.into_iter().eq(&next.voters)
+                    && genesis.verify_with_any_founders(|genesis| proposal.verify_signatures(genesis)).is_ok()
             }
         };
         is_authorized.then_some(next)

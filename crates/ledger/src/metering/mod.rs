@@ -107,6 +107,9 @@ pub enum MeteringError {
     /// Less than the amount has been recorded as paid.
     #[error("amount={amount} exceeds the recorded payouts of {paid_amount} to identity {identity}")]
     ExcessivePayoutReversal { identity: PublicKey, amount: u64, paid_amount: u64 },
+    /// A new name cannot be compared with those that are sealed for earlier founders.
+    #[error("{0} account names are encrypted for earlier founders; run `shapeshift propose reseal-names` first")]
+    OutdatedNames(usize),
 }
 
 /// Accounts, prices and credit.
@@ -130,6 +133,9 @@ pub struct Metering {
     /// The most recent closings of accounting periods, oldest first.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     closings: Vec<Closing>,
+    /// The accounts whose names are sealed for earlier founders.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    outdated_name_ids: Vec<String>,
 }
 
 impl Metering {

@@ -61,6 +61,9 @@ impl Metering {
         if self.names.values().any(|existing| existing.is_similar_name(name)) {
             return Err(MeteringError::SimilarName);
         }
+        if !self.outdated_name_ids.is_empty() {
+            return Err(MeteringError::OutdatedNames(self.outdated_name_ids.len()));
+        }
         if !has_checked_names && !self.names.values().all(|existing| existing.is_sealed_by_founder(genesis)) {
             return Err(MeteringError::UncheckedName);
         }
@@ -70,6 +73,27 @@ impl Metering {
         let account_id = name.derive_account_id();
         self.update_account(&update.replace_member(account_id.clone()))?;
         self.names.insert(account_id, name.clone());
+        Ok(())
+    }
+
+    /// A new founder can neither read the existing names nor compare a new name with them.
+    pub(crate) fn require_resealing(&mut self) {
+        self.outdated_name_ids = self.names.keys().cloned().collect();
+    }
+
+    pub(crate) fn reseal_names(
+        &mut self,
+        genesis: &Genesis,
+        names: &[(SealedName, SealedName)],
+    ) -> Result<(), MeteringError> {
+        let find_account = |(old_name, new_name): &(SealedName, SealedName)| {
+            let (account_id, _) = self.names.iter().find(|(_, name)| *name == old_name)?;
+            new_name.is_sealed_by_founder(genesis).then(|| (account_id.clone(), new_name.clone()))
+        };
+        let new_names: BTreeMap<_, _> =
+            names.iter().map(find_account).collect::<Option<_>>().ok_or(MeteringError::UnknownAccount)?;
+        self.outdated_name_ids.retain(|account_id| !new_names.contains_key(account_id));
+        self.names.extend(new_names);
         Ok(())
     }
 

@@ -78,7 +78,11 @@ impl Intake {
         if let Some(index) = candidates.iter().position(|candidate| candidate.contact.public_key == identity) {
             return Ok(self.queue_applicant(identity, Some(index + 1)));
         }
-        redemption.verify(&ledger.genesis, identity)?;
+        // A replaced founder's signature admits nobody new, but an admitted operator stays vetted.
+        match ledger.find_operator_stage(terms.get_operator(identity)).filter(|_| terms.delegation.is_some()) {
+            Some(_) => ledger.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, identity))?,
+            None => redemption.verify(&ledger.genesis, identity)?,
+        }
         ledger.admission.check_unspent(terms.key)?;
         let unix_time = context.environment.get_unix_time().as_secs();
         terms.check_expiry(unix_time)?;

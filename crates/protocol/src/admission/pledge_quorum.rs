@@ -145,7 +145,9 @@ impl PledgeQuorum {
     }
 
     pub fn accept_vetting(&mut self, ledger: &Ledger, identity: PublicKey, redemption: &Redemption) {
-        if redemption.terms.is_vetted && redemption.verify(&ledger.genesis, identity).is_ok() {
+        if redemption.terms.is_vetted
+            && ledger.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, identity)).is_ok()
+        {
             self.vetted_identities.insert(identity);
         }
     }

@@ -92,6 +92,7 @@ impl Gate {
             }
             // A former voter could otherwise present the chain as it was when it voted.
             if member_id.is_some_and(|member_id| current.admission.is_removed(member_id))
+                || snapshot.relies_on_replaced_founders(current)
                 || !snapshot.admission.supersedes_voter_chain(&current.admission)
             {
                 return false;

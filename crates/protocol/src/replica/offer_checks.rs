@@ -93,10 +93,9 @@ fn check_unsaved_operation(
     offer: &OperationOffer,
 ) -> Result<Readiness, OfferError> {
     let (ledger, position) = (context.ledger, record.version.position);
-    let config = ledger.get_config();
     match *offer {
         OperationOffer::Update { learning_rate_scale: received, .. } => {
-            let expected = config.optimizer.get_learning_rate_scale(position.step, ledger.total_steps);
+            let expected = ledger.get_learning_rate_scale(position.step);
             if received != expected {
                 return Err(OfferError::LearningRate { position, received, expected });
             }

@@ -335,9 +335,7 @@ impl Reduction {
         (parent, state): (Version, &StateId),
         shards: Vec<Bytes>,
     ) -> (UpdateInputs, UpdateId) {
-        let optimizer = &context.ledger.get_config().optimizer;
-        let learning_rate_scale =
-            optimizer.get_learning_rate_scale(scope.tag.position.step, context.ledger.total_steps);
+        let learning_rate_scale = context.ledger.get_learning_rate_scale(scope.tag.position.step);
         let key = (parent.digest, learning_rate_scale);
         self.update.take_if(|(_, previous_key)| *previous_key != key);
         let (progress, _) = self.update.get_or_insert_with(|| (UpdateId::default(), key));

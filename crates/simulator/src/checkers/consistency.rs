@@ -34,6 +34,7 @@ pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 pub(crate) struct StepSchedule {
     total_steps: u64,
     data_step: u64,
+    learning_rate_factor: f32,
     /// By stage.
     stale_sources: Vec<Option<StaleSource>>,
 }
@@ -42,6 +43,7 @@ impl StepSchedule {
     pub fn new(ledger: &Ledger) -> Self {
         Self {
             total_steps: ledger.total_steps,
+            learning_rate_factor: ledger.get_learning_rate_factor(ledger.get_saved_step() + 1),
             data_step: ledger.get_data_step(ledger.get_saved_step() + 1),
             stale_sources: (0..ledger.get_stage_count())
                 .map(|index| ledger.get_stale_source(index, ledger.get_saved_step() + 1))
@@ -135,7 +137,7 @@ impl World {
     fn check_update(
         &self,
         position @ Position { step, .. }: Position,
-        StepSchedule { total_steps, data_step, stale_sources }: StepSchedule,
+        StepSchedule { total_steps, data_step, learning_rate_factor, stale_sources }: StepSchedule,
         parents: &[Arc<StageState>],
         stages: &[Arc<StageState>],
     ) -> Result<(), String> {
@@ -160,7 +162,12 @@ impl World {
             stale_stage_count: config.get_stale_stage_count(),
             ..Default::default()
         };
-        let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &config.optimizer, step - 1, total_steps)
+        let mut optimizer = config.optimizer.clone();
+        optimizer.muon_learning_rate *= learning_rate_factor;
+        optimizer.boundary_learning_rate *= learning_rate_factor;
+        optimizer.embedding_learning_rate *= learning_rate_factor;
+        optimizer.head_learning_rate *= learning_rate_factor;
+        let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &optimizer, step - 1, total_steps)
             .and_then(|reference| reference.with_emulation(emulation))
             .map_err(|error| error.to_string())?
             .with_stale_stages(stale_stages.collect::<Result<_, _>>()?);

@@ -1,0 +1,131 @@
+//! What proposals have changed of the genesis (`journal/amendments.md`).
+//!
+//! `Ledger::genesis` has the amended contents, and the original text and run ID.
+
+mod learning_rate;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+pub use self::learning_rate::LearningRateChange;
+use self::learning_rate::LearningRatePeriod;
+use crate::admission::{FounderAction, Proposal, QuorumError};
+use crate::identity::PublicKey;
+use crate::{Genesis, Ledger, RunConfig};
+
+/// Stored updates are replayed under the present settings, so none of these may affect the result of an update.
+const CHANGEABLE_SETTINGS: [&str; 10] = [
+    "checkpoints.divergence_loss_ratio",
+    "checkpoints.divergence_step_count",
+    "checkpoints.interval_steps",
+    "checkpoints.periodic_count",
+    "containment.max_activation_rms",
+    "containment.max_gradient_rms",
+    "containment.max_weight_gradient_norm",
+    "membership.eviction_timeout",
+    "optimizer.decay_fraction",
+    "optimizer.warmup_fraction",
+];
+/// Every node verifies all changes whenever it decodes a ledger.
+const MAX_FOUNDER_CHANGE_COUNT: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Amendments {
+    /// Each replaces one key, and is signed by the founders before it.
+    pub founder_changes: Vec<Proposal>,
+    /// The text of each changed setting, by its name.
+    pub settings: BTreeMap<String, String>,
+    learning_rate_periods: Vec<LearningRatePeriod>,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum AmendmentRefusal {
+    #[error("{0:?} cannot be changed; expected one of {names}", names = CHANGEABLE_SETTINGS.join(", "))]
+    FixedSetting(String),
+    #[error("{0}")]
+    InvalidValue(String),
+    #[error("the proposal does not replace a founder")]
+    OtherAction,
+    #[error("the replacement of a founder has {0}")]
+    Unsigned(#[from] QuorumError),
+    #[error("key {0} is not a founder")]
+    UnknownFounder(PublicKey),
+    #[error("key {0} is or was a founder")]
+    ReusedKey(PublicKey),
+    #[error("the run has reached the limit of {MAX_FOUNDER_CHANGE_COUNT} replaced founder keys")]
+    TooManyFounderChanges,
+}
+
+impl Genesis {
+    /// Returns this genesis after `proposal`, which replaces a founder.
+    pub fn apply_founder_change(&self, proposal: &Proposal) -> Result<Self, AmendmentRefusal> {
+        let FounderAction::ReplaceFounder { old_key, new_key } = proposal.terms.action else {
+            return Err(AmendmentRefusal::OtherAction);
+        };
+        proposal.verify_signatures(self)?;
+        let index =
+            self.founders.iter().position(|key| *key == old_key).ok_or(AmendmentRefusal::UnknownFounder(old_key))?;
+        // A returning key would make the proposal that replaced it valid again.
+        if self.has_had_founder(&new_key) {
+            return Err(AmendmentRefusal::ReusedKey(new_key));
+        }
+        if self.list_founder_sets().count() > MAX_FOUNDER_CHANGE_COUNT {
+            return Err(AmendmentRefusal::TooManyFounderChanges);
+        }
+        Ok(self.replace_founder(index, new_key))
+    }
+
+    pub fn has_had_founder(&self, key: &PublicKey) -> bool {
+        self.list_founder_sets().any(|genesis| genesis.founders.contains(key))
+    }
+
+    /// Verifies something that the run has already accepted, and that earlier founders may have signed.
+    pub fn verify_with_any_founders<E>(&self, verify: impl Fn(&Self) -> Result<(), E>) -> Result<(), E> {
+        verify(self)
+            .or_else(|error| self.list_founder_sets().skip(1).find_map(|genesis| verify(genesis).ok()).ok_or(error))
+    }
+
+    fn apply_settings(&self, settings: &BTreeMap<String, String>) -> Result<Self, AmendmentRefusal> {
+        let mut config = self.config.clone();
+        for (name, text) in settings {
+            let path = name.split_once('.').filter(|_| CHANGEABLE_SETTINGS.contains(&name.as_str()));
+            let (section, key) = path.ok_or_else(|| AmendmentRefusal::FixedSetting(name.clone()))?;
+            let mut fields = serde_json::to_value(&config).expect("a configuration is serializable");
+            fields[section][key] = text.parse().map_or_else(|_| Value::from(text.as_str()), Value::Number);
+            config = RunConfig::deserialize(fields)
+                .map_err(|error| AmendmentRefusal::InvalidValue(format!("{name} cannot be {text:?}: {error}")))?;
+        }
+        config.validate().map_err(|error| AmendmentRefusal::InvalidValue(error.to_string()))?;
+        Ok(self.replace_config(config))
+    }
+}
+
+impl Ledger {
+    /// Amends the genesis of a decoded ledger.
+    pub(crate) fn restore_amendments(&mut self) -> Result<(), AmendmentRefusal> {
+        for proposal in std::mem::take(&mut self.amendments.founder_changes) {
+            self.replace_founder(&proposal)?;
+        }
+        if !self.amendments.settings.is_empty() {
+            self.genesis = Arc::new(self.genesis.apply_settings(&self.amendments.settings)?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn replace_founder(&mut self, proposal: &Proposal) -> Result<(), AmendmentRefusal> {
+        self.genesis = Arc::new(self.genesis.apply_founder_change(proposal)?);
+        self.amendments.founder_changes.push(proposal.clone());
+        Ok(())
+    }
+
+    /// The settings apply from the next unsaved step.
+    pub(crate) fn change_settings(&mut self, settings: &BTreeMap<String, String>) -> Result<(), AmendmentRefusal> {
+        self.genesis = Arc::new(self.genesis.apply_settings(settings)?);
+        self.amendments.settings.extend(settings.clone());
+        self.abort_attempt();
+        Ok(())
+    }
+}
