@@ -123,3 +123,22 @@ impl ElectionTimer {
         self.backoff_factor * TICKS_PER_TIMEOUT * 2 / 3 + compute_delay_ticks(rand::random_range(0..=self.voters.len()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeout_follows_the_gaps_between_messages_of_the_leader() {
+        let [leader, own_id] = [0, 1].map(|byte| RaftId { peer: [byte; 32], nonce: 0 });
+        for (gap_ticks, expected_ticks) in [(5, MIN_TIMEOUT_TICKS), (9, 18), (18, TICKS_PER_TIMEOUT)] {
+            let mut timer = ElectionTimer::new(own_id, [leader, own_id].into(), 1, TICKS_PER_TIMEOUT);
+            for _ in 0..200 {
+                assert!((0..gap_ticks).all(|_| !timer.advance_tick()));
+                timer.record_leader_contact(leader);
+            }
+            assert_eq!((1..100).find(|_| timer.advance_tick()), Some(expected_ticks));
+            assert!(!timer.has_leader_lease());
+        }
+    }
+}

@@ -26,6 +26,14 @@ impl Ledger {
         self.members.get(&member_id).is_some_and(|member| member.is_available || member.quarantine.is_some())
     }
 
+    /// The replicas to which a stage broadcasts its updates. Quarantined ones fetch them, unless saves need their votes.
+    pub fn get_update_recipients(&self, stage_index: usize) -> impl Iterator<Item = MemberId> + '_ {
+        let working_count = self.get_quorum_replicas(stage_index).filter(|id| self.is_available(*id)).count();
+        let needs_votes = working_count < self.get_quorum_size(stage_index);
+        let is_recipient = move |id: &MemberId| self.is_available(*id) || (needs_votes && self.is_live(*id));
+        self.replicas[stage_index].iter().copied().filter(is_recipient)
+    }
+
     /// Applies `Command::SetAvailability`.
     pub(super) fn set_replica_state(
         &mut self,

@@ -7,6 +7,7 @@ use shapeshift_protocol::Node;
 use shapeshift_protocol::event::Event;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::version::Position;
 
 const MEMBER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A wait that two consecutive checks observe is an outage.
@@ -31,6 +32,8 @@ pub(crate) struct RunLog {
     /// By stage index and identity, as of the last check.
     replicas: Option<BTreeMap<(usize, PublicKey), ReplicaState>>,
     outage: Option<Outage>,
+    /// As of the last outage check, if this node was available.
+    saved_position: Option<Position>,
 }
 
 /// Returns whether `interval` has passed since `last_time`, and if so, restarts it.
@@ -54,7 +57,12 @@ impl RunLog {
             self.log_replica_changes(ledger, identity);
         }
         if restart_interval(&mut self.outage_check_time, OUTAGE_CHECK_INTERVAL) {
-            self.log_outage(&node.get_status().wait_reasons);
+            // A status visits every member, so a replica that has recently seen a save needs none.
+            let is_available =
+                |ledger: &&Ledger| ledger.find_member_id(&identity).is_some_and(|id| ledger.is_available(id));
+            let position = node.get_ledger().filter(is_available).and_then(Ledger::get_saved_position);
+            let is_saving = std::mem::replace(&mut self.saved_position, position) != position && position.is_some();
+            self.log_outage(&if is_saving { Vec::new() } else { node.get_status().wait_reasons });
         }
     }
 

@@ -129,7 +129,8 @@ impl Status {
     /// The fields that follow from the ledger alone.
     pub fn from_ledger(ledger: &Ledger) -> Self {
         let saved_step = ledger.get_saved_step();
-        let stages: Vec<_> = (0..ledger.get_stage_count()).map(|index| get_stage_status(ledger, index)).collect();
+        let stages = list_member_statuses(ledger).into_iter().enumerate();
+        let stages: Vec<_> = stages.map(|(index, members)| get_stage_status(ledger, index, members)).collect();
         let divergence = ledger.checkpoints.divergence.as_ref().map(ToString::to_string);
         let reasons = describe_rollback_wait(ledger).into_iter().chain(divergence.clone());
         Self {
@@ -156,26 +157,37 @@ impl Status {
     }
 }
 
-fn get_stage_status(ledger: &Ledger, stage_index: usize) -> StageStatus {
-    let plan = ledger.get_plan(ledger.get_saved_step() + 1);
-    let owners = plan.map(|plan| plan.stages[stage_index].get_microbatch_owners()).unwrap_or_default();
-    let members = ledger.members.iter().filter(|(_, member)| member.stage_index == stage_index);
-    let members = members.map(|(member_id, member)| MemberStatus {
-        identity: member.public_key,
-        is_replica: ledger.is_replica(*member_id),
-        is_available: member.is_available,
-        quarantine: member.quarantine,
-        is_vetted: ledger.admission.is_vetted(*member_id),
-        microbatch_count: owners.iter().filter(|owner| *owner == member_id).count() as u32,
-    });
+/// Returns each stage's members, in one pass over them.
+fn list_member_statuses(ledger: &Ledger) -> Vec<Vec<MemberStatus>> {
+    let mut microbatch_counts = BTreeMap::<_, u32>::new();
+    for stage in ledger.get_plan(ledger.get_saved_step() + 1).iter().flat_map(|plan| &plan.stages) {
+        for run in stage.get_microbatch_owners().chunk_by(PartialEq::eq) {
+            *microbatch_counts.entry(run[0]).or_default() += run.len() as u32;
+        }
+    }
+    let mut stages = vec![Vec::new(); ledger.get_stage_count()];
+    for (member_id, member) in &ledger.members {
+        stages[member.stage_index].push(MemberStatus {
+            identity: member.public_key,
+            is_replica: ledger.replicas[member.stage_index].contains(member_id),
+            is_available: member.is_available,
+            quarantine: member.quarantine,
+            is_vetted: ledger.admission.is_vetted(*member_id),
+            microbatch_count: microbatch_counts.get(member_id).copied().unwrap_or(0),
+        });
+    }
+    stages
+}
+
+fn get_stage_status(ledger: &Ledger, stage_index: usize, members: Vec<MemberStatus>) -> StageStatus {
     StageStatus {
         stage_index,
         replica_count: ledger.replicas[stage_index].len(),
-        available_replica_count: ledger.get_available_replicas(stage_index).count(),
+        available_replica_count: members.iter().filter(|member| member.is_available).count(),
         quorum_replica_count: ledger.get_quorum_replicas(stage_index).count(),
         available_quorum_replica_count: ledger.count_available_quorum_replicas(stage_index),
         guarded: ledger.get_config().placement.is_guarded(stage_index, ledger.get_stage_count()),
-        members: members.collect(),
+        members,
     }
 }
 

@@ -14,21 +14,18 @@ pub(super) fn select_unsent_votes(votes: &[Acknowledgement], sent_votes: &[Ackno
     votes.iter().take(1).chain(votes.iter().skip(1).filter(|vote| !is_listed(sent_votes, vote))).cloned().collect()
 }
 
-/// Adds the votes of the sender's `previous` report that `report` omits: the descendants of its oldest vote.
+/// Adds the votes of the sender's `previous` report that `report` omits: those of its attempt that follow its oldest.
 pub(super) fn restore_omitted_votes(report: &mut MemberReport, previous: &MemberReport) {
-    let (votes, mut index) = (&mut report.acknowledgements, 1);
-    if votes.is_empty() || report.incarnation != previous.incarnation {
-        return;
-    }
-    for vote in previous.acknowledgements.iter().take(MAX_RECORDS_PER_STAGE) {
-        let (parent, record) = (&votes[index - 1].record, &vote.record);
-        if (record.attempt, record.parent) == (parent.attempt, Some(parent.version))
-            && votes.get(index).is_none_or(|next| next.record.parent != record.parent)
-        {
-            votes.insert(index, vote.clone());
-            index += 1;
-        }
-    }
+    let votes = &mut report.acknowledgements;
+    let Some(oldest) = votes.first().filter(|_| report.incarnation == previous.incarnation) else { return };
+    let get_position = |vote: &Acknowledgement| vote.record.version.position;
+    let omitted = previous.acknowledgements.iter().take(MAX_RECORDS_PER_STAGE).filter(|vote| {
+        vote.record.attempt == oldest.record.attempt
+            && get_position(vote) > get_position(oldest)
+            && votes.iter().all(|sent| get_position(sent) != get_position(vote))
+    });
+    votes.extend(omitted.cloned().collect::<Vec<_>>());
+    votes.sort_by_key(get_position);
 }
 
 #[cfg(test)]
@@ -60,5 +57,12 @@ mod tests {
                 report.acknowledgements.iter().map(|vote| &vote.record).eq(expected.iter().map(|vote| &vote.record))
             );
         }
+    }
+
+    #[test]
+    fn lead_retains_the_votes_after_a_lost_one() {
+        let mut report = create_report(1..2, 0);
+        restore_omitted_votes(&mut report, &create_report(3..5, 0));
+        assert!(report.acknowledgements.iter().map(|vote| vote.record.version.position.step).eq([1, 3, 4]));
     }
 }

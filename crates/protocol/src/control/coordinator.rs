@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, TICK_INTERVAL};
+use crate::io::ConsensusRequest;
 use crate::ledger::{Command, Ledger, MemberId, Registration};
 use crate::message::StageReport;
 use crate::planning::Planner;
@@ -25,6 +25,7 @@ use crate::version::Position;
 
 /// An entry that has not committed by then is considered lost.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
 /// A longer pause between two calls means that this process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
@@ -34,8 +35,8 @@ pub(crate) struct Coordinator {
     certificates: CertificatePool,
     schedule: Schedule,
     planner: Planner,
-    /// When the planner, which reads every member's report, last ran on the present ledger.
-    planning_time: Option<Instant>,
+    /// When the decisions that read every member's report last ran on the present ledger.
+    review_time: Option<Instant>,
     upgrade: Upgrade,
     succession: Succession,
     /// The saved position, and when this coordinator first saw it.
@@ -56,7 +57,7 @@ impl Coordinator {
             certificates: CertificatePool::default(),
             schedule: Schedule::new(ledger, now, last_rotation_time),
             planner: Planner::default(),
-            planning_time: None,
+            review_time: None,
             upgrade: Upgrade::default(),
             succession: Succession::default(),
             last_save: (ledger.get_saved_position(), now),
@@ -98,7 +99,7 @@ impl Coordinator {
     }
 
     pub fn handle_ledger_change(&mut self, context: &Context) {
-        (self.proposal_time, self.planning_time, self.is_commit_overdue) = (None, None, false);
+        (self.proposal_time, self.review_time, self.is_commit_overdue) = (None, None, false);
         if self.last_save.0 != context.ledger.get_saved_position() {
             self.last_save = (context.ledger.get_saved_position(), context.now);
         }
@@ -141,7 +142,11 @@ impl Coordinator {
             commands.push(command);
             saved_step = position.step;
         }
-        let is_aborted = commands.is_empty() && self.is_attempt_stalled(ledger, now);
+        let is_review_due = self.review_time.is_none_or(|time| now - time >= REVIEW_INTERVAL + margin / 8);
+        if is_review_due {
+            self.review_time = Some(now);
+        }
+        let is_aborted = commands.is_empty() && is_review_due && self.is_attempt_stalled(ledger, now);
         let running_step = find_running_step(ledger, held_step);
         if is_aborted {
             commands.push(Command::Abort { attempt: ledger.attempt });
@@ -160,9 +165,7 @@ impl Coordinator {
         };
         self.membership.decide_changes(context, timing, &mut entry);
         self.decide_seeds(ledger, now, &mut entry);
-        let is_planning_due = self.planning_time.is_none_or(|time| now - time >= TICK_INTERVAL);
-        if entry.is_empty() && ledger.is_training() && is_planning_due {
-            self.planning_time = Some(now);
+        if entry.is_empty() && ledger.is_training() && is_review_due {
             let next_step = self.schedule.find_plannable_step(ledger, now, running_step);
             let plan = self.planner.decide_plan(
                 ledger,
@@ -181,7 +184,9 @@ impl Coordinator {
         entry.extend(registrations.chain(self.queued_commands.drain(..)).filter(reserve_bytes));
         // The other commands were decided under the present rules, so the activation comes last.
         let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
-        entry.extend(self.upgrade.decide_version(ledger, now, members).map(Command::ActivateProtocolVersion));
+        if is_review_due {
+            entry.extend(self.upgrade.decide_version(ledger, now, members).map(Command::ActivateProtocolVersion));
+        }
         if !entry.is_empty() || self.is_commit_overdue {
             self.proposal_time = Some(now);
             let request = ConsensusRequest::Propose(ledger.encode_entry(&entry).into());

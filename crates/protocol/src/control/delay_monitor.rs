@@ -17,6 +17,8 @@ pub(crate) struct DelayMonitor {
     /// The attempt and the saved step at the time when the rotation became due.
     due_state: Option<(u64, u64)>,
     is_waiting_for_step: bool,
+    /// A ledger index, and whether every stage had a quorum at it. Counting visits every member.
+    quorum_state: Option<(u64, bool)>,
 }
 
 impl DelayMonitor {
@@ -27,12 +29,17 @@ impl DelayMonitor {
             && delay.is_some_and(|delay| delay > WorkLimits::new(ledger.get_config()).transfer_duration)
     }
 
+    fn has_quorums(&mut self, ledger: &Ledger) -> bool {
+        let has_quorums = || (0..ledger.get_stage_count()).all(|stage_index| ledger.has_available_quorum(stage_index));
+        self.quorum_state.take_if(|(index, _)| *index != ledger.index);
+        self.quorum_state.get_or_insert_with(|| (ledger.index, has_quorums())).1
+    }
+
     /// `rotation_time` is when this node saw the last rotation commit.
     pub fn handle_tick(&mut self, context: &mut Context, rotation_time: Instant, has_coordinator_contact: bool) {
         let Context { ledger, now, .. } = *context;
-        let is_delayed = has_coordinator_contact
-            && now - rotation_time > ledger.rotation_interval
-            && (0..ledger.get_stage_count()).all(|stage_index| ledger.has_available_quorum(stage_index));
+        let is_delayed =
+            has_coordinator_contact && now - rotation_time > ledger.rotation_interval && self.has_quorums(ledger);
         self.due_state = (now - rotation_time > ledger.rotation_interval)
             .then(|| self.due_state.unwrap_or((ledger.attempt, ledger.get_saved_step())));
         // A fold follows the steps in flight, however long they take. The coordinator aborts those that stall.

@@ -4,19 +4,22 @@
 //! as lead, so after a failure the first few replicas broadcast and all follow the best. Two leads at once are
 //! harmless: a lead only relays. An open member never leads.
 
+mod election;
+mod slow_members;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use self::election::find_lead_candidates;
 use super::acknowledgements::{restore_omitted_votes, select_unsent_votes};
 use super::announcement::AnnouncementTracker;
 use super::failure_detector::FailureDetector;
 use super::lead::Lead;
 use super::lead_monitor::LeadMonitor;
-use super::responsiveness::{CONFIRMATION_DURATION, LinkMonitor, OutageFraction, find_outliers};
+use super::responsiveness::{LinkMonitor, OutageFraction};
 use super::stage_summary::StageView;
 use super::{HEARTBEAT_INTERVAL, decode_margin, get_heartbeat_interval};
 use crate::context::Context;
-use crate::event::Event;
 use crate::ledger::MemberId;
 use crate::message::{AnnouncementVersion, ControlMessage, Heartbeat, MemberReport, Message};
 use crate::version::Acknowledgement;
@@ -29,10 +32,6 @@ const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_millis(2000);
 const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REPLY_INTERVAL: Duration = Duration::from_millis(280);
 const FIRST_LEAD_CANDIDATE_COUNT: usize = 3;
-/// A new lead delays its first report and broadcast by this much for each further better member that has sent no
-/// heartbeat. Otherwise every member of a stage that is still connecting would dial its whole stage and the voters.
-const DELAY_PER_UNHEARD_MEMBER: Duration = Duration::from_millis(500);
-const MAX_REPORT_DELAY: Duration = Duration::from_secs(6);
 const PEER_RETENTION: Duration = Duration::from_secs(60);
 
 struct Peer {
@@ -175,26 +174,6 @@ impl StageGroup {
         }
     }
 
-    /// Adjusts the ranking to the `heartbeat` of `sender`, a replica that acts as lead.
-    fn observe_other_lead(&mut self, context: &Context, sender: MemberId, heartbeat: &Heartbeat) {
-        let is_returning = !context.is_registered() || !context.ledger.is_available(context.member_id);
-        // A takeover delays saves, so a returning replica does not displace a working lead.
-        if is_returning
-            && heartbeat.is_established_lead
-            && context.member_id < sender
-            && !self.peers.contains_key(&sender)
-        {
-            self.demotion_count = self.demotion_count.max(heartbeat.demotion_count.saturating_add(1));
-        }
-        let Some(lead) = self.lead_id.and_then(|lead_id| self.peers.get_mut(&lead_id)) else { return };
-        if self.lead_id != Some(sender) {
-            lead.detector.confirm_suspicion(context.now, context.environment.timeout_margin);
-        } else if heartbeat.demotion_count > lead.heartbeat.demotion_count {
-            // The lead asks for a successor, so former leads are candidates again.
-            self.peers.values_mut().for_each(|peer| peer.has_timed_out_as_lead = false);
-        }
-    }
-
     pub fn handle_report_reply(
         &mut self,
         context: &mut Context,
@@ -263,13 +242,7 @@ impl StageGroup {
         };
         let may_report = self.lead.as_ref().is_some_and(|lead| self.may_report(context, lead));
         if self.heartbeat_time.is_none_or(|time| context.now - time >= interval) {
-            if self.is_lead() {
-                let mut margins: Vec<_> =
-                    self.get_live_peers(context).map(|(_, peer)| peer.heartbeat.margin_milliseconds).collect();
-                margins.sort_unstable();
-                self.median_margin =
-                    decode_margin(margins.get(margins.len().saturating_sub(1) / 2).copied().unwrap_or(0));
-            }
+            self.update_median_margin(context);
             self.update_slow_members(context);
             self.send_heartbeats(context, may_report);
         }
@@ -279,52 +252,6 @@ impl StageGroup {
             self.lead = Some(lead);
         }
         self.report_without_lead(context);
-    }
-
-    /// As lead, flags the slow members, and ranks itself below another replica if it is slow itself.
-    fn update_slow_members(&mut self, context: &Context) {
-        let Context { ledger, now, member_id: own_id, .. } = *context;
-        // If most machines are overloaded, lateness says nothing about a member.
-        let Some(lead) = self.lead.as_ref().filter(|_| ledger.saved.is_some() && self.median_margin.is_zero()) else {
-            (self.slow_members, self.slowness_start_time) = Default::default();
-            return;
-        };
-        // The round trip at `time` is the age of the newest ping that the peer has answered.
-        let get_link_score = |peer: &Peer, time: Instant| {
-            let ping_time = peer.heartbeat.pong.map_or(Duration::MAX, Duration::from_millis);
-            let round_trip_time = (time - self.start_time).saturating_sub(ping_time).min(lead.get_age(time));
-            peer.link.get_score(round_trip_time.saturating_sub(context.environment.timeout_margin))
-        };
-        let get_pause_score = |peer: &Peer| OutageFraction::from_percent(peer.heartbeat.pause_percent).get_score();
-        let find_slow_members = |own_score: f64, get_score: &dyn Fn(&Peer) -> f64| {
-            let peers = self.get_live_peers(context).filter(|(id, _)| ledger.is_replica(*id));
-            let scores = peers.map(|(member_id, peer)| (member_id, get_score(peer)));
-            find_outliers(scores.chain([(own_id, own_score)]).collect())
-        };
-        let coordinator = self.announcements.get_announcement().map(|announcement| announcement.member_id);
-        let round_trip_time = coordinator.map(|member_id| context.get_round_trip_time(member_id));
-        let coordinator_score = lead.get_coordinator_score(now, round_trip_time.unwrap_or_default());
-        let own_pause_score = self.own_pauses.get_score();
-
-        let mut slow_members = find_slow_members(own_pause_score, &get_pause_score);
-        let is_pausing = slow_members.contains(&own_id);
-        // If every link is slow, the fault may be this node's. The next lead finds that out.
-        let has_only_slow_links = self.peers.values().all(|peer| get_link_score(peer, now) > 1.0);
-        if !has_only_slow_links {
-            let get_score = |peer: &Peer| get_pause_score(peer).max(get_link_score(peer, peer.arrival_time));
-            let outliers = find_slow_members(own_pause_score.max(coordinator_score), &get_score);
-            slow_members.extend(outliers.into_iter().filter(|member_id| *member_id != own_id));
-        }
-        self.slow_members = slow_members;
-
-        let is_slow = is_pausing || (has_only_slow_links && coordinator_score > 1.0);
-        self.slowness_start_time = is_slow.then(|| self.slowness_start_time.unwrap_or(now));
-        if self.slowness_start_time.is_some_and(|time| now - time >= CONFIRMATION_DURATION) {
-            let successors =
-                self.peers.iter().filter(|(id, peer)| ledger.is_quorum_replica(**id) && get_pause_score(peer) < 1.0);
-            let best_count = successors.filter_map(|(_, peer)| peer.heartbeat.demotion_count.checked_add(1)).min();
-            self.demotion_count = self.demotion_count.max(best_count.unwrap_or(0));
-        }
     }
 
     fn report_without_lead(&mut self, context: &mut Context) {
@@ -337,57 +264,6 @@ impl StageGroup {
             let reports = [(context.member_id, &self.own_report)].into();
             let view = StageView { reports, silent_members: Vec::new(), slow_members: Vec::new() };
             reporter.send_due_report(context, &view, &self.announcements);
-        }
-    }
-
-    fn may_report(&self, context: &Context, lead: &Lead) -> bool {
-        // Under load a better member needs longer to reach its stage, so every delay grows in proportion.
-        let slowdown = 1.0 + context.environment.timeout_margin.div_duration_f64(TAKEOVER_GRACE_PERIOD);
-        let (ledger, age) = (context.ledger, lead.get_age(context.now).div_f64(slowdown));
-        if age >= MAX_REPORT_DELAY || lead.has_coordinator_contact(context.now) {
-            return true;
-        }
-        // Members that start together are unavailable until they have registered and caught up.
-        let is_starting = context.now - self.start_time < MAX_REPORT_DELAY;
-        let unheard_members = ledger.members.range(..context.member_id).filter(|(member_id, member)| {
-            member.stage_index == context.stage_index
-                && (member.is_available || (is_starting && ledger.admission.is_active(**member_id)))
-                && !self.peers.contains_key(member_id)
-                && ledger.is_quorum_member(**member_id)
-        });
-        age >= DELAY_PER_UNHEARD_MEMBER * unheard_members.skip(FIRST_LEAD_CANDIDATE_COUNT).count() as u32
-    }
-
-    fn choose_lead(&mut self, context: &mut Context) {
-        let ranks = self.get_live_peers(context).map(|(member_id, peer)| (peer.heartbeat.demotion_count, member_id));
-        let ranks = ranks.chain([(self.demotion_count, context.member_id)]);
-        let ranks = ranks.filter(|(_, member_id)| context.ledger.is_quorum_member(*member_id));
-        // Before a stage has replicas, its members lead, so that they can register.
-        let lead_id = ranks
-            .min_by_key(|&(count, id)| {
-                let has_timed_out = self.peers.get(&id).is_some_and(|peer| peer.has_timed_out_as_lead);
-                let is_deposed = has_timed_out && !context.ledger.is_available(id);
-                (self.lead_monitor.is_suspected(id), !context.ledger.is_replica(id), is_deposed, count, id)
-            })
-            .map(|rank| rank.1);
-        // A new learner first looks for its lead. If every joiner led, the coordinator would feed each the ledger.
-        let is_searching = lead_id == Some(context.member_id)
-            && context.now - self.start_time < TAKEOVER_GRACE_PERIOD + context.environment.timeout_margin
-            && !context.ledger.is_replica(context.member_id)
-            && find_lead_candidates(context).first() != Some(&context.member_id);
-        let lead_id = lead_id.filter(|_| !is_searching);
-        if lead_id == self.lead_id {
-            return;
-        }
-        if let Some(previous) = self.lead_id.and_then(|member_id| self.peers.get_mut(&member_id)) {
-            previous.has_failed_as_lead = true;
-            previous.has_timed_out_as_lead |=
-                !previous.detector.is_alive(context.now, Duration::ZERO, context.environment.timeout_margin);
-        }
-        (self.lead_id, self.heartbeat_time, self.sent_votes) = (lead_id, None, Vec::new());
-        self.lead = (lead_id == Some(context.member_id)).then(|| Lead::new(context.now));
-        if self.is_lead() {
-            context.emit_event(Event::BecameLead);
         }
     }
 
@@ -459,23 +335,6 @@ impl StageGroup {
         let silent_members = context.ledger.replicas[context.stage_index].iter().copied().filter(is_silent).collect();
         StageView { silent_members, ..view }
     }
-}
-
-/// The stage's vetted replicas, and while none of them is live, its first other members that may lead.
-fn find_lead_candidates(context: &Context) -> BTreeSet<MemberId> {
-    let ledger = context.ledger;
-    let mut candidates = ledger.replicas[context.stage_index].clone();
-    candidates.retain(|member_id| ledger.is_quorum_member(*member_id));
-    if !candidates.iter().any(|member_id| ledger.is_live(*member_id)) {
-        let members = ledger.members.iter().filter(|(_, member)| member.stage_index == context.stage_index);
-        let learners = members.map(|(member_id, _)| *member_id).filter(|member_id| {
-            !ledger.is_replica(*member_id)
-                && ledger.is_quorum_member(*member_id)
-                && ledger.admission.is_active(*member_id)
-        });
-        candidates.extend(learners.take(FIRST_LEAD_CANDIDATE_COUNT));
-    }
-    candidates
 }
 
 /// Whether `current` says something that the coordinator may be waiting for.

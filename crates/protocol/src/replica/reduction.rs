@@ -210,7 +210,7 @@ impl Reduction {
                 self.residual.add_residual(residual);
                 self.shards[shard_index].contributions.clear();
                 let mut recipients = self.get_participants();
-                recipients.extend(context.ledger.get_available_replicas(context.stage_index));
+                recipients.extend(context.ledger.get_update_recipients(context.stage_index));
                 let part = build_part(shard_index, loss, bytes);
                 for recipient in recipients {
                     scope.send(context, recipient, StepBody::Shard(part.clone()));

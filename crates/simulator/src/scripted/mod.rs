@@ -239,6 +239,11 @@ impl TestCluster {
         self.world.machines[index].job_duration = duration;
     }
 
+    /// Tells the node's process that its machine is overloaded.
+    pub fn set_timeout_margin(&mut self, index: usize, margin: Duration) {
+        self.world.machines[index].process.iter_mut().for_each(|process| _ = process.node.set_timeout_margin(margin));
+    }
+
     /// Sets the longest time that a synced write takes.
     pub fn set_write_duration(&mut self, index: usize, duration: Duration) {
         self.world.machines[index].write_duration = duration;

@@ -8,6 +8,7 @@ mod coalition;
 mod confirmation;
 mod containment;
 mod control_bytes;
+mod control_timing;
 mod durability;
 mod equivocation;
 mod false_offers;
