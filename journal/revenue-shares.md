@@ -33,5 +33,7 @@ periods for 640 volunteers, and at least two sets. Payouts are one running total
 In the 8B configuration, last-stage nodes did nine times the arithmetic of middle ones for equal revenue. Counting raw
 operations would overflow the pool's 64-bit work: 500 billion tokens of an 8B model are 1.2e22 multiply-adds. It would
 also need every stored credit converted. The unit is therefore a token of the average stage, which leaves a step's total
-work and all earlier credit as they were. Each credit is rounded to the nearest unit, so in a stage far below the average,
-an answer of a few tokens can earn nothing.
+work and all earlier credit as they were.
+
+Pure operation counts gave a first stage without a block 2% of the average, because an embedding is a lookup. Its
+volunteers cannot choose their stage, and also run consensus, so a stage counts as at least a quarter of the mean.

@@ -1,6 +1,7 @@
 //! Sealed names, revenue shares, payouts and statements.
 
 use proptest::prelude::*;
+use shapeshift_model::{BlockLayout, ModelConfig};
 
 use super::statement::MAX_CLOSING_COUNT;
 use super::*;
@@ -197,7 +198,8 @@ proptest! {
 
 #[test]
 fn weight_later_credit_by_stage_operations() {
-    let model = shapeshift_model::ModelConfig { stage_count: 3, vocabulary_size: 16_384, ..Default::default() };
+    let mut model =
+        ModelConfig { stage_count: 3, vocabulary_size: 16_384, block_layout: BlockLayout::Even, ..Default::default() };
     let mut metering = Metering::default();
     let add_tokens = |metering: &mut Metering| {
         VOLUNTEERS
@@ -215,4 +217,8 @@ fn weight_later_credit_by_stage_operations() {
         "{first} {middle} {last}"
     );
     assert!((first + middle + last).abs_diff(9000) <= 1);
+
+    model.block_layout = BlockLayout::default();
+    assert!(model.get_stage_blocks(0).is_empty());
+    assert!((200..250).contains(&stage_costs::StageCosts::new(&model).convert_tokens(0, 1000)));
 }

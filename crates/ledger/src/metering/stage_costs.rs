@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 use shapeshift_model::{Layout, MatrixRole, ModelConfig};
 
+/// A stage without blocks computes almost nothing, but spends its volunteers' links and disks like any other.
+const MIN_COST_DIVISOR: u64 = 4;
+
 /// The multiply-adds of one token's forward pass in each stage. Empty if all stages count equally.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -21,7 +24,9 @@ impl StageCosts {
             let attention_count = model.get_stage_blocks(stage_index).len() * model.sequence_length * model.width;
             (product_counts.sum::<usize>() + attention_count) as u64
         };
-        Self((0..model.stage_count).map(count_operations).collect())
+        let costs = Vec::from_iter((0..model.stage_count).map(count_operations));
+        let min_cost = costs.iter().sum::<u64>() / costs.len() as u64 / MIN_COST_DIVISOR;
+        Self(costs.into_iter().map(|cost| cost.max(min_cost)).collect())
     }
 
     /// Converts `token_count` tokens of `stage_index` to the nearest number of tokens of the average stage.
