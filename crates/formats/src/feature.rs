@@ -60,6 +60,8 @@ pub enum Feature {
     Reversals,
     /// Proposals can change the learning rate, some settings and the founders' keys.
     Amendments,
+    /// A rotation may begin while earlier ones are unsaved.
+    QueuedRotations,
 }
 
 impl Feature {

@@ -10,6 +10,7 @@ use super::{
 use crate::admission::AdmissionStatus;
 use crate::encoding::DecodeError;
 use crate::entry::extend_history;
+use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::version::Position;
 use crate::view::borrow_run_view;
@@ -55,7 +56,11 @@ impl Ledger {
             }
             Command::BeginRotation { epoch, after_step } => self.begin_rotation(*epoch, *after_step),
             Command::CommitSeed { epoch, boundary_index, commitment } => {
-                let rotation = self.rotation.as_mut().filter(|rotation| rotation.epoch == *epoch);
+                let rotation = self
+                    .rotation
+                    .iter_mut()
+                    .chain(&mut self.queued_rotations)
+                    .find(|rotation| rotation.epoch == *epoch);
                 match rotation.and_then(|rotation| rotation.seed_commitments.get_mut(*boundary_index)) {
                     Some(slot @ None) => *slot = Some(*commitment),
                     _ => return Err(Refusal::UnexpectedCommitment { epoch: *epoch, boundary_index: *boundary_index }),
@@ -93,7 +98,7 @@ impl Ledger {
     /// drop the versions that leave the schedule, and their votes must not count afterwards.
     pub fn abort_attempt(&mut self) {
         self.attempt += 1;
-        self.rotation = None;
+        (self.rotation, self.queued_rotations) = Default::default();
         self.restart_pipeline();
     }
 
@@ -209,10 +214,21 @@ impl Ledger {
         self.plans.drain(..current_index.unwrap_or(0));
     }
 
+    /// Whether the unsaved rotations leave room for another one after `after_step`.
+    pub fn accepts_rotation_after(&self, after_step: u64) -> bool {
+        self.list_rotations().last().is_none_or(|last| {
+            let has_capacity = (self.queued_rotations.len() as u64) < self.get_config().training.max_unsaved_steps;
+            self.is_active(Feature::QueuedRotations) && has_capacity && last.after_step < after_step
+        })
+    }
+
     pub(crate) fn begin_rotation(&mut self, epoch: u64, after_step: u64) -> Result<(), Refusal> {
         let saved_step = self.get_saved_step();
         let last_step = if self.is_training() { self.get_last_scheduled_step() } else { saved_step };
-        if self.rotation.is_some() || epoch != self.next_epoch || !(saved_step..=last_step).contains(&after_step) {
+        if !self.accepts_rotation_after(after_step)
+            || epoch != self.next_epoch
+            || !(saved_step..=last_step).contains(&after_step)
+        {
             return Err(Refusal::InvalidRotation { epoch, after_step });
         }
         if after_step == saved_step {
@@ -220,7 +236,11 @@ impl Ledger {
         }
         self.next_epoch += 1;
         let seed_commitments = vec![None; self.get_stage_count()];
-        self.rotation = Some(Rotation { epoch, after_step, is_frozen: after_step == saved_step, seed_commitments });
+        let rotation = Rotation { epoch, after_step, is_frozen: after_step == saved_step, seed_commitments };
+        match self.rotation {
+            Some(_) => self.queued_rotations.push(rotation),
+            None => self.rotation = Some(rotation),
+        }
         Ok(())
     }
 
@@ -256,7 +276,7 @@ impl Ledger {
             stages.push(SavedStage { digest: stage.digest, holders });
         }
         if is_fold {
-            self.rotation = None;
+            self.rotation = (!self.queued_rotations.is_empty()).then(|| self.queued_rotations.remove(0));
             self.rotation_count += u64::from(self.saved.is_some());
         } else if let Some(plan) = find_plan(&self.plans, save.position.step) {
             self.metering.credit_training_step(borrow_run_view!(self), plan, save.position.step);

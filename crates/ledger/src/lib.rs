@@ -153,7 +153,11 @@ pub struct Ledger {
     depth_change: Option<overlap::DepthChange>,
     /// The epoch that the next rotation takes. An aborted number is never reused.
     pub next_epoch: u64,
+    /// The oldest unsaved rotation.
     pub rotation: Option<Rotation>,
+    /// The rotations after it, each after a later step.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    queued_rotations: Vec<Rotation>,
     /// Committed rotations, not counting the initial weights.
     pub rotation_count: u64,
     /// An epoch, and the coordinator's Unix time in seconds when it began. Only the rotation timer reads it.
@@ -196,6 +200,7 @@ impl Ledger {
             depth_change: None,
             next_epoch: 0,
             rotation: None,
+            queued_rotations: Vec::new(),
             rotation_count: 0,
             epoch_start: None,
             plans: Vec::new(),
@@ -241,7 +246,7 @@ impl Ledger {
         let mut counters = [self.index, self.attempt, self.next_epoch, self.rotation_count, step, epoch]
             .into_iter()
             .chain(self.members.values().map(|member| member.registration_count))
-            .chain(self.rotation.iter().flat_map(|rotation| [rotation.epoch, rotation.after_step]));
+            .chain(self.list_rotations().flat_map(|rotation| [rotation.epoch, rotation.after_step]));
         self.get_config().validate().is_ok()
             && counters.all(|counter| counter < MAX_COUNTER)
             && self.next_member_id < u32::MAX / 2
@@ -252,7 +257,7 @@ impl Ledger {
             && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))
             && self.admission.get_proposed_voter_ids().all(|member_id| self.members.contains_key(member_id))
             && self.saved.as_ref().is_none_or(|saved| saved.stages.len() == stage_count)
-            && self.rotation.as_ref().is_none_or(|rotation| rotation.seed_commitments.len() == stage_count)
+            && self.list_rotations().all(|rotation| rotation.seed_commitments.len() == stage_count)
             && self.plans.iter().all(|plan| plan.is_complete(self.get_config()))
     }
 
@@ -306,7 +311,7 @@ impl Ledger {
     pub fn get_last_scheduled_step(&self) -> u64 {
         let is_stopped = self.is_paused || self.checkpoints.rollback.is_some();
         let last_step = if is_stopped { self.get_saved_step() } else { self.total_steps };
-        last_step.max(self.rotation.as_ref().map_or(0, |rotation| rotation.after_step))
+        last_step.max(self.list_rotations().last().map_or(0, |rotation| rotation.after_step))
     }
 
     /// The step that would have had the batch of `step` if no rollback had skipped data.
@@ -320,8 +325,9 @@ impl Ledger {
 
     /// The operation that is scheduled after `position`, which is the saved position or descends from it.
     pub fn get_transition(&self, position: Option<Position>) -> Option<Transition> {
-        match (position, &self.rotation) {
-            (None, rotation) => rotation.as_ref().map(|next| Transition::Fold(Position { step: 0, epoch: next.epoch })),
+        let epoch = position.map(|position| position.epoch);
+        match (position, self.list_rotations().find(|rotation| Some(rotation.epoch) > epoch)) {
+            (None, rotation) => rotation.map(|next| Transition::Fold(Position { step: 0, epoch: next.epoch })),
             (Some(Position { step, epoch }), Some(next)) if step == next.after_step && epoch < next.epoch => {
                 Some(Transition::Fold(Position { step, epoch: next.epoch }))
             }
@@ -334,7 +340,7 @@ impl Ledger {
     /// The epoch in which the unsaved `step` runs, or `None` if it is saved or not scheduled.
     pub fn get_step_epoch(&self, step: u64) -> Option<u64> {
         let saved = self.get_saved_position()?;
-        let rotation = self.rotation.as_ref().filter(|rotation| step > rotation.after_step);
+        let rotation = self.list_rotations().take_while(|rotation| step > rotation.after_step).last();
         (step > saved.step && step <= self.get_last_scheduled_step())
             .then(|| rotation.map_or(saved.epoch, |rotation| rotation.epoch))
     }
@@ -350,9 +356,19 @@ impl Ledger {
         boundary_index.saturating_sub(usize::from(self.saved.is_some()))..=boundary_index
     }
 
-    /// The agreed commitments for the fold of `stage_index`, once all of them are recorded.
-    pub fn get_seed_commitments(&self, stage_index: usize) -> Option<Vec<Digest>> {
-        self.rotation.as_ref()?.seed_commitments[self.get_seed_boundaries(stage_index)].iter().copied().collect()
+    /// The unsaved rotations, oldest first.
+    pub fn list_rotations(&self) -> impl Iterator<Item = &Rotation> {
+        self.rotation.iter().chain(&self.queued_rotations)
+    }
+
+    /// The unsaved rotation that creates `epoch`.
+    pub fn find_rotation(&self, epoch: u64) -> Option<&Rotation> {
+        self.list_rotations().find(|rotation| rotation.epoch == epoch)
+    }
+
+    /// The agreed commitments for the fold of `stage_index` to `epoch`, once all of them are recorded.
+    pub fn get_seed_commitments(&self, epoch: u64, stage_index: usize) -> Option<Vec<Digest>> {
+        self.find_rotation(epoch)?.seed_commitments[self.get_seed_boundaries(stage_index)].iter().copied().collect()
     }
 
     pub fn get_plan(&self, step: u64) -> Option<&Plan> {

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
 use shapeshift_model::{
-    CodecConfig, FoldKind, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, RowCodec, RowCoding, Seed,
-    StageState,
+    CodecConfig, FoldKind, GradientSum, ModelConfig, OptimizerConfig, ReductionCodec, Residual, RowCodec, RowCoding,
+    Seed, StageState,
 };
 
 /// Prints the fastest and the median of at least three runs.
@@ -42,13 +42,13 @@ fn run_benchmark(model: &ModelConfig) -> anyhow::Result<()> {
     let state = StageState::initialize(model, 1, &seed);
     let mut gradient = GradientSum::new(state.get_weights());
     gradient.as_mut_slice().fill_with(|| random.random_range(-1.0..1.0));
-    let codec = GradientCodec::new(model, 1, &codec_config);
+    let (codec, residual) = (ReductionCodec::new(model, 1, &codec_config), Residual::default());
     let (blocks, shard) = (0..codec.get_block_count(), 0..codec.get_block_count() / 4);
-    let bytes = codec.encode(&gradient, blocks.clone());
-    let contributions = [&bytes[..codec.get_byte_count(shard.clone())]; 4];
-    measure_operation("encode gradient", || codec.encode(&gradient, blocks.clone()));
-    measure_operation("validate gradient", || codec.validate(&bytes, blocks.clone()));
-    measure_operation("reduce a quarter from 4 replicas", || codec.reduce(&contributions, shard.clone()));
+    let [(bytes, _), (contribution, _)] =
+        [&blocks, &shard].map(|blocks| codec.encode(&state, &gradient, &residual, blocks.clone()));
+    measure_operation("encode gradient", || codec.encode(&state, &gradient, &residual, blocks.clone()));
+    measure_operation("validate gradient", || codec.compute_norm(&bytes, blocks.clone()));
+    measure_operation("reduce a quarter from 4 replicas", || codec.reduce(&[&contribution[..]; 4], shard.clone()));
 
     let state = state.apply_update(&optimizer, &codec_config, 1.0, &bytes)?;
     measure_operation("update", || state.apply_update(&optimizer, &codec_config, 1.0, &bytes));

@@ -13,7 +13,8 @@ use std::time::Instant;
 
 use shapeshift_kernels::{InstructionSet, run_on_instruction_set};
 use shapeshift_model::{
-    GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState, StageWeights,
+    FoldKind, GradientSum, InferenceRequest, KeyValueCache, ModelConfig, ModelError, Seed, StageInput, StageState,
+    StageWeights,
 };
 
 const STAGE_INDEX: usize = 1;
@@ -102,7 +103,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let result = run_on_instruction_set(instruction_set, thread_count, || -> Result<_, ModelError> {
         let seed = Seed::derive_stage_seed(1, STAGE_INDEX);
-        let states: Vec<_> = (0..copy_count).map(|_| StageState::initialize(&config, STAGE_INDEX, &seed)).collect();
+        let create_state =
+            |_| StageState::initialize(&config, STAGE_INDEX, &seed).fold(&seed, Some(&seed), FoldKind::Boundary);
+        let states: Vec<_> = (0..copy_count).map(create_state).collect();
         let stages: Vec<_> = states.iter().map(StageState::get_weights).collect();
         let rows: Vec<f32> =
             (0..token_count * config.get_activation_width()).map(|index| (index as f32).sin()).collect();

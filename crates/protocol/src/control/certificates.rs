@@ -78,7 +78,7 @@ impl CertificatePool {
             let parent = parent.or(ledger.get_saved_version(stage_index));
             let seed_commitments = match transition {
                 Transition::Update(_) => Vec::new(),
-                Transition::Fold(_) => ledger.get_seed_commitments(stage_index)?,
+                Transition::Fold(_) => ledger.get_seed_commitments(position.epoch, stage_index)?,
             };
             let mut candidates = self.stages.get(&stage_index)?.iter().filter(|Votes { record, .. }| {
                 (record.attempt, record.version.position, record.parent) == (ledger.attempt, position, parent)

@@ -17,7 +17,7 @@ use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::ConsensusRequest;
-use crate::ledger::{Command, Ledger, MemberId, Registration};
+use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
 use crate::message::StageReport;
 use crate::planning::Planner;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
@@ -164,7 +164,7 @@ impl Coordinator {
             running_step_count: running_step.saturating_sub(ledger.get_saved_step()) as u32,
         };
         self.membership.decide_changes(context, timing, &mut entry);
-        self.decide_seeds(ledger, now, &mut entry);
+        ledger.list_rotations().for_each(|rotation| self.decide_seeds(ledger, rotation, now, &mut entry));
         if entry.is_empty() && ledger.is_training() && is_review_due {
             let next_step = self.schedule.find_plannable_step(ledger, now, running_step);
             let plan = self.planner.decide_plan(
@@ -218,8 +218,7 @@ impl Coordinator {
 
     /// Records a boundary's commitment once a quorum on each side holds its seed, so that the seed survives any
     /// minority of failures.
-    fn decide_seeds(&self, ledger: &Ledger, now: Instant, commands: &mut Vec<Command>) {
-        let Some(rotation) = &ledger.rotation else { return };
+    fn decide_seeds(&self, ledger: &Ledger, rotation: &Rotation, now: Instant, commands: &mut Vec<Command>) {
         let reports = self.membership.get_reports(now);
         let seeds: BTreeMap<_, _> =
             reports.map(|(stage_index, received)| (stage_index, &received.report.seeds)).collect();

@@ -151,28 +151,42 @@ impl Schedule {
         is_requested: bool,
     ) -> Option<Command> {
         let begin = |after_step| Command::BeginRotation { epoch: ledger.next_epoch, after_step };
-        if ledger.rotation.is_some() {
+        let waits_for_step = ledger.is_training() && !self.is_recovering;
+        let overlap_count = ledger.get_depth(running_step) as u32 - 1;
+        let last_rotation = ledger.list_rotations().last();
+        // Only overlapped steps can start before the previous rotation is saved.
+        if last_rotation.is_some() && !(waits_for_step && overlap_count > 0) {
             return None;
         }
         if ledger.saved.is_none() {
             let has_voter_chain = ledger.next_epoch > 0 || ledger.get_voter_set_difference().is_empty();
             return (ledger.is_formed() && has_voter_chain).then(|| begin(0));
         }
-        let waits_for_step = ledger.is_training() && !self.is_recovering;
         let step_duration = self.step_duration.filter(|_| waits_for_step).unwrap_or_default();
-        let overlap_count = ledger.get_depth(running_step) as u32 - 1;
+        let get_after_step =
+            |step_count: u32| (running_step + u64::from(step_count)).min(ledger.get_last_scheduled_step());
+        let (interval, interval_count) = (ledger.rotation_interval, 1 + ledger.list_rotations().count() as u32);
         let is_due = |later_step_count: &u32| {
             let fold_time = now + step_duration * (overlap_count + later_step_count) + step_duration * 3 / 2;
-            is_requested || fold_time.saturating_duration_since(self.rotation_origin) >= ledger.rotation_interval
+            let has_elapsed =
+                fold_time.saturating_duration_since(self.rotation_origin) >= interval.saturating_mul(interval_count);
+            let after_step = get_after_step(*later_step_count);
+            // Rotations that a stall has delayed are not made up in a burst.
+            last_rotation.map_or(is_requested || has_elapsed, |last| {
+                has_elapsed
+                    && ledger.accepts_rotation_after(after_step)
+                    && step_duration * (after_step - last.after_step) as u32 >= interval / 2
+            })
         };
         // An overlapped step needs the seeds when it starts, so their agreement begins earlier.
         let agreement_step_count = self.count_steps_within(ledger, SEED_AGREEMENT_DELAY);
-        let later_step_count = (agreement_step_count..=agreement_step_count + overlap_count.min(1)).find(is_due)?;
+        // Steps in flight may start together, so consecutive rotations are scheduled for all of them.
+        let lookahead_count = if last_rotation.is_some() { overlap_count } else { overlap_count.min(1) };
+        let later_step_count = (agreement_step_count..=agreement_step_count + lookahead_count).find(is_due)?;
         if !waits_for_step {
             return Some(begin(ledger.get_saved_step()));
         }
-        let after_step = (running_step + u64::from(later_step_count)).min(ledger.get_last_scheduled_step());
-        self.is_early_in_step(now).then(|| begin(after_step))
+        self.is_early_in_step(now).then(|| begin(get_after_step(later_step_count)))
     }
 
     /// The last resort against a stall that no stage can diagnose.

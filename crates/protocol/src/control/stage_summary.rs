@@ -92,8 +92,8 @@ pub(super) fn summarize_stage(context: &mut Context, view: &StageView) -> StageR
     let next_votes = certificates.iter().filter(|certificate| certificate.record.parent == saved);
     let vote_counts: Vec<_> = next_votes.map(|certificate| certificate.signatures.len()).collect();
     let dissent_count = vote_counts.iter().sum::<usize>() - vote_counts.iter().max().unwrap_or(&0);
-    let pending_epoch = ledger.rotation.as_ref().map(|rotation| rotation.epoch);
-    let lacks_seed = |report: &MemberReport| pending_epoch.is_some() && report.missing_seed_epoch == pending_epoch;
+    let lacks_seed =
+        |report: &MemberReport| report.missing_seed_epoch.is_some_and(|epoch| ledger.find_rotation(epoch).is_some());
     let blocked_count = dissent_count.max(replica_reports.iter().filter(|(_, report)| lacks_seed(report)).count());
     let is_stalled = replica_reports.len() >= quorum_size && replica_reports.len() < quorum_size + blocked_count;
     summary.stalled_attempt = is_stalled.then_some(ledger.attempt);

@@ -13,8 +13,8 @@ pub(super) struct Ancestors {
     parents: VecDeque<(Version, StateId)>,
     /// By the position that each fold produced.
     saved_folds: BTreeMap<Position, Vec<Seed>>,
-    /// The agreed seeds of the rotation in progress, which the chain may not have reached.
-    pub pending_fold: Option<(Position, Vec<Seed>)>,
+    /// The agreed seeds of the oldest rotations in progress, without a gap, which the chain may not have reached.
+    pub pending_folds: BTreeMap<Position, Vec<Seed>>,
 }
 
 impl Ancestors {
@@ -39,8 +39,7 @@ impl Ancestors {
 
     /// The seeds of each fold from `source` to `epoch`, or `None` while those of the last one are missing.
     pub fn list_folds(&self, source: Position, epoch: u64) -> Option<Vec<Vec<Seed>>> {
-        let pending_fold = self.pending_fold.iter().map(|(position, seeds)| (position, seeds));
-        let mut folds = BTreeMap::from_iter(self.saved_folds.iter().chain(pending_fold));
+        let mut folds = BTreeMap::from_iter(self.saved_folds.iter().chain(&self.pending_folds));
         folds.retain(|position, _| (source.epoch + 1..=epoch).contains(&position.epoch));
         let last_epoch = folds.last_key_value().map_or(source.epoch, |(position, _)| position.epoch);
         (last_epoch == epoch).then(|| folds.into_values().cloned().collect())

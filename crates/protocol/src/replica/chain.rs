@@ -121,7 +121,7 @@ impl Chain {
         let ancestor_count = if ledger.is_training() { ledger.get_config().get_ancestor_count(stage_index) } else { 0 };
         let base_step = self.get_base_version().map_or(u64::MAX, |base| base.position.step);
         self.ancestors.release_before(base_step.saturating_sub(ancestor_count));
-        self.ancestors.pending_fold = None;
+        self.ancestors.pending_folds.clear();
     }
 
     pub fn get_base_version(&self) -> Option<Version> {

@@ -104,7 +104,10 @@ fn check_unsaved_operation(
         }
         OperationOffer::Fold { is_frozen, is_boundary_only, .. } => {
             let kind = FoldKind::new(is_boundary_only, is_frozen);
-            match ledger.rotation.as_ref().zip(ledger.get_seed_commitments(context.stage_index)) {
+            match ledger
+                .find_rotation(position.epoch)
+                .zip(ledger.get_seed_commitments(position.epoch, context.stage_index))
+            {
                 None => Ok(Readiness::AwaitsLedger),
                 Some((rotation, agreed))
                     if agreed == record.seed_commitments && ledger.get_fold_kind(rotation.is_frozen) == kind =>

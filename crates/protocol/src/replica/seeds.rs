@@ -42,7 +42,8 @@ struct PendingFold {
 #[derive(Default)]
 pub(super) struct SeedExchange {
     pub initial_weights: Option<InitialWeights>,
-    fold: Option<PendingFold>,
+    /// By epoch.
+    folds: BTreeMap<u64, PendingFold>,
     /// At most one seed for each epoch, boundary and sender. Dropping a seed zeroizes it.
     seeds: BTreeMap<(u64, usize, MemberId), (Digest, Seed)>,
 }
@@ -50,19 +51,21 @@ pub(super) struct SeedExchange {
 impl SeedExchange {
     pub fn observe_ledger(&mut self, context: &Context) {
         let ledger = context.ledger;
-        if let Some(rotation) = &ledger.rotation {
+        for rotation in ledger.list_rotations() {
             let position = Position { step: rotation.after_step, epoch: rotation.epoch };
-            let fold = self.fold.take().filter(|fold| fold.position == position).unwrap_or(PendingFold {
-                position,
-                attempt: ledger.attempt,
-                is_initial: ledger.saved.is_none(),
-                kind: ledger.get_fold_kind(rotation.is_frozen),
-                commitments: None,
-                start_time: context.now,
-                resend_time: None,
-                missing_since: None,
-            });
-            self.fold = Some(PendingFold { commitments: ledger.get_seed_commitments(context.stage_index), ..fold });
+            let fold =
+                self.folds.remove(&position.epoch).filter(|fold| fold.position == position).unwrap_or(PendingFold {
+                    position,
+                    attempt: ledger.attempt,
+                    is_initial: ledger.saved.is_none(),
+                    kind: ledger.get_fold_kind(rotation.is_frozen),
+                    commitments: None,
+                    start_time: context.now,
+                    resend_time: None,
+                    missing_since: None,
+                });
+            let commitments = ledger.get_seed_commitments(position.epoch, context.stage_index);
+            self.folds.insert(position.epoch, PendingFold { commitments, ..fold });
         }
     }
 
@@ -71,7 +74,7 @@ impl SeedExchange {
         let ledger = context.ledger;
         let (SeedMessage::Seed { epoch, boundary_index, .. } | SeedMessage::Request { epoch, boundary_index }) =
             message;
-        let is_pending = ledger.rotation.as_ref().is_some_and(|rotation| rotation.epoch == epoch);
+        let is_pending = ledger.find_rotation(epoch).is_some();
         // A seed may overtake the entry that begins its rotation.
         if !is_pending && epoch != ledger.next_epoch {
             return false;
@@ -94,7 +97,7 @@ impl SeedExchange {
                 is_new
             }
             SeedMessage::Request { .. } => {
-                let commitment = get_agreed_commitment(ledger, boundary_index).filter(|_| is_pending);
+                let commitment = get_agreed_commitment(ledger, epoch, boundary_index).filter(|_| is_pending);
                 if let Some(seed) = commitment.and_then(|agreed| self.find_seed(epoch, boundary_index, agreed)) {
                     context.send(sender, Message::Seed(SeedMessage::Seed { epoch, boundary_index, seed }));
                 }
@@ -110,22 +113,29 @@ impl SeedExchange {
 
     /// As lead, proposes the incoming boundary's seed. As any member, requests agreed seeds that it lacks.
     pub fn exchange_seeds(&mut self, context: &mut Context, is_lead: bool) {
+        context
+            .ledger
+            .list_rotations()
+            .for_each(|rotation| self.exchange_epoch_seeds(context, rotation.epoch, is_lead));
+    }
+
+    fn exchange_epoch_seeds(&mut self, context: &mut Context, epoch: u64, is_lead: bool) {
         let (ledger, now) = (context.ledger, context.now);
-        let Some(epoch) = ledger.rotation.as_ref().map(|rotation| rotation.epoch) else { return };
         let is_missing = |boundary_index: &usize| {
-            let commitment = get_agreed_commitment(ledger, *boundary_index);
+            let commitment = get_agreed_commitment(ledger, epoch, *boundary_index);
             commitment.is_some_and(|agreed| self.find_seed(epoch, *boundary_index, agreed).is_none())
         };
         let missing_boundaries: Vec<_> = ledger.get_seed_boundaries(context.stage_index).filter(is_missing).collect();
-        let Some(fold) = self.fold.as_mut().filter(|_| context.is_registered()) else { return };
+        let Some(fold) = self.folds.get_mut(&epoch).filter(|_| context.is_registered()) else { return };
         let proposers = ledger.get_quorum_replicas(context.stage_index);
         let margin = context.environment.timeout_margin;
         let turn = ((now - fold.start_time).as_millis() / (PROPOSER_TIMEOUT + margin).as_millis()) as usize;
         let is_backup = turn > 0 && proposers.clone().nth(turn % proposers.count().max(1)) == Some(context.member_id);
-        let must_propose = (is_lead || is_backup) && get_agreed_commitment(ledger, context.stage_index).is_none();
+        let must_propose =
+            (is_lead || is_backup) && get_agreed_commitment(ledger, epoch, context.stage_index).is_none();
         let outgoing_index = context.stage_index + 1;
         let must_forward =
-            turn > 0 && (is_lead || is_backup) && get_agreed_commitment(ledger, outgoing_index).is_none();
+            turn > 0 && (is_lead || is_backup) && get_agreed_commitment(ledger, epoch, outgoing_index).is_none();
         fold.missing_since = (!missing_boundaries.is_empty()).then(|| fold.missing_since.unwrap_or(now));
         let is_due = fold.resend_time.is_none_or(|time| now - time >= RESEND_INTERVAL + margin / 4);
         if !is_due || (!must_propose && !must_forward && missing_boundaries.is_empty()) {
@@ -180,36 +190,38 @@ impl SeedExchange {
     pub fn advance_fold(&mut self, context: &mut Context, chain: &mut Chain) {
         let ledger = context.ledger;
         let tip = chain.get_tip_version().map(|tip| tip.position);
-        self.fold.take_if(|fold| {
-            let is_committed = ledger.get_saved_position().is_some_and(|saved| saved.epoch == fold.position.epoch);
+        self.folds.retain(|epoch, fold| {
+            let is_committed = ledger.get_saved_position().is_some_and(|saved| saved.epoch == *epoch);
             let can_fold_late = is_committed && (tip.is_some() || fold.is_initial) && tip < Some(fold.position);
-            ledger.rotation.is_none() && !can_fold_late
+            ledger.find_rotation(*epoch).is_some() || can_fold_late
         });
-        let fold_epoch = self.fold.as_ref().map(|fold| fold.position.epoch);
-        self.seeds.retain(|(epoch, ..), _| Some(*epoch) == fold_epoch || *epoch >= ledger.next_epoch);
-        if ledger.saved.is_some() && self.fold.is_none() {
+        self.seeds.retain(|(epoch, ..), _| self.folds.contains_key(epoch) || *epoch >= ledger.next_epoch);
+        if ledger.saved.is_some() && self.folds.values().all(|fold| !fold.is_initial) {
             self.initial_weights.take().into_iter().for_each(|weights| context.free_buffers(weights));
         }
 
-        let Some(fold) = self.fold.as_ref() else { return };
-        let PendingFold { position, attempt, is_initial, kind, .. } = *fold;
-        let Some(seed_commitments) = fold.commitments.clone() else { return };
-        let boundaries = (context.stage_index..).zip(&seed_commitments);
-        let seeds = boundaries.map(|(boundary_index, agreed)| self.find_seed(position.epoch, boundary_index, *agreed));
-        let Some(mut seeds) = seeds.collect::<Option<Vec<_>>>() else { return };
+        let ready_folds = Vec::from_iter(self.folds.values().map_while(|fold| {
+            let boundaries = (context.stage_index..).zip(fold.commitments.as_ref()?);
+            let seeds = boundaries.map(|(index, agreed)| self.find_seed(fold.position.epoch, index, *agreed));
+            Some((fold, seeds.collect::<Option<Vec<_>>>()?))
+        }));
         if chain.is_anchored(context) {
-            chain.ancestors.pending_fold = Some((position, seeds.clone()));
+            chain.ancestors.pending_folds =
+                ready_folds.iter().map(|(fold, seeds)| (fold.position, seeds.clone())).collect();
         }
-        let has_parent = tip.map_or(is_initial, |tip| tip.step == position.step && tip.epoch < position.epoch);
-        if !has_parent || chain.is_deriving() {
-            return;
-        }
+        let has_parent = |&PendingFold { position, is_initial, .. }: &PendingFold| {
+            tip.map_or(is_initial, |tip| tip.step == position.step && tip.epoch < position.epoch)
+        };
+        let next_fold = ready_folds.into_iter().find(|(fold, _)| has_parent(fold));
+        let Some((fold, mut seeds)) = next_fold.filter(|_| !chain.is_deriving()) else { return };
+        let PendingFold { position, attempt, is_initial, kind, .. } = *fold;
+        let seed_commitments = fold.commitments.clone().unwrap_or_default();
         if is_initial && !ledger.get_config().imported_digests.is_empty() && self.initial_weights.is_none() {
             return;
         }
         // A late fold gets one try: if its parent was wrong, the result is dropped and must not be computed again.
-        if ledger.rotation.is_none() {
-            self.fold = None;
+        if ledger.find_rotation(position.epoch).is_none() {
+            self.folds.remove(&position.epoch);
         } else if !chain.is_anchored(context) {
             return;
         }
@@ -233,14 +245,13 @@ impl SeedExchange {
     }
 
     pub fn get_missing_seed_epoch(&self, context: &Context) -> Option<u64> {
-        let fold = self.fold.as_ref()?;
-        (context.now - fold.missing_since? > LOSS_TIMEOUT + context.environment.timeout_margin)
-            .then_some(fold.position.epoch)
+        let is_overdue = |time| context.now - time > LOSS_TIMEOUT + context.environment.timeout_margin;
+        self.folds.iter().rfind(|(_, fold)| fold.missing_since.is_some_and(is_overdue)).map(|(epoch, _)| *epoch)
     }
 }
 
-fn get_agreed_commitment(ledger: &Ledger, boundary_index: usize) -> Option<Digest> {
-    *ledger.rotation.as_ref()?.seed_commitments.get(boundary_index)?
+fn get_agreed_commitment(ledger: &Ledger, epoch: u64, boundary_index: usize) -> Option<Digest> {
+    *ledger.find_rotation(epoch)?.seed_commitments.get(boundary_index)?
 }
 
 fn get_seed_recipients(ledger: &Ledger, boundary_index: usize) -> impl Iterator<Item = MemberId> + '_ {

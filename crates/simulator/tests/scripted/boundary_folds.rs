@@ -1,4 +1,4 @@
-//! After the first rotation, a fold writes only a basis file and a log record.
+//! After the first rotation, a fold writes only a basis file and a log record, and can follow every step.
 
 use std::time::Duration;
 
@@ -68,5 +68,23 @@ fn missing_or_corrupt_basis_file_is_replaced() {
         assert!(!has_saved_version(&cluster, index));
         cluster.restart_node(index);
         cluster.wait_until(|cluster| has_saved_version(cluster, index));
+    }
+}
+
+#[test]
+fn overlapped_steps_rotate_at_every_step_that_exceeds_the_interval() {
+    for depth in [2, 4] {
+        let mut config = create_config(3, 3);
+        (config.training.overlap_steps, config.training.max_unsaved_steps) = (true, 2 * depth);
+        (config.training.min_steps_in_flight, config.training.max_steps_in_flight) = (depth, depth);
+        config.rotation.interval = Duration::from_millis(100);
+        let mut cluster = TestCluster::form(config);
+        (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(300)));
+        cluster.wait_for_steps(10);
+        let (rotation_count, attempt) = (cluster.ledger.rotation_count, cluster.ledger.attempt);
+        (0..20).for_each(|_| cluster.wait_for_steps(1));
+        let rotation_count = cluster.ledger.rotation_count - rotation_count;
+        assert!(rotation_count >= 19, "{rotation_count} rotations in 20 steps at depth {depth}");
+        assert_eq!(cluster.ledger.attempt, attempt);
     }
 }

@@ -82,7 +82,7 @@ fn refuse_a_fold_with_seeds_that_are_not_the_committed_ones() {
     });
     cluster.wait_until(|TestCluster { ledger, .. }| {
         matches!(ledger.get_transition(ledger.get_saved_position()), Some(Transition::Fold(_)))
-            && ledger.get_seed_commitments(STAGE_INDEX).is_some()
+            && ledger.get_seed_commitments(ledger.next_epoch - 1, STAGE_INDEX).is_some()
     });
     cluster.is_consensus_stopped = true;
     cluster.forge_ledger(|_| {});
