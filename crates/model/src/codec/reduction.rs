@@ -5,9 +5,6 @@ use std::ops::Range;
 use super::whitened::{Residual, WhitenedCodec};
 use crate::{CodecConfig, GradientCodec, GradientSum, Layout, ModelConfig, ModelError, StageState};
 
-/// The typical size of a whitened gradient over its upper bound.
-const WHITENED_SIZE_RATIO: f64 = 0.25;
-
 /// Divides a stage's gradient into blocks. An encoded gradient is the concatenation of the encodings of block ranges.
 #[derive(Clone, Debug)]
 pub enum ReductionCodec {
@@ -50,8 +47,11 @@ impl ReductionCodec {
 
     /// Returns the expected size of a whole gradient.
     pub fn estimate_byte_count(&self) -> f64 {
-        let size_ratio = if matches!(self, Self::Whitened(_)) { WHITENED_SIZE_RATIO } else { 1.0 };
-        size_ratio * self.get_max_byte_count(0..self.get_block_count()) as f64
+        let max_byte_count = self.get_max_byte_count(0..self.get_block_count()) as f64;
+        match self {
+            Self::FixedWidth(_) => max_byte_count,
+            Self::Whitened(codec) => codec.estimate_byte_count().min(max_byte_count),
+        }
     }
 
     /// Returns the number of leading blocks that each trainable matrix of the stage's `layout` needs.

@@ -59,6 +59,12 @@ impl WhitenedCodec {
         HEADER_BYTE_COUNT + self.matrices.iter().map(count_bytes).sum::<usize>()
     }
 
+    /// Returns the typical size of a whole gradient. Steps of 1 and 1.5 were measured at 2.40 and 1.87 bits a value.
+    pub(super) fn estimate_byte_count(&self) -> f64 {
+        let value_count: usize = self.matrices.iter().map(|matrix| matrix.layout.get_range().len()).sum();
+        (2.4 - 0.9 * libm::log2(self.relative_step.into())).max(1.0) * value_count as f64 / 8.0
+    }
+
     /// Returns the value indices of the matrices that have units in `blocks`.
     pub(super) fn get_value_indices(&self, blocks: &Range<usize>) -> Range<usize> {
         let matrices = self.matrices.iter().filter(|matrix| !matrix.get_units(blocks).is_empty());
