@@ -259,6 +259,11 @@ pub enum JobLane {
 pub enum JobPriority {
     Interactive,
     CriticalPath,
+    /// The passes of a step. All work of an older step goes first, because later steps wait for its update.
+    Step {
+        step: u64,
+        is_deferred: bool,
+    },
     Deferred,
 }
 

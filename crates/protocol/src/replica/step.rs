@@ -77,7 +77,11 @@ impl StepScope {
         job: J,
         build_output: impl FnOnce(Result<J::Output, JobError>) -> StepJobOutput + Send + 'static,
     ) {
-        let work_id = self.work_id;
+        let (work_id, step) = (self.work_id, self.tag.position.step);
+        let priority = match lane {
+            JobLane::Pipeline => JobPriority::Step { step, is_deferred: priority == JobPriority::Deferred },
+            _ => priority,
+        };
         context.submit_job(lane, priority, job, move |result| build_output(result).address_to(work_id));
     }
 }
