@@ -12,6 +12,7 @@ use std::{
 
 use iroh::endpoint::{Controller, ControllerFactory, RttEstimator};
 
+use noq::congestion::ControllerMetrics;
 use parking_lot::Mutex;
 
 use super::{
@@ -28,6 +29,8 @@ const MIN_WINDOW_PACKET_COUNT: u64 = 3;
 const WINDOW_MARGIN: Duration = Duration::from_millis(80);
 /// Applies to the uplink's capacity, so that pacing and not the window limits a path without its own bottleneck.
 const UPLINK_GAIN: f64 = 1.5;
+/// The scheduler paces at the uplink's rate. QUIC's pacer must pass its writes whole, or each would cost timer wakeups.
+const PACING_GAIN: f64 = 8.0;
 /// A round is congested if even its fastest packet was queued for this long.
 const CONGESTED_DELAY: Duration = Duration::from_millis(70);
 const CONGESTED_LOSS_FRACTION: f64 = 0.05;
@@ -277,6 +280,16 @@ impl Controller for PathController {
     fn window(&self) -> u64 {
         let limit = if self.startup_offset.is_some() { STARTUP_WINDOW_BYTES } else { u64::MAX };
         self.window.min(limit).max(MIN_WINDOW_PACKET_COUNT * u64::from(self.mtu))
+    }
+
+    /// Without a pacing rate, QUIC spreads the window over a round trip.
+    fn metrics(&self) -> ControllerMetrics {
+        let has_own_bottleneck =
+            self.reduction.is_some() || UPLINK_GAIN * self.get_path_capacity() < self.uplink_capacity;
+        let mut metrics = ControllerMetrics::default();
+        metrics.congestion_window = self.window();
+        metrics.pacing_rate = (!has_own_bottleneck).then_some((PACING_GAIN * self.uplink_capacity) as u64);
+        metrics
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

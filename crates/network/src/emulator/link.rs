@@ -21,6 +21,8 @@ const MAX_BATCH_DURATION: Duration = Duration::from_micros(1250);
 /// `MAX_ACK_AGGREGATION`, as on cable and wireless links, which saves the sender most of its wakeups.
 const MAX_ACK_BYTES: usize = 48;
 const MAX_ACK_AGGREGATION: Duration = Duration::from_millis(4);
+/// The same for a train of datagrams, which a real socket also reads at this interval.
+const MAX_TRAIN_AGGREGATION: Duration = Duration::from_millis(2);
 /// Every buffer holds at least this many bytes, so that slow links pass full datagrams.
 const MIN_BUFFER_BYTES: usize = 4500;
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -181,8 +183,12 @@ impl Downlink {
                 break;
             }
             deadline = Some(time);
-            let ack_delay = if batch.payload.len() <= MAX_ACK_BYTES { MAX_ACK_AGGREGATION } else { Duration::ZERO };
-            let limit = time + conditions.coalescing_delay.max(ack_delay);
+            let aggregation = match batch.payload.len() {
+                ..=MAX_ACK_BYTES => MAX_ACK_AGGREGATION,
+                length if length > batch.segment_size => MAX_TRAIN_AGGREGATION,
+                _ => Duration::ZERO,
+            };
+            let limit = time + conditions.coalescing_delay.max(aggregation);
             latest_time = Some(limit.min(latest_time.unwrap_or(limit)));
         }
         deadline
