@@ -19,7 +19,7 @@ VOTER_COUNT = 3
 PORT = 7000
 QUEUE_SECONDS = 4
 MIN_IDLE_EXPIRY_SECONDS = 10
-"""The idle timeout of a connection, less the keep-alive interval."""
+"""No connection reaches its idle timeout this soon."""
 
 
 class Run:

@@ -96,14 +96,12 @@ impl SendQueue {
         }
     }
 
-    /// Drops leading messages while `is_expired` holds for their enqueue time, and returns their number.
+    /// Drops the messages for whose enqueue time `is_expired` holds, and returns their number.
     pub fn drop_expired(&mut self, is_expired: impl Fn(Instant) -> bool) -> u64 {
-        let mut dropped_count = 0;
-        while self.messages.front().is_some_and(|message| is_expired(message.enqueue_time)) {
-            self.pop();
-            dropped_count += 1;
-        }
-        dropped_count
+        let message_count = self.messages.len();
+        self.messages.retain(|message| !is_expired(message.enqueue_time));
+        self.byte_count = self.messages.iter().map(|message| message.cost).sum();
+        (message_count - self.messages.len()) as u64
     }
 
     pub fn get_payload_bytes(&self) -> usize {

@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     PeerId, Priority,
+    ack_frequency::MIN_FULL_DATAGRAM_BYTES,
     endpoint::Connection,
     hello::{Hello, MAX_HELLO_BYTES},
     network::Shared,
@@ -39,6 +40,8 @@ const QUIET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
 /// The same for an outbound connection that was not retained, such as a joiner's connection to its first contact.
 const TRANSIENT_UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
+/// A responsive connection that sends no full packet for this long has an empty send buffer.
+const BUFFER_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long received messages may still be delivered after the connection has closed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -71,6 +74,8 @@ struct Activity {
     buffered_tensor_bytes: u64,
     /// The `Tensor` bytes written since then.
     new_tensor_bytes: u64,
+    /// When more than control traffic was last written, sent or lost.
+    busy_time: Instant,
     /// When sent frames were first observed without a later received datagram.
     unanswered_since: Option<Instant>,
     is_unresponsive: bool,
@@ -91,6 +96,7 @@ impl Session {
             transmitted_bytes: 0,
             buffered_tensor_bytes: 0,
             new_tensor_bytes: 0,
+            busy_time: Instant::now(),
             unanswered_since: None,
             is_unresponsive: false,
             path_state: None,
@@ -216,13 +222,19 @@ impl Session {
             activity.unanswered_since.get_or_insert(now);
         }
         activity.received_datagram_count = statistics.udp_rx.datagrams;
-        let is_sending = std::mem::replace(&mut activity.sent_frame_count, sent_frame_count) != sent_frame_count;
+        activity.sent_frame_count = sent_frame_count;
         let transmitted_bytes = statistics.udp_tx.bytes.saturating_sub(statistics.lost_bytes);
+        if transmitted_bytes.abs_diff(activity.transmitted_bytes) >= MIN_FULL_DATAGRAM_BYTES as u64
+            || activity.new_tensor_bytes > 0
+            || activity.unanswered_since.is_some()
+        {
+            activity.busy_time = now;
+        }
         let required_bytes = std::mem::replace(&mut activity.transmitted_bytes, transmitted_bytes)
             + activity.buffered_tensor_bytes
             + std::mem::take(&mut activity.new_tensor_bytes);
         // Some lost packets need no retransmission, so the difference alone might never reach zero.
-        let is_idle = !is_sending && activity.unanswered_since.is_none();
+        let is_idle = now - activity.busy_time > BUFFER_IDLE_TIMEOUT;
         activity.buffered_tensor_bytes = if is_idle { 0 } else { required_bytes.saturating_sub(transmitted_bytes) };
         activity.is_unresponsive = activity.unanswered_since.is_some_and(|time| {
             now - time >= RESPONSE_TIMEOUT + timeout_margin + 2 * self.connection.get_path_state().unwrap_or_default().0
