@@ -50,3 +50,16 @@ products instead of five, but no atomics. On Hopper the same kernels use `wgmma`
   wrong by 50% until narrow subgroups used a memory barrier instead.
 - lavapipe needed over 90 s to compile attention with hardware's block sizes and heads of 128.
 - NVRTC 13.0 never finished a kernel whose pointers came from `__cvta_global_to_generic`. A cast works.
+
+## Volunteers' cards
+
+These faults came from a mock loader, drivers' compilers and specifications. The fixes have run only on lavapipe.
+
+| Fault | Choice | Rejected |
+| --- | --- | --- |
+| Tapes were kept below 60% of the whole heap | Keep one only while the stage's whole estimate is still available, by the driver's budget | A lower fixed share, which would still ignore other programs |
+| A submission held up to 13.6 TFLOP | Count operations, and halve larger products along their output, which keeps the bits | Splitting the inner dimension, which changes f32 sums |
+| One f16 overflow meant f32 for good | Dynamic scaling. The tape keeps its input, so the pass is repeated at once | Failing the job, which costs a retry interval |
+| Fused f32 attention spilled 2,700 to 7,900 registers | Products with each head's scores, and one row kernel | Spreading an f32 tile over a subgroup: a third tile format that no GPU was available to tune |
+| Every f32 kernel needed f64 | A second f32 variant for the passes, which need not have the CPU's bits | |
+| Intel Arc has no square tiles | It trains in f32 | Composing 16 x 16 tiles from smaller ones, whose register use only hardware could judge |

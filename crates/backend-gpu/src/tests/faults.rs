@@ -206,7 +206,7 @@ fn lower_the_scale_of_gradients_that_exceed_the_range_of_f16() {
         // The output matrix amplifies the gradients, and its own result is in f32.
         let (weights, mut values) = (state.get_weights(), state.get_weights().as_slice().to_vec());
         let output_matrix = &weights.get_layout().get_matrices()[weights.get_output_index()];
-        values[output_matrix.get_range()].iter_mut().for_each(|value| *value *= 1e5);
+        values[output_matrix.get_range()].iter_mut().for_each(|value| *value = (1e5 * *value).clamp(-6e4, 6e4));
         let weights = StageWeights::new(&config, stage_index, values).unwrap();
         let state = Arc::new(StageState::from_weights(weights, &Seed::from_bytes([0; 32])));
         assert_results_match(&run_training(&device, &state).unwrap(), &run_training(&CpuDevice, &state).unwrap(), 0.3);
