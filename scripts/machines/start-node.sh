@@ -6,6 +6,7 @@
 #                       in the genesis must then start with emulated://
 #   EMULATED_GPU        such as {"teraflops": 30, "memory_bytes": 24000000000}, for a rehearsal; the model learns nothing
 #   MACHINE_NUMBER      the emulated machine in RUN_DIRECTORY/machines.jsonl, if that exists (default: NODE_NUMBER)
+#   MACHINE_NODE_COUNT  the number of nodes that share the memory of this machine
 set -euo pipefail
 if (($# < 4)); then
   echo "usage: $0 RUN_DIRECTORY NODE_NUMBER DATA_DIRECTORY IP:PORT [NODE_OPTION...]" >&2
@@ -22,7 +23,8 @@ fi
 
 if [[ ! -d $data_directory ]]; then
   mkdir -m 700 "$data_directory"
-  supervision="{\"seed\": ${INITIAL_SEED:-null}, \"link\": ${EMULATED_LINK:-null}, \"emulated_gpu\": ${EMULATED_GPU:-null}}"
+  supervision="{\"seed\": ${INITIAL_SEED:-null}, \"link\": ${EMULATED_LINK:-null}, \"emulated_gpu\": ${EMULATED_GPU:-null},
+    \"machine_node_count\": ${MACHINE_NODE_COUNT:-null}}"
   settings="{\"supervision\": $supervision}"
   if [[ -f $run_directory/machines.jsonl ]]; then
     settings=$(sed -n "$((${MACHINE_NUMBER:-$node_number} + 1))p" "$run_directory/machines.jsonl" |

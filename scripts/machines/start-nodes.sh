@@ -15,6 +15,7 @@ scripts=$(dirname "$0") sample_seconds=10
 default_link='{"uplink_bits_per_second": 100000000, "downlink_bits_per_second": 100000000,
   "round_trip_times": [[{"secs": 0, "nanos": 80000000}]]}'
 export EMULATED_LINK=${EMULATED_LINK:-$default_link}
+export MACHINE_NODE_COUNT=$(((node_count + machine_count - 1) / machine_count))
 # As in `shapeshift local`: huge pages for each thread's heap would triple a small node's memory.
 export MIMALLOC_ALLOW_THP=${MIMALLOC_ALLOW_THP:-0} MIMALLOC_PURGE_DELAY=${MIMALLOC_PURGE_DELAY:-10000}
 

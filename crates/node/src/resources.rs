@@ -22,6 +22,11 @@ pub fn get_available_memory_bytes() -> Option<u64> {
     read_kibibyte_field("/proc/meminfo", "MemAvailable:")
 }
 
+/// Returns the machine's memory, or `None` without `/proc`.
+pub fn get_total_memory_bytes() -> Option<u64> {
+    read_kibibyte_field("/proc/meminfo", "MemTotal:")
+}
+
 /// Returns the lowest memory limit of this process's cgroup and its ancestors, in cgroup version 1 or 2.
 pub fn get_cgroup_memory_limit() -> Option<u64> {
     let read_limit = |membership: &str| {

@@ -87,6 +87,9 @@ pub struct Supervision {
     /// The stage that a scenario's `pinned_draw` gives the node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub requested_stage: Option<usize>,
+    /// The number of nodes that share the memory of this machine.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub machine_node_count: Option<NonZeroU64>,
     /// The emulated link.
     pub link: Option<LinkConditions>,
     /// How many times longer each compute job takes. Values up to 1 have no effect.

@@ -61,7 +61,7 @@ impl StartedNode {
             check_capacity(&genesis.config, &settings, &directory.0, &[0])?;
         }
         let backend = create_backend(&settings);
-        let memory_budget = MemoryBudget::new(&settings.limits);
+        let memory_budget = MemoryBudget::new(&settings);
         let supervision = settings.supervision.clone().unwrap_or_default();
         let disk_emulator = DiskEmulator::new(DiskConditions {
             sync_latency: supervision.disk_sync_latency,

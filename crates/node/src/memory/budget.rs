@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use shapeshift_protocol::{Genesis, MemoryLimits};
 
 use super::{MemoryModel, Processor};
-use crate::resources::{get_available_memory_bytes, get_cgroup_memory_limit};
-use crate::settings::Limits;
+use crate::resources::{get_available_memory_bytes, get_cgroup_memory_limit, get_total_memory_bytes};
+use crate::settings::{Limits, NodeSettings};
 
 /// 0 until the node has a stage.
 static BUDGET_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -20,6 +20,8 @@ pub fn get_memory_budget_bytes() -> Option<u64> {
 pub(crate) struct MemoryBudget {
     limits: Limits,
     available_bytes: u64,
+    /// Present if other nodes share the machine: this node's part of half of its memory.
+    max_tape_bytes: Option<u64>,
     stage: Option<(Arc<Genesis>, usize)>,
     /// What the present limits assume.
     has_gpu: Option<bool>,
@@ -29,9 +31,19 @@ pub(crate) struct MemoryBudget {
 
 impl MemoryBudget {
     /// Call this before the node loads its stage, which lowers the available memory.
-    pub fn new(limits: &Limits) -> Self {
+    pub fn new(settings: &NodeSettings) -> Self {
+        let machine_bytes = get_total_memory_bytes().into_iter().chain(get_cgroup_memory_limit()).min();
+        let node_count = settings.supervision.as_ref().and_then(|supervision| supervision.machine_node_count);
+        let max_tape_bytes = machine_bytes.zip(node_count).map(|(byte_count, node_count)| byte_count / 2 / node_count);
         let available_bytes = get_available_memory_bytes().unwrap_or(u64::MAX);
-        Self { limits: limits.clone(), available_bytes, stage: None, has_gpu: None, warning: None }
+        Self {
+            limits: settings.limits.clone(),
+            max_tape_bytes,
+            available_bytes,
+            stage: None,
+            has_gpu: None,
+            warning: None,
+        }
     }
 
     pub fn set_stage(&mut self, genesis: Arc<Genesis>, stage_index: usize) {
@@ -53,7 +65,7 @@ impl MemoryBudget {
         let default_bytes = self.available_bytes.clamp(required_bytes, model.estimate_preferred_bytes());
         let budget_bytes =
             self.limits.memory_bytes.unwrap_or(default_bytes).min(get_cgroup_memory_limit().unwrap_or(u64::MAX));
-        let limits = model.select_limits(budget_bytes);
+        let limits = model.limit_tapes(model.select_limits(budget_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
         self.warning = (budget_bytes < required_bytes).then(|| {
             let [budget, required] = [budget_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
             format!("the memory budget is {budget} MB, but the stage can need {required} MB on this device")

@@ -122,6 +122,19 @@ impl<'a> MemoryModel<'a> {
         limits
     }
 
+    /// Returns `limits` with at most `byte_count` for the tapes and weight tapes of all steps.
+    pub fn limit_tapes(&self, limits: MemoryLimits, byte_count: u64) -> MemoryLimits {
+        let step_bytes = byte_count as usize / self.count_computing_steps();
+        let operand_bytes = step_bytes / 8;
+        let weight_tape_count = (operand_bytes / self.get_weight_tape_bytes()).max(DeviceWorkload::WEIGHT_TAPE_COUNT);
+        MemoryLimits {
+            tape_byte_count: limits.tape_byte_count.min(step_bytes - 2 * operand_bytes),
+            weight_tape_count: limits.weight_tape_count.min(weight_tape_count),
+            deferred_byte_count: limits.deferred_byte_count.min(operand_bytes),
+            ..limits
+        }
+    }
+
     /// Level 0 gives the required limits, and `LEVEL_COUNT` the preferred ones.
     fn interpolate_limits(&self, level: usize) -> MemoryLimits {
         let Self { config, stage_index, processor, .. } = *self;
@@ -171,6 +184,8 @@ impl<'a> MemoryModel<'a> {
             self.count_transition_bytes(),
             self.count_retained_bytes(limits),
             limits.cache_byte_count,
+            // The file and the state of a checkpoint that is being transferred.
+            2 * SNAPSHOT_BYTES_PER_PARAMETER as usize * self.sizes.parameter_count,
         ];
         self.estimate_restoration_bytes().max(parts.iter().sum::<usize>() as u64)
     }
@@ -245,6 +260,7 @@ mod tests {
             assert!(previous_bytes < peak_bytes && peak_bytes <= budget_bytes, "{peak_bytes} of {budget_bytes}");
             previous_bytes = peak_bytes;
         }
-        assert_eq!(model.select_limits(preferred_bytes).unsaved_update_count, 4);
+        let shared = model.limit_tapes(model.select_limits(preferred_bytes), 100 << 20);
+        assert_eq!((shared.unsaved_update_count, shared.tape_byte_count), (4, 75 << 20));
     }
 }

@@ -12,7 +12,7 @@ mod supervisor;
 
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 
 use anyhow::Context;
 use rayon::prelude::*;
@@ -124,6 +124,7 @@ impl Cluster {
             supervision: Some(Supervision {
                 lock_path: self.directory.get_lock_path(),
                 seed: self.manifest.seed,
+                machine_node_count: NonZeroU64::new(self.profiles.len() as u64),
                 link: profile.link.clone().or(has_emulated_links(&self.genesis).then(Default::default)),
                 recording_byte_limit: self.manifest.nodes[node_index].recording_byte_limit,
                 breakpoints: Breakpoints { supervisor_directory: self.directory.0.clone(), filters },
