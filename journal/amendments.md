@@ -25,6 +25,10 @@ and each node's memory budget, and stay fixed.
 A factor without a named step also covers the steps that a rollback repeats. Otherwise "lower the rate, then roll back"
 would repeat the divergence, while the opposite order would not.
 
+A later dataset lives in a subdirectory, named by its digest, of each location of the first. Running volunteers then need
+no new option. Only the proposer compares tokenizers, because a member that joins later never has the first manifest. The
+sequence index continues, so the first pass over a new dataset starts partway through its order.
+
 ## Account names
 
 Names are sealed for each founder, and their tags are comparable only between authors who are in each other's set. A

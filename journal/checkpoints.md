@@ -17,6 +17,7 @@ because the other stages had deleted that step. A run that reached `max_activati
 
 Making the checkpoint the saved version when the proposal executes would trust reports that may be hours old. With one
 damaged file, the other stages would then delete the only complete version. So the replicas first verify and load it.
+The simulator then found a rollback whose only copy was damaged, which stopped training for good. The ledger now cancels it.
 
 A rollback lowers the step. A timeline number in every position would have changed signed statements, file names and all
 step messages. Ordering positions by epoch first gives the same order within a timeline, and a fresh epoch then puts the

@@ -44,6 +44,10 @@ impl History {
         if let Some(validation) = overview.validation {
             self.curves.validation_loss.add_point(validation.step, validation.loss);
         }
+        // After a rollback, the earlier token counts are not comparable.
+        if self.saved_tokens > Some(overview.saved_tokens) {
+            self.recent_saves.clear();
+        }
         // The first overview does not say when its step was saved, so it cannot start a measurement.
         let has_new_save =
             self.saved_tokens.replace(overview.saved_tokens).is_some_and(|old| old < overview.saved_tokens);

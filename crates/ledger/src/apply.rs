@@ -32,6 +32,7 @@ impl Ledger {
         };
         let results = commands.into_iter().map(apply).collect();
         self.expire_provisional_members();
+        self.cancel_impossible_rollback();
         self.release_waiting_members();
         Ok(results)
     }
@@ -131,7 +132,7 @@ impl Ledger {
             if let Some(saved) = &mut self.saved {
                 saved.stages[member.stage_index].holders.remove(&member_id);
             }
-            self.set_checkpoint_files(member_id, &[], None);
+            self.checkpoints.rollback.iter_mut().for_each(|rollback| _ = rollback.prepared_members.remove(&member_id));
             self.set_availability(member_id, false);
         }
         Ok(())

@@ -178,6 +178,7 @@ impl Driver {
                 && let Some(mut stage_zero) = self.state.stage_zero.take()
             {
                 stage_zero.update_peers(ledger, self.identity);
+                stage_zero.follow_dataset(ledger);
                 self.state.failure = stage_zero.follow_generation(self, ledger).err().or(self.state.failure.take());
                 self.state.stage_zero = Some(stage_zero);
             }

@@ -4,17 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use shapeshift_consensus::Consensus;
-use shapeshift_protocol::event::Event;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::io::Input;
 use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::version::Digest;
 use shapeshift_storage::{OsFileSystem, Store};
 use tokio::sync::{mpsc, watch};
 
 use crate::capacity::estimate_disk_bytes;
 use crate::consensus::start_consensus;
-use crate::dataset::{DatasetLoader, DatasetLocations, DatasetStatus, PeerClient};
+use crate::dataset::{DatasetLocations, DatasetStatus, DatasetTask};
 use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::transport::StageZeroRoutes;
@@ -27,6 +26,7 @@ pub(crate) struct StageZero {
     generation_number: u64,
     peers: watch::Sender<BTreeSet<PublicKey>>,
     dataset_peers: watch::Sender<BTreeMap<PublicKey, bool>>,
+    dataset_digest: watch::Sender<Digest>,
     dataset_status: watch::Receiver<DatasetStatus>,
 }
 
@@ -55,26 +55,23 @@ impl StageZero {
                 .disk_bytes
                 .map(|it| it.saturating_sub(estimate_disk_bytes(&genesis.config, 0))),
         };
-        let send_message = Box::new(move |peer, message| transport.send_dataset_message(peer, &message));
-        let loader =
-            DatasetLoader::start(locations, PeerClient::new(dataset_peers.subscribe(), send_message), incoming)?;
-        let (dataset_status, inference) = (loader.status.subscribe(), driver.inference.clone());
-        tokio::spawn(async move {
-            match loader.open_dataset(&genesis.config).await {
-                Ok((dataset, replication)) => {
-                    handle.send_input(Input::Dataset(dataset.clone()));
-                    let report_corruption =
-                        |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
-                    tokio::join!(
-                        inference.serve_run(genesis.config.clone(), dataset),
-                        replication.maintain_copy(report_corruption)
-                    );
-                }
-                Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
-            }
-        });
+        let digest = driver.node.get_ledger().map_or(Digest(genesis.dataset_digest), Ledger::get_dataset_digest);
+        let ((dataset_digest, digests), (status, dataset_status)) =
+            (watch::channel(digest), watch::channel(DatasetStatus::default()));
+        let inference = driver.inference.clone();
+        let task =
+            DatasetTask { genesis, locations, transport, handle, inference, peers: dataset_peers.subscribe(), status };
+        tokio::spawn(task.follow_ledger(digests, incoming));
         let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);
-        let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_peers, dataset_status };
+        let stage_zero = Self {
+            consensus,
+            consensus_route,
+            generation_number,
+            peers,
+            dataset_peers,
+            dataset_digest,
+            dataset_status,
+        };
         driver.node.get_ledger().inspect(|ledger| stage_zero.update_peers(ledger, driver.identity));
         Ok(stage_zero)
     }
@@ -107,6 +104,10 @@ impl StageZero {
         let consensus = Arc::new(start_consensus(driver, ledger.genesis.clone())?);
         self.consensus_route.send_replace(Arc::downgrade(&consensus));
         Ok(Self { consensus, ..self })
+    }
+
+    pub fn follow_dataset(&self, ledger: &Ledger) {
+        self.dataset_digest.send_replace(ledger.get_dataset_digest());
     }
 
     /// Records the other members of stage 0, which alone may send consensus messages or receive the dataset.

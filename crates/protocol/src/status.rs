@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::checkpoints::CheckpointStatus;
-use self::checkpoints::{describe_rollback_wait, list_checkpoints};
+use self::checkpoints::{describe_failed_rollback, describe_rollback_wait, list_checkpoints};
 use crate::event::QuarantineCause;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
@@ -150,7 +150,7 @@ impl Status {
             changed_settings: ledger.amendments.settings.clone(),
             wait_reasons: reasons.chain(stages.iter().filter_map(|stage| get_wait_reason(ledger, stage))).collect(),
             divergence,
-            warnings: ledger.get_admission_warnings(),
+            warnings: ledger.get_admission_warnings().into_iter().chain(describe_failed_rollback(ledger)).collect(),
             stages,
             ..Self::default()
         }

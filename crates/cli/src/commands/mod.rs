@@ -24,6 +24,7 @@ mod sign;
 mod statement;
 mod status;
 mod submit;
+mod top_up;
 mod usage;
 
 use crate::runtime::block_on;
@@ -65,6 +66,8 @@ pub enum Command {
     Invite(invite::Arguments),
     /// Remove one of an operator's own machines for good.
     RevokeMachine(revoke_machine::Arguments),
+    /// Deposit into an account with a billing key.
+    TopUp(top_up::Arguments),
     /// Create a founders' proposal, such as to pause or extend the run.
     Propose(propose::Arguments),
     /// Add a founder's signature to invitations or proposals.
@@ -102,6 +105,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Estimate(arguments) => estimate::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Invite(arguments) => invite::run_command(arguments),
+        Command::TopUp(arguments) => top_up::run_command(arguments),
         Command::RevokeMachine(arguments) => revoke_machine::run_command(arguments),
         Command::Propose(arguments) => propose::run_command(arguments),
         Command::Sign(arguments) => sign::run_command(arguments),

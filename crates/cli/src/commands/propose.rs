@@ -13,8 +13,8 @@ use shapeshift_protocol::ledger::amendments::LearningRateChange;
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 
 use crate::founder::{
-    DEFAULT_VALIDITY, FounderOptions, Founders, fetch_or_read_ledger, get_unix_time, parse_invitation_id,
-    refuse_misspelled_name, submit_action,
+    DEFAULT_VALIDITY, FounderOptions, Founders, create_dataset_action, fetch_or_read_ledger, get_unix_time,
+    parse_invitation_id, refuse_misspelled_name, submit_action,
 };
 use crate::inference::ensure_api_key;
 
@@ -94,6 +94,23 @@ enum Action {
     },
     /// Encrypt the accounts' names for the present founders. Needs --data-dir.
     ResealNames,
+    /// Train the following steps on another dataset with the same tokenizer.
+    Dataset {
+        /// The output of `prepare`.
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// The run's first dataset, into which the new one is linked or copied. [default: `dataset` in --data-dir]
+        #[arg(long, value_name = "DIR")]
+        first_dataset: Option<PathBuf>,
+    },
+    /// Let a key deposit into existing accounts with `top-up`.
+    BillingKey {
+        #[arg(value_name = "PUBLIC_KEY")]
+        billing_key: PublicKey,
+        /// What the key may deposit in total from now on. 0 revokes it.
+        #[arg(long, value_name = "AMOUNT")]
+        allowance: u64,
+    },
     /// Set the time between rotations.
     RotationInterval {
         #[arg(value_name = "DURATION", value_parser = humantime::parse_duration)]
@@ -218,7 +235,7 @@ impl AccountOptions {
 }
 
 /// Accepts the 32 hexadecimal digits that messages print, and hashes any other text.
-fn parse_proposal_id(text: &str) -> anyhow::Result<[u8; 16]> {
+pub(super) fn parse_proposal_id(text: &str) -> anyhow::Result<[u8; 16]> {
     ensure!(!text.trim().is_empty(), "expected a non-empty ID");
     let digest = compute_digest("shapeshift proposal id v1", text);
     Ok(hex::FromHex::from_hex(text).unwrap_or(std::array::from_fn(|index| digest[index])))
@@ -305,6 +322,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let ledger = fetch_or_read_ledger(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?;
             return founders.create_resealing_actions(&ledger)?.into_iter().try_for_each(propose_action);
         }
+        Action::Dataset { directory, first_dataset } => {
+            let first_directory = first_dataset.or_else(|| Some(arguments.founder.data_dir.as_ref()?.join("dataset")));
+            create_dataset_action(&genesis, &directory, &first_directory.context("pass --first-dataset DIR")?)?
+        }
+        Action::BillingKey { billing_key, allowance } => FounderAction::SetBillingKey { billing_key, allowance },
         Action::Checkpoint => FounderAction::PinCheckpoint,
         Action::ReleaseCheckpoint { step } => FounderAction::ReleaseCheckpoint { step },
         Action::Rollback { step, skip_steps } => FounderAction::RollBack { step, skipped_step_count: skip_steps },

@@ -1,6 +1,7 @@
 //! What founders do: create a run, invite volunteers and sign proposals. `local` uses the same functions.
 
 mod accounts;
+mod datasets;
 mod invitation_signer;
 mod key_changes;
 mod keys;
@@ -21,6 +22,7 @@ use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationToken, Proposal, ProposalTerms};
 
 pub use self::accounts::seal_proposal;
+pub use self::datasets::create_dataset_action;
 pub use self::invitation_signer::InvitationSigner;
 pub use self::key_changes::apply_founder_changes;
 pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};

@@ -130,6 +130,12 @@ fn execute_proposal(
              with the same --data-dir applies it at most once; so does `propose --id {id}` anywhere. The cause"
         )
     })?;
+    if matches!(proposal.terms.action, FounderAction::RollBack { .. })
+        && let Some(cancellation) = fetch_ledger(directory)?.checkpoints.cancellation
+    {
+        record.remove()?;
+        bail!("{cancellation}");
+    }
     if was_executed {
         let submitted_at = record.read_submission_time()?;
         let time = humantime::format_rfc3339_seconds(submitted_at);

@@ -161,3 +161,51 @@ fn new_founder_signs_and_reads_account_names_and_the_replaced_one_cannot() {
     workspace.spawn_local("--stages 2 --steps 5").wait_for_success();
     workspace.check_history();
 }
+
+#[test]
+fn billing_key_deposits_once_per_reference_within_its_allowance() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--stages 2 --steps 2 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    workspace.run_successfully("propose account alice --api-key-file alice.key --data-dir cluster");
+    let read_account = || workspace.query_json("usage", "cluster").unwrap()["members"][0].clone();
+    let (billing_key, account) = (generate_key(&workspace, "billing"), read_account());
+    let top_up = format!(
+        "top-up --data-dir cluster --billing-key billing.key --account {}",
+        account["account_id"].as_str().unwrap()
+    );
+    workspace.assert_failure(&format!("{top_up} --deposit 60 --id first"), "is not a billing key");
+    workspace.run_successfully(&format!("propose billing-key {billing_key} --allowance 100 --data-dir cluster"));
+    workspace.run_successfully(&format!("{top_up} --deposit 60 --id first"));
+    workspace.assert_failure(&format!("{top_up} --deposit 10 --id first"), "already executed");
+    workspace.assert_failure(&format!("{top_up} --deposit 60 --id second"), "remaining allowance of 40");
+    workspace.assert_failure(&format!("{top_up}0 --deposit 10 --id second"), "cannot deposit 10");
+    workspace.run_successfully(&format!("propose billing-key {billing_key} --allowance 0 --data-dir cluster"));
+    workspace.assert_failure(&format!("{top_up} --deposit 10 --id second"), "is not a billing key");
+    assert_eq!(read_account()["balance"], 60);
+}
+
+#[test]
+fn run_continues_on_a_proposed_dataset_that_one_voter_supplies() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    workspace.write_file("periodic.txt", &"abcd".repeat(50_000));
+    workspace.run_successfully("prepare --corpus periodic.txt --output periodic");
+    let voter_dataset = format!("{}/dataset", workspace.read_stage_nodes(0)[0].data_dir);
+    crate::harness::copy_directory(&workspace.get_path("cluster/dataset"), voter_dataset.as_ref());
+    workspace.assert_failure(
+        "propose dataset periodic --first-dataset periodic --data-dir cluster",
+        "does not hold the manifest",
+    );
+    workspace.run_successfully(&format!("propose dataset periodic --first-dataset {voter_dataset} --data-dir cluster"));
+    workspace.run_successfully("propose extend --steps 40 --data-dir cluster");
+    let status = workspace.wait_for_status("cluster", |status| status["confirmed_step"] == 40);
+    // The first dataset's entropy is far above this.
+    assert!(status["training_loss"].as_f64().unwrap() < 0.5, "{status}");
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_success();
+    workspace.spawn_local("--stages 2 --steps 45").wait_for_success();
+    assert!(workspace.read_json("report.json")["validation_loss"].as_f64().unwrap() < 0.5);
+    workspace.check_history();
+}

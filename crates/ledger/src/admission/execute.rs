@@ -35,7 +35,7 @@ impl Ledger {
         match &proposal.terms.action {
             FounderAction::Pause => self.set_schedule(self.total_steps, true),
             FounderAction::Resume => {
-                self.cancel_rollback();
+                self.cancel_rollback(None);
                 self.dismiss_divergence();
                 self.set_schedule(self.total_steps, false);
             }
@@ -45,6 +45,13 @@ impl Ledger {
                 self.replace_founder(proposal).map(|()| self.metering.require_resealing())?
             }
             FounderAction::ResealNames(names) => self.metering.reseal_names(&self.genesis, names)?,
+            FounderAction::SetDataset(digest) => self.change_dataset(*digest),
+            FounderAction::SetBillingKey { billing_key, allowance } => {
+                self.set_deposit_allowance(*billing_key, *allowance)
+            }
+            FounderAction::TopUp { billing_key, account_id, amount, .. } => {
+                self.top_up_account(*billing_key, account_id, *amount)?
+            }
             FounderAction::PinCheckpoint => self.pin_checkpoint()?,
             FounderAction::ReleaseCheckpoint { step } => self.release_checkpoint(*step)?,
             FounderAction::RollBack { step, skipped_step_count } => self.begin_rollback(*step, *skipped_step_count)?,

@@ -17,6 +17,7 @@ use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::metering::{MeteringCommand, SealedName};
+use crate::version::Digest;
 
 const PROPOSAL_DOMAIN: &str = "shapeshift proposal v1";
 const PROPOSAL_PREFIX: &str = "proposal1_";
@@ -76,6 +77,12 @@ pub enum FounderAction {
     ReplaceFounder { old_key: PublicKey, new_key: PublicKey },
     /// Replaces the first of each pair of account names with the second, which the present founders can read.
     ResealNames(Vec<(SealedName, SealedName)>),
+    /// Trains the following steps on the dataset whose manifest has this digest.
+    SetDataset(Digest),
+    /// Lets `billing_key` deposit `allowance` in total from now on.
+    SetBillingKey { billing_key: PublicKey, allowance: u64 },
+    /// Deposits into an existing account, once per `reference`. `billing_key` signs this in place of the founders.
+    TopUp { billing_key: PublicKey, account_id: String, amount: u64, reference: [u8; 16] },
 }
 
 impl FounderAction {
@@ -85,9 +92,13 @@ impl FounderAction {
             Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
             Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
             Self::PinCheckpoint | Self::ReleaseCheckpoint { .. } | Self::RollBack { .. } => Some(Feature::Checkpoints),
-            Self::SetLearningRate(_) | Self::Configure(_) | Self::ReplaceFounder { .. } | Self::ResealNames(_) => {
-                Some(Feature::Amendments)
-            }
+            Self::SetDataset(_)
+            | Self::SetBillingKey { .. }
+            | Self::TopUp { .. }
+            | Self::SetLearningRate(_)
+            | Self::Configure(_)
+            | Self::ReplaceFounder { .. }
+            | Self::ResealNames(_) => Some(Feature::Amendments),
             _ => None,
         }
     }
@@ -136,12 +147,33 @@ impl ProposalTerms {
     }
 }
 
+/// A billing key must not use up an ID that the founders are going to choose.
+fn derive_top_up_id(reference: &[u8; 16]) -> [u8; 16] {
+    let digest = compute_digest("shapeshift top-up v1", reference);
+    std::array::from_fn(|index| digest[index])
+}
+
 impl Proposal {
+    /// Creates the fully signed proposal to deposit `amount`.
+    pub fn create_top_up(
+        genesis: &Genesis,
+        key: &SecretKey,
+        account_id: String,
+        amount: u64,
+        reference: [u8; 16],
+    ) -> Self {
+        let action = FounderAction::TopUp { billing_key: key.get_public_key(), account_id, amount, reference };
+        Self::sign_alone(genesis, ProposalTerms { id: derive_top_up_id(&reference), expires_at: u64::MAX, action }, key)
+    }
+
     /// Creates the fully signed proposal to revoke `machine`, which is an identity or an invitation ID.
     pub fn create_machine_revocation(genesis: &Genesis, operator: &SecretKey, machine: PublicKey) -> Self {
-        let signer = operator.get_public_key();
-        let mut proposal = Self::new(genesis, ProposalTerms::for_machine_revocation(signer, machine));
-        let signature = operator.sign(PROPOSAL_DOMAIN, &(proposal.run_id, &proposal.terms));
+        Self::sign_alone(genesis, ProposalTerms::for_machine_revocation(operator.get_public_key(), machine), operator)
+    }
+
+    fn sign_alone(genesis: &Genesis, terms: ProposalTerms, key: &SecretKey) -> Self {
+        let (signer, mut proposal) = (key.get_public_key(), Self::new(genesis, terms));
+        let signature = key.sign(PROPOSAL_DOMAIN, &(proposal.run_id, &proposal.terms));
         proposal.signatures.insert(&[signer], signer, signature);
         proposal
     }
@@ -163,6 +195,9 @@ impl Proposal {
                 if self.terms == ProposalTerms::for_machine_revocation(*operator, *machine) =>
             {
                 std::slice::from_ref(operator)
+            }
+            FounderAction::TopUp { billing_key, reference, .. } if self.terms.id == derive_top_up_id(reference) => {
+                std::slice::from_ref(billing_key)
             }
             _ => &genesis.founders,
         };
@@ -216,6 +251,11 @@ impl fmt::Display for FounderAction {
             Self::ResealNames(names) => {
                 write!(formatter, "encrypt {} account names for the present founders", names.len())
             }
+            Self::SetDataset(digest) => write!(formatter, "train on the dataset {}", hex::encode(digest.0)),
+            Self::SetBillingKey { billing_key, allowance } => {
+                write!(formatter, "let billing key {billing_key} deposit {allowance} in total")
+            }
+            Self::TopUp { account_id, amount, .. } => write!(formatter, "deposit {amount} into account {account_id:?}"),
             Self::PinCheckpoint => write!(formatter, "pin the saved version as a checkpoint"),
             Self::ReleaseCheckpoint { step } => write!(formatter, "release the checkpoint of step {step}"),
             Self::RollBack { step, skipped_step_count: 0 } => write!(formatter, "roll back to step {step}"),

@@ -14,7 +14,8 @@ pub use self::learning_rate::LearningRateChange;
 use self::learning_rate::LearningRatePeriod;
 use crate::admission::{FounderAction, Proposal, QuorumError};
 use crate::identity::PublicKey;
-use crate::{Genesis, Ledger, RunConfig};
+use crate::version::Digest;
+use crate::{Genesis, Ledger, Refusal, RunConfig};
 
 /// Stored updates are replayed under the present settings, so none of these may affect the result of an update.
 const CHANGEABLE_SETTINGS: [&str; 10] = [
@@ -39,6 +40,9 @@ pub struct Amendments {
     /// The text of each changed setting, by its name.
     pub settings: BTreeMap<String, String>,
     learning_rate_periods: Vec<LearningRatePeriod>,
+    dataset_digest: Option<Digest>,
+    /// What each billing key may still deposit.
+    pub deposit_allowances: BTreeMap<PublicKey, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -57,6 +61,10 @@ pub enum AmendmentRefusal {
     ReusedKey(PublicKey),
     #[error("the run has reached the limit of {MAX_FOUNDER_CHANGE_COUNT} replaced founder keys")]
     TooManyFounderChanges,
+    #[error("amount={amount} exceeds the remaining allowance of {allowance} of billing key {billing_key}")]
+    ExceededAllowance { billing_key: PublicKey, amount: u64, allowance: u64 },
+    #[error("key {0} is not a billing key, or its allowance is used up")]
+    UnknownBillingKey(PublicKey),
 }
 
 impl Genesis {
@@ -118,6 +126,48 @@ impl Ledger {
     pub(crate) fn replace_founder(&mut self, proposal: &Proposal) -> Result<(), AmendmentRefusal> {
         self.genesis = Arc::new(self.genesis.apply_founder_change(proposal)?);
         self.amendments.founder_changes.push(proposal.clone());
+        Ok(())
+    }
+
+    /// The digest of the manifest of the dataset on which the unsaved steps train. The genesis names the first one.
+    pub fn get_dataset_digest(&self) -> Digest {
+        self.amendments.dataset_digest.unwrap_or(Digest(self.genesis.dataset_digest))
+    }
+
+    pub(crate) fn change_dataset(&mut self, digest: Digest) {
+        if digest != self.get_dataset_digest() {
+            self.amendments.dataset_digest = Some(digest);
+            self.forget_losses();
+            self.abort_attempt();
+        }
+    }
+
+    pub(crate) fn set_deposit_allowance(&mut self, billing_key: PublicKey, allowance: u64) {
+        self.amendments.deposit_allowances.insert(billing_key, allowance);
+        self.amendments.deposit_allowances.retain(|_, allowance| *allowance > 0);
+    }
+
+    pub(crate) fn top_up_account(
+        &mut self,
+        billing_key: PublicKey,
+        account_id: &str,
+        amount: u64,
+    ) -> Result<(), Refusal> {
+        let allowance = *self
+            .amendments
+            .deposit_allowances
+            .get(&billing_key)
+            .ok_or(AmendmentRefusal::UnknownBillingKey(billing_key))?;
+        if amount == 0 {
+            return Err(AmendmentRefusal::InvalidValue("the amount is 0, but must be positive".to_owned()).into());
+        }
+        let remainder = allowance.checked_sub(amount).ok_or(AmendmentRefusal::ExceededAllowance {
+            billing_key,
+            amount,
+            allowance,
+        })?;
+        self.metering.add_deposit(account_id, amount)?;
+        self.set_deposit_allowance(billing_key, remainder);
         Ok(())
     }
 

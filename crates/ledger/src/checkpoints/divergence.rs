@@ -127,16 +127,20 @@ impl Ledger {
     }
 
     fn pause_diverged_run(&mut self, step: u64, symptom: Symptom) {
-        let candidates = self
-            .checkpoints
-            .retained
-            .iter()
-            .filter(|checkpoint| checkpoint.is_complete && checkpoint.saved.position.step + 1 < step);
+        let candidates = self.checkpoints.retained.iter().filter(|checkpoint| {
+            checkpoint.is_complete && !checkpoint.is_abandoned && checkpoint.saved.position.step + 1 < step
+        });
         let get_loss = |checkpoint: &Checkpoint| checkpoint.loss_trend.map_or(MAX_LOSS, |trend| trend.smoothed_loss);
-        let best = candidates.min_by(|first, second| get_loss(first).total_cmp(&get_loss(second)));
+        let best = candidates.rev().min_by(|first, second| get_loss(first).total_cmp(&get_loss(second)));
         let served_position = best.map(|checkpoint| checkpoint.saved.position);
         self.checkpoints.divergence = Some(Divergence { step, symptom, served_position });
         self.set_schedule(self.total_steps, true);
+    }
+
+    /// Losses on different datasets are not comparable.
+    pub(crate) fn forget_losses(&mut self) {
+        (self.checkpoints.loss_trend, self.serving.validation) = (None, None);
+        self.checkpoints.retained.iter_mut().for_each(|checkpoint| checkpoint.loss_trend = None);
     }
 
     /// The founders accept the saved version, and its loss as the new baseline.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::divergence::Divergence;
 use self::divergence::LossTrend;
-pub use self::rollback::Rollback;
+pub use self::rollback::{Cancellation, Rollback};
 use crate::admission::{FounderAction, Proposal};
 use crate::feature::Feature;
 use crate::version::{Position, Version};
@@ -50,11 +50,13 @@ pub enum CheckpointKind {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// Its holders are the members that have reported the checkpoint's file and have not restarted since.
+    /// Its holders are the members that have reported the checkpoint's file.
     pub saved: SavedVersion,
     pub kind: CheckpointKind,
     /// Whether every stage has had two holders.
     pub is_complete: bool,
+    /// Whether a rollback has left this checkpoint's timeline.
+    is_abandoned: bool,
     skipped_step_count: u64,
     loss_trend: Option<LossTrend>,
 }
@@ -70,6 +72,8 @@ pub struct CheckpointState {
     /// In the order of expiry: those of abandoned timelines, and then the ancestors of the saved version.
     pub retained: Vec<Checkpoint>,
     pub rollback: Option<Rollback>,
+    /// Set while the last rollback is one that was cancelled.
+    pub cancellation: Option<Cancellation>,
     pub divergence: Option<Divergence>,
     /// The epoch with which the last rollback began the present timeline.
     pub timeline_epoch: u64,
@@ -132,7 +136,7 @@ pub enum CheckpointRefusal {
     TooManyPins,
     #[error("step {step} is not among the eligible checkpoints, whose steps are {steps:?}")]
     UnknownStep { step: u64, steps: BTreeSet<u64> },
-    #[error("no running member of stage {stage_index} has reported the checkpoint of step {step}")]
+    #[error("no member of stage {stage_index} has reported the checkpoint of step {step}")]
     NoHolder { step: u64, stage_index: usize },
     #[error("the run would skip {0} steps of data, but the limit is {limit}", limit = rollback::MAX_SKIPPED_STEP_COUNT)]
     TooManySkippedSteps(u64),
@@ -181,12 +185,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(crate) fn set_checkpoint_files(
-        &mut self,
-        member_id: MemberId,
-        positions: &[Position],
-        prepared_attempt: Option<u64>,
-    ) {
+    fn set_checkpoint_files(&mut self, member_id: MemberId, positions: &[Position], prepared_attempt: Option<u64>) {
         let Some(stage_index) = self.get_member_stage(member_id) else { return };
         let update_members = |member_ids: &mut BTreeSet<MemberId>, is_included: bool| {
             member_ids.retain(|id| *id != member_id && self.admission.is_active(*id));
@@ -254,7 +253,14 @@ impl Ledger {
         let Some(mut saved) = self.saved.clone() else { return };
         saved.stages.iter_mut().for_each(|stage| stage.holders.clear());
         let CheckpointState { skipped_step_count, loss_trend, .. } = self.checkpoints;
-        self.checkpoints.retained.push(Checkpoint { saved, kind, is_complete: false, skipped_step_count, loss_trend });
+        self.checkpoints.retained.push(Checkpoint {
+            saved,
+            kind,
+            is_complete: false,
+            is_abandoned: false,
+            skipped_step_count,
+            loss_trend,
+        });
     }
 
     /// Returns the index of a checkpoint that differs from the saved version only by folds, and is not lost.

@@ -3,6 +3,7 @@
 //! Until that entry the previous version stays saved. The checkpoint gets a new epoch number, so no position is reused.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,21 @@ pub struct Rollback {
     pub prepared_members: BTreeSet<MemberId>,
 }
 
+/// A rollback that ended without changing the saved version.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cancellation {
+    step: u64,
+    /// The stage that has lost the checkpoint. `None` if the founders have cancelled the rollback.
+    pub lost_stage_index: Option<usize>,
+}
+
+impl fmt::Display for Cancellation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the rollback to step {} was cancelled", self.step)?;
+        self.lost_stage_index.map_or(Ok(()), |index| write!(formatter, ", because stage {index} has no intact copy"))
+    }
+}
+
 impl Ledger {
     pub(crate) fn begin_rollback(&mut self, step: u64, skipped_step_count: u64) -> Result<(), CheckpointRefusal> {
         let index = self.find_checkpoint_index(step, |checkpoint| checkpoint.is_complete)?;
@@ -45,13 +61,24 @@ impl Ledger {
             self.add_checkpoint(CheckpointKind::Superseded);
         }
         self.abort_attempt();
+        self.checkpoints.cancellation = None;
         let (attempt, prepared_members) = (self.attempt, BTreeSet::new());
         self.checkpoints.rollback = Some(Rollback { attempt, position, skipped_step_count, prepared_members });
         Ok(())
     }
 
-    pub(crate) fn cancel_rollback(&mut self) {
-        if self.checkpoints.rollback.take().is_some() {
+    /// Runs after every entry, because the last holder of a stage may report a damaged copy or be evicted.
+    pub(crate) fn cancel_impossible_rollback(&mut self) {
+        let target =
+            self.checkpoints.rollback.as_ref().and_then(|rollback| self.checkpoints.find_checkpoint(rollback.position));
+        if let Some((0, stage_index)) = target.map(|target| self.find_min_holder_count(target)) {
+            self.cancel_rollback(Some(stage_index));
+        }
+    }
+
+    pub(crate) fn cancel_rollback(&mut self, lost_stage_index: Option<usize>) {
+        if let Some(rollback) = self.checkpoints.rollback.take() {
+            self.checkpoints.cancellation = Some(Cancellation { step: rollback.position.step, lost_stage_index });
             self.abort_attempt();
         }
     }
@@ -85,6 +112,9 @@ impl Ledger {
         };
         let mut retained = std::mem::take(&mut self.checkpoints.retained);
         let Checkpoint { mut saved, loss_trend, .. } = retained[index].clone();
+        for (offset, checkpoint) in retained[index..].iter_mut().enumerate() {
+            checkpoint.is_abandoned = offset > 0;
+        }
         retained.rotate_left(index + 1);
         for (stage_index, stage) in saved.stages.iter_mut().enumerate() {
             stage.holders = self.list_prepared_members(&rollback, stage_index);
@@ -100,7 +130,7 @@ impl Ledger {
         saved.position.epoch = self.next_epoch;
         self.next_epoch += 1;
         (self.saved, self.total_steps) = (Some(saved), self.total_steps.max(step));
-        (self.plans, self.depth_change) = Default::default();
+        (self.plans, self.depth_change, self.serving.validation) = Default::default();
         self.abort_attempt();
         // The checkpoint's boundaries are still in the bases of its own epoch.
         self.begin_rotation(self.next_epoch, step)

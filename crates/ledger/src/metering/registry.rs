@@ -42,18 +42,29 @@ impl Metering {
         Ok(())
     }
 
+    fn check_deposit(&self, deposit: u64) -> Result<(), MeteringError> {
+        // Every other amount is at most the sum of all deposits, so none can overflow.
+        let deposited_amounts = self.accounts.values().flat_map(|account| [account.balance, account.charged_amount]);
+        let max_deposit = deposited_amounts.fold(u64::MAX, u64::saturating_sub);
+        if deposit > max_deposit {
+            return Err(MeteringError::ExcessiveDeposit { deposit, max_deposit });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_deposit(&mut self, account_id: &str, deposit: u64) -> Result<(), MeteringError> {
+        self.check_deposit(deposit)?;
+        self.accounts.get_mut(account_id).ok_or(MeteringError::UnknownAccount)?.balance += deposit;
+        Ok(())
+    }
+
     pub(super) fn update_sealed_account(
         &mut self,
         genesis: &Genesis,
         update: &AccountUpdate<SealedName>,
         has_checked_names: bool,
     ) -> Result<(), MeteringError> {
-        // Every other amount is at most the sum of all deposits, so none can overflow.
-        let deposited_amounts = self.accounts.values().flat_map(|account| [account.balance, account.charged_amount]);
-        let max_deposit = deposited_amounts.fold(u64::MAX, u64::saturating_sub);
-        if update.deposit > max_deposit {
-            return Err(MeteringError::ExcessiveDeposit { deposit: update.deposit, max_deposit });
-        }
+        self.check_deposit(update.deposit)?;
         let name = &update.member;
         if let Some((account_id, _)) = self.names.iter().find(|(_, existing)| existing.is_same_name(name)) {
             return self.update_account(&update.replace_member(account_id.clone()));

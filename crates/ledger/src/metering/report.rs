@@ -23,6 +23,7 @@ pub struct UsageReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MemberUsage {
     pub member: String,
+    pub account_id: String,
     pub request_count: u64,
     pub prompt_tokens: u64,
     pub completion_tokens: u64,
@@ -57,6 +58,7 @@ impl Metering {
         let (revenue, total_work) = (self.sum_revenue(), self.sum_work().max(1));
         let members = self.accounts.iter().map(|(member, account)| MemberUsage {
             member: member.clone(),
+            account_id: member.clone(),
             request_count: account.request_count,
             prompt_tokens: account.usage.prompt,
             completion_tokens: account.usage.completion,

@@ -6,6 +6,7 @@ mod peer_client;
 mod remote;
 mod replication;
 mod server;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,8 @@ pub(crate) use self::peer_client::PeerClient;
 use self::remote::RemoteSources;
 use self::replication::Replication;
 use self::server::ServedFiles;
+pub(crate) use self::succession::DatasetTask;
+pub use self::succession::locate_dataset;
 use crate::error::NodeError;
 use crate::file_transfer::{FileMessage, RETRY_DELAY};
 
@@ -41,7 +44,7 @@ pub(crate) struct DatasetStatus {
 /// Where a node finds the dataset.
 #[derive(Clone)]
 pub(crate) struct DatasetLocations {
-    /// The manifest's digest in the genesis.
+    /// The manifest's digest in the ledger.
     pub digest: [u8; 32],
     /// Receives the files that the node fetches.
     pub own_directory: PathBuf,

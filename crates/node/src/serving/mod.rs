@@ -50,7 +50,8 @@ pub(crate) struct Inference {
 /// What a node of stage 0 knows once it has the dataset.
 struct Run {
     config: RunConfig,
-    dataset: Arc<Dataset>,
+    /// A proposal can replace it with one that has the same tokenizer.
+    dataset: Mutex<Arc<Dataset>>,
     ngrams: OnceCell<Arc<NgramModel>>,
 }
 
@@ -81,7 +82,8 @@ impl Inference {
     pub async fn serve_run(self: Arc<Self>, config: RunConfig, dataset: Arc<Dataset>) {
         let interval = config.serving.validation_interval;
         let sequence_count = config.serving.validation_tokens.div_ceil(config.model.sequence_length);
-        self.run.get_or_init(|| Run { config, dataset, ngrams: OnceCell::new() });
+        let run = self.run.get_or_init(|| Run { config, dataset: dataset.clone().into(), ngrams: OnceCell::new() });
+        *run.dataset.lock() = dataset;
         let mut validated_step = 0;
         while !interval.is_zero() {
             tokio::time::sleep(interval).await;
@@ -121,7 +123,7 @@ impl Inference {
     /// Scores at most `max_sequence_count` validation sequences, and has the ledger record their loss.
     pub async fn validate_model(self: &Arc<Self>, max_sequence_count: usize) -> Result<Scores, NodeError> {
         let run = self.get_run()?;
-        let (dataset, sequence_length) = (run.dataset.clone(), run.config.model.sequence_length);
+        let (dataset, sequence_length) = (run.get_dataset(), run.config.model.sequence_length);
         let sequences =
             run_blocking(move || dataset.read_validation_sequences(max_sequence_count, sequence_length)).await?;
         let (inputs, targets) = (sequences.inputs, sequences.targets);
@@ -157,9 +159,13 @@ impl Inference {
 }
 
 impl Run {
+    fn get_dataset(&self) -> Arc<Dataset> {
+        self.dataset.lock().clone()
+    }
+
     /// Builds the n-gram model on first use. Without a readable corpus the drafter uses only each request's tokens.
     async fn get_ngrams(&self) -> Arc<NgramModel> {
-        let dataset = self.dataset.clone();
+        let dataset = self.get_dataset();
         let build_model = move || {
             let corpus_length = dataset.get_manifest().map_or(0, |manifest| manifest.get_training_token_count());
             let token_count = corpus_length.min(NgramModel::MAX_TOKEN_COUNT as u64);

@@ -60,7 +60,7 @@ use crate::ledger::{Ledger, MemberId};
 use crate::message::{Health, MemberReport, Message, Performance, SeedMessage, StepMessage, TransferMessage};
 use crate::planning::LinkSurvey;
 use crate::status::Status;
-use crate::version::{Position, Version};
+use crate::version::{Digest, Position, Version};
 
 pub(crate) enum ReplicaJobResult {
     Step(StepJobResult),
@@ -119,7 +119,9 @@ impl Replica {
     }
 
     pub fn set_dataset(&mut self, context: &mut Context, dataset: Arc<Dataset>) {
-        self.trainer.dataset = Some(dataset);
+        let digest =
+            dataset.get_manifest().map_or(context.ledger.genesis.dataset_digest, |manifest| manifest.get_digest());
+        self.trainer.dataset = Some((Digest(digest), dataset));
         self.reconcile_with_ledger(context);
     }
 
@@ -349,7 +351,7 @@ impl Replica {
             "distributing the imported model; a first voter must run with --import".to_owned()
         } else if ledger.saved.is_none() {
             "creating the initial weights".to_owned()
-        } else if status.stage_index == Some(0) && self.trainer.dataset.is_none() && ledger.is_training() {
+        } else if status.stage_index == Some(0) && self.trainer.get_dataset(ledger).is_none() && ledger.is_training() {
             "waiting for the training data".to_owned()
         } else if !self.is_current {
             format!("catching up to step {saved_step} of epoch {epoch}")

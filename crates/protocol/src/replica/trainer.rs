@@ -13,10 +13,10 @@ use super::pipeline::PipelineJobOutput;
 use super::stale_weights::StaleWeights;
 use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
 use crate::context::Context;
-use crate::ledger::MemberId;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::{StepMessage, StepTag};
 use crate::planning::{PassKind, SpeedEstimate};
-use crate::version::{Position, Version};
+use crate::version::{Digest, Position, Version};
 
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
 const MAX_DEFERRED_COUNT: usize = 4096;
@@ -25,7 +25,8 @@ const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Trainer {
-    pub dataset: Option<Arc<Dataset>>,
+    /// With the digest of its manifest.
+    pub dataset: Option<(Digest, Arc<Dataset>)>,
     steps: BTreeMap<u64, StepWork>,
     next_work_id: u64,
     deferred_messages: VecDeque<(Instant, MemberId, StepMessage)>,
@@ -35,6 +36,11 @@ pub(super) struct Trainer {
 }
 
 impl Trainer {
+    /// Returns the dataset, unless the ledger names another.
+    pub fn get_dataset(&self, ledger: &Ledger) -> Option<&Arc<Dataset>> {
+        self.dataset.as_ref().filter(|(digest, _)| *digest == ledger.get_dataset_digest()).map(|(_, dataset)| dataset)
+    }
+
     pub fn get_last_shard_time(&self) -> Option<Instant> {
         self.steps.values().next()?.last_shard_time
     }
@@ -96,10 +102,12 @@ impl Trainer {
             let is_impossible = |weights: &StaleWeights| weights.lacks_saved_inputs(context, chain);
             !work.scope.routes.owned_indices.is_empty() && work.stale_weights.as_ref().is_some_and(is_impossible)
         });
-        !lacks_stale_weights && (context.stage_index > 0 || self.dataset.is_some() || !context.ledger.is_training())
+        !lacks_stale_weights
+            && (context.stage_index > 0 || self.get_dataset(context.ledger).is_some() || !context.ledger.is_training())
     }
 
     fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
+        let dataset = self.get_dataset(context.ledger).cloned();
         let Some(work) = self.steps.get_mut(&step) else { return };
         let position = work.scope.tag.position;
         let find_held = |position| chain.iter().find(|held| held.version.position == position);
@@ -112,7 +120,7 @@ impl Trainer {
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
         if step > context.ledger.get_saved_step() {
-            work.follow_ledger(context, parent, self.dataset.as_ref());
+            work.follow_ledger(context, parent, dataset.as_ref());
             if let Some(weights) = work.stale_weights.as_mut().filter(|_| chain.is_anchored(context))
                 && let Some(state) = weights.acquire_state(context, &work.scope, chain)
             {

@@ -47,3 +47,8 @@ pub(super) fn describe_rollback_wait(ledger: &Ledger) -> Option<String> {
     let (step, stage_index) = (rollback.position.step, ledger.find_unprepared_stage(rollback)?);
     Some(format!("the rollback waits for stage {stage_index} to load step {step}; `propose resume` cancels it"))
 }
+
+pub(super) fn describe_failed_rollback(ledger: &Ledger) -> Option<String> {
+    let cancellation = ledger.checkpoints.cancellation?;
+    cancellation.lost_stage_index.map(|_| cancellation.to_string())
+}

@@ -121,7 +121,7 @@ fn damaged_copies_are_replaced_and_a_lost_checkpoint_supersedes_nothing() {
     cluster.execute_action(0, FounderAction::RollBack { step: 0, skipped_step_count: 0 });
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.ledger.get_saved_step(), saved_step);
-    assert!(cluster.get_status(0).wait_reasons[0].contains("waits for stage 2 to load step 0"));
+    assert!(cluster.get_status(0).warnings.concat().contains("cancelled, because stage 2 has no intact copy"));
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(1);
     assert!(
