@@ -137,3 +137,10 @@ at the default step.
 An update clips each matrix, but the residual kept the rounding errors of the unclipped gradient, so a spike of 1,000
 times the limit would return as noise of about 430 times the next gradient. Each replica now scales a matrix's residual by
 the factor that clipped it. The norm comes from the codes, which the decoder sums anyway.
+
+## The limit of `wide` on Zen 5
+
+On two cores of an idle VM, `state_benchmark` gives 2.5 s for the update and 0.6 s for the reduction's codec; the row codec
+adds 0.2 s a step. The passes took 3.8 s on a loaded machine. That is 7.1 s of a synchronous step, or 2,300 tokens/s before any wait
+for a link or a neighbor, so the goal of 2,000 needs less arithmetic, most likely an update that replicas divide among themselves.
+No whole run was made on Zen 5. One on 32 vCPUs of Zen 3, without bf16, reached 644 tokens/s over 16 steps and was stopped.

@@ -1,6 +1,6 @@
 //! Secret orthogonal transforms, expanded from a seed and applied in f64.
 //!
-//! A node never forms a transform as a matrix. It acts on a panel of vectors, one vector per SIMD lane, so no sum crosses
+//! A node never forms a seed's transform as a matrix. It acts on a panel of vectors, one vector per SIMD lane, so no sum crosses
 //! lanes and the result has the same bits on every instruction set and for every thread count.
 
 use std::ops::Range;
