@@ -33,3 +33,19 @@ traversals, once an hour and gateway. Identifying one extends the progress timeo
 
 My first division gave the third lane to the remaining operator of every stage, even one already known to be wrong. That
 lane then diverged before it reached the disputed stage.
+
+## Latency
+
+The default model in 32 stages of 3 replicas, with `--link 100mbit,80ms`, and `benchmarks/serving_load.py --max-tokens 16
+--phases 10x1`. The settings alternated. All 96 nodes shared three cores of a machine with a load average of 66 to 114, so
+the figures are leads. They are p50 in seconds.
+
+| Measure | `verify_answers = false` | `true` | Ratio of the medians |
+| --- | --- | --- | --- |
+| No speculation, 4 clients, later tokens | 1.413, 1.388, 1.353 | 1.417, 1.425, 1.455 | 1.03 |
+| The same, first token | 1.850, 1.860, 1.649 | 1.878, 1.818, 1.817 | 0.98 |
+| 10 clients, later tokens | 0.594, 0.581, 0.572 | 0.612, 0.596, 0.649 | 1.05 |
+| The same, first token | 1.850, 1.844, 1.987 | 2.126, 2.196, 2.260 | 1.19 |
+
+The extra hop explains 3%. The first token of 10 clients probably waits for twice the prompt arithmetic on the same three
+cores, which separate machines would compute in parallel. That was not measured.
