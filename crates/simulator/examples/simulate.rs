@@ -23,13 +23,18 @@ struct Arguments {
     /// Keeps two steps in flight.
     #[arg(long)]
     overlap_steps: bool,
+    /// Gives some operators several machines.
+    #[arg(long)]
+    operator_machines: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, trace, invalid_input, byzantine_member, overlap_steps } =
+    let Arguments { first_seed, seed_count, trace, invalid_input, byzantine_member, overlap_steps, operator_machines } =
         Arguments::parse();
-    let (seeds, options) =
-        (first_seed..first_seed + seed_count, Options { planted_bug: None, trace, overlaps_steps: overlap_steps });
+    let (seeds, options) = (
+        first_seed..first_seed + seed_count,
+        Options { planted_bug: None, trace, overlaps_steps: overlap_steps, adds_operator_machines: operator_machines },
+    );
     if invalid_input {
         let (message_count, failed_seeds) = simulate_invalid_input(seeds, options);
         println!("seeds {failed_seeds:?} panicked; the others received {message_count} invalid messages");

@@ -109,6 +109,7 @@ impl World {
         if self.now >= self.faults.next_fault_time {
             let index = self.rng.random_range(0..self.machines.len());
             if !self.faults.next_fault_time.is_zero() {
+                self.add_operator_machine();
                 self.inject_fault(index);
                 self.propose_random_depth();
             }

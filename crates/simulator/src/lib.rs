@@ -26,6 +26,7 @@ mod machine;
 mod mutation;
 mod network;
 mod open_members;
+mod operator_machines;
 mod overload;
 mod partial_partitions;
 mod planted_bug;
@@ -62,6 +63,8 @@ pub struct Options {
     pub trace: bool,
     /// Keeps two steps in flight.
     pub overlaps_steps: bool,
+    /// Gives some operators several machines.
+    pub adds_operator_machines: bool,
 }
 
 /// What happened in one or more runs, to show that the faults had something to disturb.
@@ -91,6 +94,8 @@ pub struct Statistics {
     pub open_majority_count: u64,
     pub recovery_count: u64,
     pub checkpoint_rollback_count: u64,
+    /// Saves of a stage in which a machine that its operator had invited held the vote.
+    pub successor_vote_count: u64,
     /// Activations of a protocol version.
     pub activation_count: u64,
     /// Restarts that lost committed entries which no node had confirmed.
@@ -124,6 +129,7 @@ impl Statistics {
         self.reported_fork_count += other.reported_fork_count;
         self.activation_count += other.activation_count;
         self.checkpoint_rollback_count += other.checkpoint_rollback_count;
+        self.successor_vote_count += other.successor_vote_count;
         self.recovery_count += other.recovery_count;
     }
 }

@@ -19,9 +19,11 @@ impl World {
         (0..self.machines.len()).filter(|index| !self.is_vetted(*index)).collect()
     }
 
+    /// Omits an operator's machines that do not vote.
     pub(crate) fn list_vetted_replicas(&self, stage_index: usize) -> Vec<MachineIndex> {
         let ledger = &self.consensus.ledger;
         let replicas = ledger.replicas[stage_index].iter();
+        let replicas = replicas.filter(|id| ledger.is_quorum_replica(**id) || !ledger.is_quorum_member(**id));
         let replicas = replicas.map(|replica| self.machine_indices[&ledger.members[replica].public_key]);
         replicas.filter(|index| self.is_vetted(*index)).collect()
     }

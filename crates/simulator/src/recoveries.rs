@@ -2,6 +2,7 @@
 //!
 //! The first proposal names any members of stage 0 in any order. Later ones name those that run, in any order.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -80,7 +81,8 @@ impl World {
         let required_count =
             if ledger.saved.is_some() { 2 } else { ledger.get_config().placement.get_formation_size(stage_index) };
         let members = self.machines.iter().enumerate().filter(|(_, machine)| machine.stage_index == Some(stage_index));
-        members.filter(|(index, machine)| machine.is_running() && self.is_vetted(*index)).count() < required_count
+        let members = members.filter(|(index, machine)| machine.is_running() && self.is_vetted(*index));
+        BTreeSet::from_iter(members.map(|(index, _)| self.get_operator(index))).len() < required_count
     }
 
     /// Starts the next generation of consensus if the node at `index` has just finished a recovery, and that node's

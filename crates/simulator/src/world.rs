@@ -15,6 +15,7 @@ use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::{
     ExitReason, JobLane, JobResult, ScheduledJob, SendCredit, StorageRequest, TransferSpool,
 };
+use shapeshift_protocol::ledger::admission::InvitationToken;
 use shapeshift_protocol::{Input, Ledger, Message, Node, NodeOptions, Output, PublicKey, SecretKey};
 use shapeshift_storage::Store;
 
@@ -193,6 +194,11 @@ impl World {
             .iter()
             .map(|voter| Contact { public_key: ledger.members[voter].public_key, addresses: Vec::new() });
         let invitation = (index >= VOTER_COUNT).then(|| self.scenario.invite_identity(public_key, contacts.collect()));
+        self.add_invited_machine(secret_key, invitation);
+    }
+
+    pub fn add_invited_machine(&mut self, secret_key: SecretKey, invitation: Option<InvitationToken>) {
+        let (index, public_key) = (self.machines.len(), secret_key.get_public_key());
         let slowdown = if self.rng.random_bool(0.15) { 10 } else { 1 };
         self.machine_indices.insert(public_key, index);
         self.machines.push(Machine {

@@ -49,6 +49,13 @@ fn keep_every_promise_with_a_byzantine_member() {
 }
 
 #[test]
+fn keep_every_promise_with_several_machines_an_operator() {
+    let (totals, failures) = simulate_seeds(0..100, Options { adds_operator_machines: true, ..Options::default() });
+    assert_eq!(failures, [], "replay with the example `simulate --operator-machines --trace --first-seed N`");
+    assert!(totals.successor_vote_count > 50, "too few votes passed to another machine: {totals:?}");
+}
+
+#[test]
 fn replay_a_seed_exactly() {
     for seed in 0..5 {
         assert_eq!(simulate_seed(seed, Options::default()), simulate_seed(seed, Options::default()));

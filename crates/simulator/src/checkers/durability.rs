@@ -50,6 +50,7 @@ impl World {
         for (stage_index, stage) in save.stages.iter().enumerate() {
             let version = Version { position: save.position, digest: stage.digest };
             let replicas = self.list_vetted_replicas(stage_index);
+            self.check_voting_machines(&replicas);
             let required_count = (replicas.len() / 2 + 1).max(2);
             let (mut copy_count, mut state) = (0, None);
             for index in replicas {
