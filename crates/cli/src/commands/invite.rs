@@ -65,7 +65,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     for invitee in invitees.into_iter().chain(std::iter::repeat_n(None, open_count)) {
         let token = signer.issue_invitation(&genesis, invitee, contacts.clone(), arguments.expires_in)?;
         writeln!(std::io::stdout(), "{token}")?;
-        last_token = Some(token);
+        last_token = matches!(signer, InvitationSigner::Founders(_)).then_some(token);
     }
     if let Some(shortfall) = last_token.and_then(|token| token.verify_signatures(&genesis).err()) {
         eprintln!("Each invitation has {shortfall}. Pass them to another founder for `shapeshift sign`.");

@@ -32,7 +32,9 @@ impl InvitationSigner {
         let get_vetting = |token: InvitationToken| token.get_vetting().filter(|vetting| vetting.operator == operator);
         if let Some(text) = vetting_token {
             let token: InvitationToken = text.parse().context("invalid --vetting")?;
-            token.verify_signatures(genesis).context("--vetting is not fully signed for this run")?;
+            genesis
+                .verify_with_any_founders(|genesis| token.verify_signatures(genesis))
+                .context("--vetting is not fully signed for this run")?;
             let vetting = get_vetting(token).with_context(|| format!("--vetting does not vet operator {operator}"))?;
             return Ok(Self::Operator(key, vetting));
         }

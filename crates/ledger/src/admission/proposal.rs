@@ -91,6 +91,9 @@ impl FounderAction {
         match self {
             Self::AppointVetter(_) | Self::RevokeMachine { .. } => Some(Feature::Operators),
             Self::Metering(MeteringCommand::GrantTopLogProbabilities { .. }) => Some(Feature::DetailedAnswers),
+            Self::Metering(MeteringCommand::ReverseDeposit { .. } | MeteringCommand::ReversePayouts(_)) => {
+                Some(Feature::Reversals)
+            }
             Self::PinCheckpoint | Self::ReleaseCheckpoint { .. } | Self::RollBack { .. } => Some(Feature::Checkpoints),
             Self::SetDataset(_)
             | Self::SetBillingKey { .. }
