@@ -19,7 +19,20 @@ const MAX_RELATIVE_SQUARED_DIFFERENCE: f64 = 1e-8;
 #[derive(Clone)]
 struct ShardSum {
     offset: usize,
+    /// NaN where the shard's bytes do not determine the value.
     values: Vec<f32>,
+}
+
+impl ShardSum {
+    /// Shards of unused embedding rows have equal bytes although the rest of their matrices differs.
+    fn mask_differences(&mut self, other: &Self) {
+        let limit = MAX_RELATIVE_SQUARED_DIFFERENCE * compute_squared_norm(&self.values) / self.values.len() as f64;
+        for (value, other) in self.values.iter_mut().zip(&other.values) {
+            if other.is_nan() || f64::from(*value - other).powi(2) > limit {
+                *value = f32::NAN;
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -41,12 +54,13 @@ impl UnroundedSums {
             self.updates.get(&result.get_digest()).ok_or("no replica has reduced its gradient")?;
         let mut gradient = GradientSum::new(parent.get_weights());
         for ShardSum { offset, values } in shards {
-            gradient.as_mut_slice()[*offset..][..values.len()].copy_from_slice(values);
+            let pairs = gradient.as_mut_slice()[*offset..].iter_mut().zip(values);
+            pairs.filter(|(_, value)| !value.is_nan()).for_each(|(slot, value)| *slot = *value);
         }
         for ShardSum { offset, values } in shards {
-            let differences =
-                Vec::from_iter(values.iter().zip(&gradient.as_slice()[*offset..]).map(|(own, other)| own - other));
-            if compute_squared_norm(&differences) > MAX_RELATIVE_SQUARED_DIFFERENCE * compute_squared_norm(values) {
+            let pairs = values.iter().zip(&gradient.as_slice()[*offset..]).filter(|(own, _)| !own.is_nan());
+            let (values, differences): (Vec<f32>, Vec<f32>) = pairs.map(|(own, other)| (*own, own - other)).unzip();
+            if compute_squared_norm(&differences) > MAX_RELATIVE_SQUARED_DIFFERENCE * compute_squared_norm(&values) {
                 return Err(format!("the shards of the matrix at offset {offset} come from different sums"));
             }
         }
@@ -83,8 +97,12 @@ impl Backend for RecordingBackend<'_> {
         let shards = self.backend.encode_shards(config, job)?;
         let values = self.backend.get_device().last_completed_sum.lock().unwrap();
         for (shard, range) in shards.iter().zip(ranges) {
-            let sum = ShardSum { offset: range.start, values: values[range].to_vec() };
-            self.sums.lock().unwrap().shards.insert(shard.bytes.clone(), sum);
+            let mut sum = ShardSum { offset: range.start, values: values[range].to_vec() };
+            let recorded_shards = &mut self.sums.lock().unwrap().shards;
+            if let Some(earlier) = recorded_shards.get(&shard.bytes).filter(|earlier| earlier.offset == sum.offset) {
+                sum.mask_differences(earlier);
+            }
+            recorded_shards.insert(shard.bytes.clone(), sum);
         }
         Ok(shards)
     }
