@@ -33,7 +33,7 @@ fn keep_every_promise_on_a_thousand_seeds() {
 #[test]
 fn keep_every_promise_with_overlapped_steps() {
     let options = Options { overlaps_steps: true, ..Options::default() };
-    let (totals, failures) = simulate_seeds(0..300, options);
+    let (totals, failures) = simulate_seeds(0..450, options);
     assert_eq!(failures, [], "replay with the example `simulate --overlap-steps --trace --first-seed N`");
     assert!(totals.overlapped_rotation_count > 500 && totals.catch_up_count > 300, "too little happened: {totals:?}");
     let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(PlantedBug::AcceptOldEpoch), ..options });

@@ -1,6 +1,6 @@
 //! Every default of a new run that depends on another setting. Constant defaults are in `RunConfig::default`.
 
-use shapeshift_model::{CodecConfig, Layout, OptimizerConfig};
+use shapeshift_model::{CodecConfig, OptimizerConfig, ReductionCodec};
 use shapeshift_protocol::config::{RunConfig, TrainingConfig};
 
 use super::settings::ExplicitSettings;
@@ -9,13 +9,12 @@ use super::settings::ExplicitSettings;
 const MIN_OVERLAP_STEP_COUNT: u64 = 1000;
 /// With fewer stages, propagation and filling the pipeline are a small part of a step.
 const MIN_OVERLAP_STAGE_COUNT: usize = 8;
-/// A run affords `sqrt(steps / this)` steps in flight within the same bound (`journal/pipeline-depth.md`).
-const STEPS_PER_SQUARED_DEPTH: u64 = 125;
+/// A run affords `n` steps in flight within the same bound from `n³` times this many steps (`journal/pipeline-depth.md`).
+const STEPS_PER_CUBED_DEPTH: u64 = 100;
 /// The loss of deeper pipelines is unmeasured.
 const MAX_DEFAULT_DEPTH: u64 = 8;
-/// Each step in flight takes about 20 bytes a weight, so this bounds the versions of a stage to 2 GB.
-const MAX_VALUES_IN_FLIGHT: usize = 100_000_000;
-const EXTRAPOLATION_GAIN: f32 = 0.7;
+/// With more than two steps in flight, the stages without a lag limit the period unless they are few.
+const DEEP_STALE_STAGE_FRACTION: f32 = 0.6;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum InitialWeights {
@@ -54,16 +53,22 @@ pub fn derive_defaults(
     })?;
     // The rules below compute stage sizes, which only a valid model has.
     config.model.validate()?;
+    config.codec.validate()?;
     settings
         .apply_defaults(config, |config| config.training.max_steps_in_flight = choose_max_depth(config, settings))?;
     settings.apply_defaults(config, |config| {
         let max_depth = config.get_max_depth();
         // As many steps as are in flight may wait for their saves, which hides a change of the coordinator.
         config.training.max_unsaved_steps = max_depth.saturating_mul(2);
-        config.optimizer.extrapolation_gain = if max_depth > 2 { EXTRAPOLATION_GAIN } else { 0.0 };
-        // The usual fraction would round up to the last of two stages, which gains nothing from staleness.
-        config.training.stale_stage_fraction =
-            if config.model.stage_count == 2 { 0.5 } else { TrainingConfig::default().stale_stage_fraction };
+        if max_depth > 2 && !is_imported {
+            config.optimizer = OptimizerConfig::create_for_deep_pipeline();
+        }
+        config.training.stale_stage_fraction = match (config.model.stage_count, max_depth) {
+            // The usual fraction would round up to the last stage, which gains nothing from staleness.
+            (2, _) => 0.5,
+            (_, 3..) => DEEP_STALE_STAGE_FRACTION,
+            _ => TrainingConfig::default().stale_stage_fraction,
+        };
         if config.training.overlap_steps {
             config.codec = config.codec.fit_to_overlap();
         }
@@ -71,12 +76,16 @@ pub fn derive_defaults(
     Ok(config.validate()?)
 }
 
-/// Returns the most steps in flight that the run's length, its largest stage and its explicit settings allow.
-fn choose_max_depth(RunConfig { model, training, .. }: &RunConfig, settings: &ExplicitSettings) -> u64 {
-    let value_counts = (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index).get_value_count());
-    let memory_limit = (MAX_VALUES_IN_FLIGHT / value_counts.fold(1, usize::max)) as u64;
-    let length_limit = (training.steps / STEPS_PER_SQUARED_DEPTH).isqrt();
-    let mut depth = length_limit.min(memory_limit).min(model.stage_count as u64).min(MAX_DEFAULT_DEPTH);
+/// Returns the most steps in flight that the run's length, its codecs and its explicit settings allow.
+fn choose_max_depth(RunConfig { model, codec, training, .. }: &RunConfig, settings: &ExplicitSettings) -> u64 {
+    // Whitened reductions and two steps in flight already use the whole bound (`journal/whitened-reduction.md`).
+    let is_whitened =
+        |stage_index| matches!(ReductionCodec::new(model, stage_index, codec), ReductionCodec::Whitened(_));
+    if (0..model.stage_count).any(is_whitened) {
+        return training.min_steps_in_flight.max(2);
+    }
+    let length_limit = (1..=MAX_DEFAULT_DEPTH).rfind(|depth| depth.pow(3) * STEPS_PER_CUBED_DEPTH <= training.steps);
+    let mut depth = length_limit.unwrap_or(0).min(model.stage_count as u64);
     if settings.has_setting("training", "max_unsaved_steps") {
         depth = depth.min(training.max_unsaved_steps / 2);
     }

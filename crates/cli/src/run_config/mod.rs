@@ -167,6 +167,10 @@ pub mod tests {
             ("steps = 1000\nmax_unsaved_steps = 1", (false, 1)),
             ("steps = 1000\n[model]\nstage_count = 4", (false, 2)),
             ("steps = 1000", (true, 4)),
+            ("steps = 8000", (true, 8)),
+            ("steps = 1000000", (true, 16)),
+            ("steps = 1000000\nmax_unsaved_steps = 3", (true, 3)),
+            ("steps = 1000000\n[codec]\nwhitening_threshold = 0", (true, 4)),
         ] {
             let training = build_config(settings).training;
             assert_eq!((training.overlap_steps, training.max_unsaved_steps), expected, "{settings}");

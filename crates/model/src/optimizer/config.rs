@@ -100,6 +100,22 @@ impl OptimizerConfig {
         }
     }
 
+    /// Returns the settings for several thousand steps with more than two in flight (`journal/pipeline-depth.md`).
+    pub fn create_for_deep_pipeline() -> Self {
+        Self {
+            muon_learning_rate: 0.02,
+            embedding_learning_rate: 0.02,
+            head_learning_rate: 0.5,
+            muon_momentum: 0.96,
+            adam_beta1: 0.5,
+            warmup_fraction: 0.05,
+            decay_fraction: 0.95,
+            stale_gradient_weight: 6.0,
+            extrapolation_gain: 0.7,
+            ..Self::default()
+        }
+    }
+
     /// Returns the settings of one stage. `is_stale` says whether overlapped steps delay its gradients.
     pub fn with_staleness(&self, is_stale: bool) -> Self {
         Self { is_stale, ..self.clone() }
