@@ -31,6 +31,10 @@ Penalizing both replicas and retrying converges too, but never says who was wron
 sequence, since the third replica has no cache. The lanes diverge at the first wrong replica, so each costs up to two
 traversals, once an hour and gateway. Identifying one extends the progress timeout.
 
+In one run of 96 processes at 80 ms, with wrong weights in one replica of each of 32 stages, all eight answers were right.
+The first took 47 s and identified 29 replicas. After the third, all 32 and no other were known, and an answer of four
+tokens took 4.4 to 4.7 s.
+
 My first division gave the third lane to the remaining operator of every stage, even one already known to be wrong. That
 lane then diverged before it reached the disputed stage.
 
