@@ -82,9 +82,9 @@ width 128, 12 tokens a parameter instead of 3 lowered it from 61% to 44%. Nothin
 | 5, 4 | 1.5 | Yes | 2.984 | 51% | 278,000 | 141,000 |
 | 4, 3 | 1.5 | Yes | 3.243 | 37% | 308,000 | 114,000 |
 
-The optimum is flat, within about one seed's difference. Of these, 6 and 5 bits with a step of 1.5 write the least. I suspected
+The best three are within about one seed's difference. Of these, 6 and 5 bits with a step of 1.5 write the least. I suspected
 that `stale_gradient_weight = 4` amplifies the rounding, but a weight of 1 gave 2.912.
 
 Both shares together give **about 60,000** equivalent tokens/s, and the boundary alone 112,000. Staleness costs less in longer
-runs, and the real one has 30,000 steps. The earlier 110,000 came from a model with half as many stages and other text, so it is not
+runs, and the real one has 30,000 steps. The earlier 110,000 came from a 16-stage model on other text, so it is not
 comparable. The previous shape, with one block a stage, was the worse one at all three widths.

@@ -32,6 +32,7 @@ which its neighbor knows, so the fold replaces the data seed: a later copy then 
 ## Speed and disk
 
 `state_benchmark` on an otherwise idle Zen 5 VM; medians of at least three folds, with the digest and without the write.
+File sizes are computed from the shapes.
 
 | Stage | Threads | Full fold | Its file | Boundary fold | Its file |
 | --- | --- | --- | --- | --- | --- |

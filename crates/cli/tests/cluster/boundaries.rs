@@ -43,3 +43,8 @@ fn skip_boundary_with_whitened_rows_trains_like_the_reference() {
 fn token_features_train_like_the_reference() {
     train_and_serve("boundary_width = 8\nboundary_kind = 'token_features'", "");
 }
+
+#[test]
+fn narrow_embedding_trains_like_the_reference() {
+    train_and_serve("boundary_width = 8\nembedding_width = 12", "");
+}
