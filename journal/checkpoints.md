@@ -18,6 +18,8 @@ because the other stages had deleted that step. A run that reached `max_activati
 Making the checkpoint the saved version when the proposal executes would trust reports that may be hours old. With one
 damaged file, the other stages would then delete the only complete version. So the replicas first verify and load it.
 The simulator then found a rollback whose only copy was damaged, which stopped training for good. The ledger now cancels it.
+It also found a replica that had missed a rollback and replayed the abandoned updates for ever, because their positions
+preceded the saved one. No version from before the timeline's first epoch now counts as an ancestor.
 
 A rollback lowers the step. A timeline number in every position would have changed signed statements, file names and all
 step messages. Ordering positions by epoch first gives the same order within a timeline, and a fresh epoch then puts the

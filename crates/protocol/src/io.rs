@@ -224,6 +224,8 @@ pub enum ExitReason {
     Fenced,
     #[error("the identity was removed from the run")]
     Removed,
+    #[error("the run has continued a history that lacks this admission; join with a new key and invitation")]
+    AdmissionLost,
     #[error("the run refused this node: {0}")]
     Refused(InvitationError),
     #[error(transparent)]

@@ -350,7 +350,7 @@ impl Participant {
         }
     }
 
-    /// See [`crate::Node::request_read_barrier`].
+    /// See `Node::request_read_barrier`.
     pub fn request_read_barrier(&mut self) -> Option<u64> {
         let recorded_count = self.get_ledger().members.get(&self.process.member_id)?.registration_count;
         // A registration that is already signed may have committed long ago.

@@ -30,6 +30,21 @@ impl LostHistory {
 }
 
 impl World {
+    /// Whether only the lost history has admitted the machine. Voters may have pledged its stage, and then certify no
+    /// other, so its key cannot join again.
+    fn has_lost_admission(&self, index: MachineIndex) -> bool {
+        let is_member = |ledger: &Ledger| ledger.find_member_id(&self.machines[index].public_key).is_some();
+        self.lost_history.as_ref().is_some_and(|lost| is_member(&lost.ledger) && !is_member(&self.consensus.ledger))
+    }
+
+    pub(crate) fn retire_unadmitted_machines(&mut self) {
+        for index in Vec::from_iter((0..self.machines.len()).filter(|index| self.has_lost_admission(*index))) {
+            self.stop_process(index, false);
+            let machine = &mut self.machines[index];
+            (machine.is_retired, machine.stage_index, machine.has_damaged_disk) = (true, None, false);
+        }
+    }
+
     pub(crate) fn holds_lost_entries(&self, index: MachineIndex) -> bool {
         self.lost_history
             .as_ref()
@@ -42,8 +57,10 @@ impl World {
         let is_unresolved = self.consensus.ledger.get_generation_number() == 0
             && (self.statistics.reported_fork_count > 0
                 || !self.consensus.voters.iter().all(|index| self.is_current_voter(*index))
-                || (0..self.machines.len())
-                    .any(|index| self.holds_lost_entries(index) || !self.machines[index].is_running()));
+                || (0..self.machines.len()).any(|index| {
+                    self.holds_lost_entries(index)
+                        || !(self.machines[index].is_running() || self.machines[index].is_retired)
+                }));
         let Some(lost) = self.lost_history.as_mut().filter(|_| is_unresolved) else { return false };
         let draw_time = || self.now + RESOLUTION_TIMEOUT * u32::from(self.rng.random_bool(0.6));
         if self.now >= *lost.recovery_time.get_or_insert_with(draw_time) && self.faults.recovery.is_none() {

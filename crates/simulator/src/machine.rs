@@ -50,6 +50,8 @@ pub(crate) struct Machine {
     pub has_damaged_disk: bool,
     /// A fault has damaged the disk at any time, possibly in a file that the node has not read since.
     pub had_damaged_disk: bool,
+    /// The machine never starts again.
+    pub is_retired: bool,
     /// The saved versions that the node has held in memory since that fault, oldest first.
     pub confirmed_versions: Vec<Version>,
 }
@@ -73,6 +75,7 @@ impl Machine {
             max_protocol_version: shapeshift_protocol::feature::PROTOCOL_VERSION,
             has_damaged_disk: false,
             had_damaged_disk: false,
+            is_retired: false,
             confirmed_versions: Vec::new(),
         }
     }

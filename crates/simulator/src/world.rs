@@ -241,7 +241,7 @@ impl World {
     }
 
     pub fn start_process(&mut self, index: MachineIndex) {
-        if self.machines[index].process.is_some() {
+        if self.machines[index].process.is_some() || self.machines[index].is_retired {
             return;
         }
         let (options, send_window) =

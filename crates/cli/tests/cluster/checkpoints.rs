@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Workspace, send_signal, wait_for};
+use crate::harness::{NodeEntry, Workspace, send_signal, wait_for};
 use crate::outages::ENDLESS_RUN;
 use crate::restarts::{back_up_disks, get_saved_step, kill_nodes, restore_disks};
 
@@ -82,6 +82,19 @@ fn diverged_run_serves_a_good_checkpoint_and_finishes_with_a_lower_rate() {
     assert!(*step < get_saved_step(&status) && loss < status["training_loss"].as_f64().unwrap(), "{loss}: {status}");
     assert!(status["wait_reasons"].to_string().contains(&format!("rollback --step {step}`")), "{status}");
 
+    // Newcomers replace every member of the last stage that has written the checkpoint.
+    let replace_node = |node: NodeEntry| {
+        propose_action(&workspace, &format!("remove {}", node.identity));
+        let name = &node.identity[..8];
+        let identity = workspace.run_successfully(&format!("keygen --output {name}.key"));
+        let token = workspace.run_successfully(&format!("invite --data-dir cluster --vetted {identity}"));
+        let process = workspace
+            .spawn_process(&format!("node --data-dir {name} --key {name}.key --listen 127.0.0.1:0 --invite {token}"));
+        assert_eq!(workspace.wait_for_available_replica(name)["stage_index"], 1);
+        workspace.wait_for_status(name, |status| has_checkpoint(status, *step, 3));
+        process
+    };
+    let _newcomers = Vec::from_iter(workspace.read_stage_nodes(1).into_iter().map(replace_node));
     propose_action(&workspace, &format!("rollback --step {step}"));
     workspace.wait_for_status("cluster", |status| get_saved_step(status) == *step && status["divergence"].is_null());
     assert_same_probe(&workspace, probe);

@@ -136,7 +136,7 @@ pub enum CheckpointRefusal {
     TooManyPins,
     #[error("step {step} is not among the eligible checkpoints, whose steps are {steps:?}")]
     UnknownStep { step: u64, steps: BTreeSet<u64> },
-    #[error("no member of stage {stage_index} has reported the checkpoint of step {step}")]
+    #[error("no available member of stage {stage_index} holds the checkpoint of step {step}")]
     NoHolder { step: u64, stage_index: usize },
     #[error("the run would skip {0} steps of data, but the limit is {limit}", limit = rollback::MAX_SKIPPED_STEP_COUNT)]
     TooManySkippedSteps(u64),

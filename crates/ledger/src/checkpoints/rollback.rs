@@ -37,15 +37,30 @@ pub struct Cancellation {
 impl fmt::Display for Cancellation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "the rollback to step {} was cancelled", self.step)?;
-        self.lost_stage_index.map_or(Ok(()), |index| write!(formatter, ", because stage {index} has no intact copy"))
+        self.lost_stage_index
+            .map_or(Ok(()), |index| write!(formatter, ", because stage {index} has no available intact copy"))
     }
 }
 
 impl Ledger {
+    /// Whether updates and folds of the present timeline can lead from `position` to the saved one.
+    pub fn precedes_saved_position(&self, position: Position) -> bool {
+        position.epoch >= self.checkpoints.timeline_epoch
+            && self.get_saved_position().is_some_and(|saved| position.precedes_position(saved))
+    }
+
+    /// Finds a stage without a holder of `checkpoint`. A stage that could train does not wait for an absent one.
+    fn find_stage_without_source(&self, checkpoint: &Checkpoint) -> Option<usize> {
+        (0..self.get_stage_count()).find(|&stage_index| {
+            let mut holders = self.get_checkpoint_holders(checkpoint, stage_index);
+            !holders.any(|holder| self.is_available(*holder) || !self.has_available_quorum(stage_index))
+        })
+    }
+
     pub(crate) fn begin_rollback(&mut self, step: u64, skipped_step_count: u64) -> Result<(), CheckpointRefusal> {
         let index = self.find_checkpoint_index(step, |checkpoint| checkpoint.is_complete)?;
         let checkpoint = &self.checkpoints.retained[index];
-        if let (0, stage_index) = self.find_min_holder_count(checkpoint) {
+        if let Some(stage_index) = self.find_stage_without_source(checkpoint) {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
         }
         let (position, skipped_step_count) =
@@ -67,11 +82,11 @@ impl Ledger {
         Ok(())
     }
 
-    /// Runs after every entry, because the last holder of a stage may report a damaged copy or be evicted.
+    /// Runs after every entry, because the last holder of a stage may report a damaged copy or leave.
     pub(crate) fn cancel_impossible_rollback(&mut self) {
         let target =
             self.checkpoints.rollback.as_ref().and_then(|rollback| self.checkpoints.find_checkpoint(rollback.position));
-        if let Some((0, stage_index)) = target.map(|target| self.find_min_holder_count(target)) {
+        if let Some(stage_index) = target.and_then(|target| self.find_stage_without_source(target)) {
             self.cancel_rollback(Some(stage_index));
         }
     }

@@ -16,7 +16,7 @@ use crate::context::{Context, Environment};
 use crate::event::Event;
 use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, StoredContents};
+use crate::io::{ConsensusRequest, ExitReason, StoredContents};
 use crate::ledger::{DeliveredHistory, Ledger, Lineage, MemberId};
 use crate::message::{FeedMessage, Message, Snapshot};
 use crate::status::Status;
@@ -204,6 +204,9 @@ impl Participant {
             self.process.feed.store_copy(environment, SUPERSEDED_LEDGER_LOG_NAME);
         }
         if self.process.feed.install_ledger(environment, endorsed) {
+            if self.get_ledger().find_member_id(&environment.public_key) != Some(self.process.member_id) {
+                return self.request_exit(environment, ExitReason::AdmissionLost);
+            }
             (self.coordinator, self.witness_survey) = (None, None);
             (self.fork, self.fork_survey, self.has_fork_notice) = (None, None, false);
             // The new history may lack this process's registration, although no other has replaced it.

@@ -321,7 +321,7 @@ impl CatchUp {
         }
         let Some(saved) = context.ledger.get_saved_version(context.stage_index) else { return };
         let (offered, expected) = (version.position, saved.position);
-        if version != saved && (offered.step > expected.step || offered.epoch > expected.epoch || offered == expected) {
+        if version != saved && !context.ledger.precedes_saved_position(offered) {
             return context
                 .reject_message(sender, format_args!("state at {offered:?} does not fit saved {expected:?}"));
         }

@@ -170,7 +170,7 @@ impl Chain {
         let saved = ledger.get_saved_version(context.stage_index);
         let mut confirmed = Vec::new();
         if let Some(saved) = saved {
-            let index = self.versions.partition_point(|held| held.version.position.precedes_position(saved.position));
+            let index = self.versions.partition_point(|held| ledger.precedes_saved_position(held.version.position));
             if self.versions.get(index).is_some_and(|held| held.version != saved) {
                 self.truncate_versions(context, index);
             }

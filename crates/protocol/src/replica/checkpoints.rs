@@ -50,7 +50,11 @@ impl Replica {
         let target = checkpoints.rollback.as_ref().and_then(|rollback| checkpoints.find_checkpoint(rollback.position));
         let required = target.into_iter().chain(checkpoints.get_served_checkpoint());
         for checkpoint in required.clone() {
-            self.archive.acquire_state(context, checkpoint.get_version(stage_index).digest);
+            // The state may come from another file with the same digest. This one is then written again.
+            let key = get_key(context, checkpoint);
+            if let Some(state) = self.archive.acquire_state(context, key.version.digest) {
+                self.archive.store_state(key, state);
+            }
         }
         let designated =
             checkpoints.retained.iter().rev().filter(|checkpoint| is_designated_holder(context, checkpoint));

@@ -56,7 +56,7 @@ pub(super) fn check_operation(
         OperationOffer::Fold { .. } => to.step == from.step && to.epoch > from.epoch,
     };
     let is_on_path = if from < saved.position {
-        record.version == saved || (to < saved.position && to.epoch <= saved.position.epoch)
+        record.version == saved || ledger.precedes_saved_position(to)
     } else {
         record.attempt == ledger.attempt && ledger.get_transition(Some(from)).map(Transition::get_position) == Some(to)
     };

@@ -142,7 +142,7 @@ impl Persistence {
         let Activity::Restoring { candidates, running: running @ None } = &mut self.activity else { return };
         let saved = context.ledger.get_saved_version(context.stage_index);
         let is_usable = |version: &Version| {
-            saved.is_some_and(|saved| *version == saved || version.position.precedes_position(saved.position))
+            saved.is_some_and(|saved| *version == saved || context.ledger.precedes_saved_position(version.position))
         };
         let versions = candidates.iter().enumerate().flat_map(|(index, segment)| {
             segment.get_versions().into_iter().filter(is_usable).map(move |version| (version, index))

@@ -109,7 +109,8 @@ impl World {
         checkers.saved_models.retain(|position, _| Some(*position) <= ledger.get_saved_position());
         checkers.save_indices.retain(|index, _| *index <= ledger.index);
         self.lost_history = Some(LostHistory::new(lost_ledger, ledger.index));
-        !checkers.has_unmodeled_loss
+        self.retire_unadmitted_machines();
+        !self.checkers.has_unmodeled_loss
     }
 
     /// After every deletion, a surviving machine of that stage still holds the saved version.

@@ -121,7 +121,9 @@ fn damaged_copies_are_replaced_and_a_lost_checkpoint_supersedes_nothing() {
     cluster.execute_action(0, FounderAction::RollBack { step: 0, skipped_step_count: 0 });
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.ledger.get_saved_step(), saved_step);
-    assert!(cluster.get_status(0).warnings.concat().contains("cancelled, because stage 2 has no intact copy"));
+    assert!(
+        cluster.get_status(0).warnings.concat().contains("cancelled, because stage 2 has no available intact copy")
+    );
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(1);
     assert!(
@@ -146,4 +148,24 @@ fn containment_limit_pauses_the_run_without_evicting_a_replica() {
         let reasons = cluster.get_status(0).wait_reasons;
         assert!(reasons[0].contains("has diverged") && reasons[0].contains(name), "{reasons:?}");
     }
+}
+
+#[test]
+fn rollback_does_not_wait_for_an_absent_sole_holder() {
+    let mut config = create_config(3, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_until(|cluster| list_steps(cluster) == [0]);
+    let [holder, others @ ..]: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
+    for index in others {
+        cluster
+            .read_disk(index)
+            .archives
+            .keys()
+            .for_each(|name| cluster.get_file_system(index).remove_file(name).unwrap());
+    }
+    cluster.stop_node(holder);
+    cluster.execute_action(0, FounderAction::RollBack { step: 0, skipped_step_count: 0 });
+    cluster.wait_for_steps(2);
+    assert!(cluster.ledger.checkpoints.cancellation.is_some());
 }
