@@ -31,7 +31,7 @@ pub enum PlantedBug {
     TrustBareMajority,
     /// A node reports its ledger to a user without confirming it.
     ReportUnconfirmed,
-    /// A replica deletes its segments as soon as it has written the snapshot of an unsaved version.
+    /// A replica deletes the saved boundary bases as soon as it has written those of an unsaved epoch.
     DeleteBeforeSave,
 }
 
@@ -64,7 +64,7 @@ impl BugInjector {
 
 impl World {
     /// Called after machine `index` has executed `request`.
-    pub(crate) fn delete_segments_early(&mut self, index: MachineIndex, request: &StorageRequest) {
+    pub(crate) fn delete_bases_early(&mut self, index: MachineIndex, request: &StorageRequest) {
         let (Some(PlantedBug::DeleteBeforeSave), StorageRequest::WriteFile { name: new_name, .. }) =
             (self.bug_injector.bug, request)
         else {
@@ -72,7 +72,7 @@ impl World {
         };
         let disk = self.machines[index].disk.clone();
         for name in disk.list_files().unwrap_or_default() {
-            if name != *new_name && [&name, new_name].iter().all(|name| name.ends_with(".safetensors")) {
+            if name != *new_name && [&name, new_name].iter().all(|name| name.starts_with("bases-")) {
                 disk.remove_file(&name).and_then(|()| disk.sync_directory()).ok();
                 self.check_deletion(index, &StorageRequest::Delete { name });
             }

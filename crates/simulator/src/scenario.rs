@@ -139,12 +139,13 @@ impl Scenario {
             dataset_digest: [0; 32],
             nonce: rng.random(),
         };
-        let genesis = Genesis::with_protocol_version(contents, version);
         let [training, validation] =
             [2000, 100].map(|count| Vec::from_iter((0..count).map(|_| rng.random_range(0..VOCABULARY_SIZE))));
+        let corrupt_dataset = create_corrupt_dataset([&training, &validation]);
+        let dataset_digest = corrupt_dataset.get_manifest().expect("the dataset has shards").get_digest();
         Self {
-            genesis: Arc::new(genesis),
-            corrupt_dataset: Some(Arc::new(create_corrupt_dataset([&training, &validation]))),
+            genesis: Arc::new(Genesis::with_protocol_version(GenesisContents { dataset_digest, ..contents }, version)),
+            corrupt_dataset: Some(Arc::new(corrupt_dataset)),
             dataset: Arc::new(Dataset::from_tokens(training, validation)),
             founders,
             open_identities: initial_keys[vetted_count..].iter().map(SecretKey::get_public_key).collect(),

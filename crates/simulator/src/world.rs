@@ -327,7 +327,7 @@ impl World {
                     self.start_write(index);
                 }
                 self.check_deletion(index, &request);
-                self.delete_segments_early(index, &request);
+                self.delete_bases_early(index, &request);
                 self.handle_input(index, Input::StorageFinished { request_id, result });
             }
         }
