@@ -127,6 +127,7 @@ impl World {
                         self.checkers.save_indices.insert(self.consensus.ledger.index, save.position);
                     }
                 }
+                Command::Save(_) => drop(schedules.pop_front()),
                 _ => {}
             }
         }
