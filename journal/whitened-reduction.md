@@ -128,9 +128,24 @@ were not adopted. Microbatches of two sequences gained 11% in one pair of runs o
 
 ## The cluster test's step
 
-The test on real processes first missed its 2% bound, at +5.4%. Besides the change of the defaults above, its tiny model
-now sets `whitening_step = 0.5`, which is an easier workload. It checks repairs, joins and folds; no test bounds the loss
-at the default step.
+The test on real processes first missed its 2% bound, at +5.4%, and then used `whitening_step = 0.5` and a seed that
+passed. Its model is too small to be whitened by default, so it could not bound the default's loss. There are now two
+tests. The cluster uses the default step and a random seed, and its mean training loss must be within 2% of one process with the
+same codec; six seeds gave -1.0% to +0.3%. The other trains a stage that is whitened by default, on three seeds.
+
+The validation loss of the defaults over that without compression, with width 256, FFN 1,024, three emulated replicas and
+1,024 tokens a step:
+
+| Corpus | Stages | Steps | By seed |
+| --- | --- | --- | --- |
+| GCIDE | 2 | 40 | +0.3%, +1.0%, +1.0% |
+| GCIDE | 2 | 100 | +0.5% |
+| Built-in sample | 2 | 100 | +0.9% |
+| Built-in sample; the test, in f32 | 1 | 100 | +1.8%, +1.3%, +1.4% |
+| Built-in sample | 2 | 40 | **+5.1%, +5.5%, +6.9%** |
+
+The last row misses the bound, and was the first that I tried for the test. Its loss is still falling steeply. On seed 1,
+a step of 0.6 gives +2.9%, 0.3 gives +0.5%, and no feedback +4.7%. The defaults are unchanged, because real text meets the bound.
 
 ## Feedback after clipping
 

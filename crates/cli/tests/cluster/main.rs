@@ -8,6 +8,7 @@ mod checkpoints;
 mod corrupt_files;
 mod devices;
 mod disks;
+mod emulation;
 mod epoch_mismatch;
 mod estimate;
 mod forks;

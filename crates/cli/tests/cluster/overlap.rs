@@ -1,9 +1,9 @@
 //! Overlapped steps: the losses follow from the settings and the seed, whatever the timing.
 
 use shapeshift_data::Dataset;
-use shapeshift_model::{ClusterEmulation, ReferenceTrainer};
-use shapeshift_protocol::RunConfig;
+use shapeshift_model::ClusterEmulation;
 
+use crate::emulation::{read_config, train_in_process};
 use crate::harness::Workspace;
 
 const SEED: u64 = 7;
@@ -22,22 +22,13 @@ head_learning_rate = 1.0
 
 /// Returns the largest relative difference between the cluster's losses and those of one process.
 fn compare_with_emulation(workspace: &Workspace, steps_in_flight: u64) -> f64 {
-    let config: RunConfig =
-        serde_json::from_value(workspace.read_json("cluster/genesis.json")["config"].take()).unwrap();
+    let config = read_config(workspace);
     let dataset = Dataset::open(&workspace.get_path("cluster/dataset")).unwrap();
-    let trainer = ReferenceTrainer::new(&config.model, &config.optimizer, SEED, config.training.steps).unwrap();
-    let mut trainer = trainer
-        .with_emulation(ClusterEmulation { stale_stage_count: 2, steps_in_flight, ..Default::default() })
-        .unwrap();
+    let emulation = ClusterEmulation { stale_stage_count: 2, steps_in_flight, ..Default::default() };
+    let (_, expected_losses) = train_in_process(&config, &dataset, SEED, emulation);
     let losses: Vec<f64> = serde_json::from_value(workspace.read_json("report.json")["loss_curve"].take()).unwrap();
     assert_eq!(losses.len() as u64, config.training.steps);
-    let (sequence_count, length) = (config.get_sequences_per_step() as u64, config.model.sequence_length);
-    let differences = (0..).zip(losses).map(|(index, loss)| {
-        let sequences = index * sequence_count..(index + 1) * sequence_count;
-        let batch = dataset.read_training_sequences(&trainer.get_data_seed(), sequences, length).unwrap();
-        (loss / trainer.train_step(&batch.inputs, &batch.targets).unwrap() - 1.0).abs()
-    });
-    differences.fold(0.0, f64::max)
+    losses.iter().zip(expected_losses).map(|(loss, expected)| (loss / expected - 1.0).abs()).fold(0.0, f64::max)
 }
 
 #[test]

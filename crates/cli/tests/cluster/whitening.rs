@@ -1,12 +1,16 @@
 //! The whitened reduction under a crash, a join, rotations and a restart.
 
 use rustix::process::Signal;
+use shapeshift_data::Dataset;
+use shapeshift_model::{ClusterEmulation, ReductionCodec, compute_mean_loss};
 use shapeshift_protocol::Event;
 
+use crate::emulation::{read_config, train_in_process};
+use crate::founders::generate_genesis_keys;
 use crate::harness::{Workspace, send_signal};
 use crate::quorums::spawn_joiner;
 
-/// The model is far below the default threshold, and its small batch needs a finer step than the default.
+/// The model is far below the default threshold. The other codec settings are the defaults.
 const CONFIG: &str = "
 [model]
 stage_count = 3
@@ -17,22 +21,23 @@ sequence_length = 16
 
 [codec]
 whitening_threshold = 0
-whitening_step = 0.5
 
 [training]
 batch_tokens = 256
 microbatch_sequences = 2
 reduction_stripe_bytes = 20000
 ";
-const OPTIONS: &str = "--steps 120 --seed 3 --rotation-interval 700ms --link 100mbit,20ms --keep-running";
+const OPTIONS: &str = "--steps 120 --rotation-interval 700ms --link 100mbit,20ms --keep-running";
 /// What the 8-bit codec needs for the reduction alone: three replicas send 155,648 values four times a step.
 const FIXED_WIDTH_BYTES_PER_TOKEN: f64 = 155_648.0 * 4.0 / 256.0;
 
 #[test]
-fn trains_like_the_reference_despite_a_crash_a_join_and_a_restart() {
+fn trains_like_one_process_despite_a_crash_a_join_and_a_restart() {
     let workspace = Workspace::new();
     workspace.write_file("config.toml", CONFIG);
-    let mut local = workspace.spawn_local(OPTIONS);
+    let seed = rand::random_range(0..1000);
+    let options = format!("{OPTIONS} --seed {seed}");
+    let mut local = workspace.spawn_local(&options);
     local.wait_for_step(5);
     let _joiner = spawn_joiner(&workspace, "joiner", false);
     workspace.wait_for_available_replica("joiner");
@@ -44,18 +49,48 @@ fn trains_like_the_reference_despite_a_crash_a_join_and_a_restart() {
     send_signal(local.get_id(), Signal::KILL);
     local.wait_for_exit();
     nodes.iter().for_each(|node| node.kill_process());
-    let mut local = workspace.spawn_local(OPTIONS);
+    let mut local = workspace.spawn_local(&options);
     local.wait_for_output("until SIGINT");
 
     let report = workspace.read_json("report.json");
-    workspace.run_successfully("reference --config config.toml --seed 3 --steps 120 --report reference.json");
-    let [loss, expected_loss] =
-        [&report, &workspace.read_json("reference.json")].map(|report| report["validation_loss"].as_f64().unwrap());
-    assert!(loss < 1.02 * expected_loss, "the validation loss is {loss}, expected {expected_loss}");
-    let byte_count = report["uplink_bytes_per_saved_token"].as_f64().unwrap_or_default();
-    assert!(byte_count < FIXED_WIDTH_BYTES_PER_TOKEN, "all traffic took {byte_count} bytes a token");
+    let (config, dataset) = (read_config(&workspace), Dataset::open(&workspace.get_path("cluster/dataset")).unwrap());
+    let emulation = ClusterEmulation { codec: config.codec, replica_count: 3, ..Default::default() };
+    let (_, expected_losses) = train_in_process(&config, &dataset, seed, emulation);
+    let losses: Vec<f64> = serde_json::from_value(report["loss_curve"].clone()).unwrap();
+    let ratio = losses.iter().sum::<f64>() / expected_losses.iter().sum::<f64>();
+    assert!((ratio - 1.0).abs() < 0.02, "with seed {seed}, the mean loss is {ratio} times that of one process");
+    let byte_count = report["uplink_bytes_per_saved_token"].as_f64().unwrap();
+    assert!(
+        (FIXED_WIDTH_BYTES_PER_TOKEN / 8.0..FIXED_WIDTH_BYTES_PER_TOKEN).contains(&byte_count),
+        "all traffic took {byte_count} bytes a token"
+    );
     workspace.wait_for_status("joiner", |status| status["saved_step"] == 120 && status["epoch"].as_u64() > Some(2));
     let mut events = workspace.read_histories().into_iter().flatten().map(|record| record.event);
     assert_eq!(events.find(|event| matches!(event, Event::Quarantined { .. })), None);
     workspace.check_history();
+}
+
+#[test]
+fn default_whitening_costs_at_most_two_percent_over_three_seeds() {
+    let workspace = Workspace::new();
+    // About the smallest stage that is whitened by default. With f32, the result is the same on every CPU.
+    let model = "stage_count = 2, width = 256, ffn_width = 1024, sequence_length = 32, training_precision = \"f32\"";
+    workspace.write_file("cluster/config.toml", &format!("model = {{ {model} }}"));
+    workspace.run_successfully("prepare --output dataset");
+    let (keys, options) = (generate_genesis_keys(&workspace).0, "--dataset dataset --steps 100 --batch-tokens 1024");
+    workspace
+        .run_successfully(&format!("init --config cluster/config.toml --output cluster/genesis.json {options} {keys}"));
+    let (mut config, dataset) = (read_config(&workspace), Dataset::open(&workspace.get_path("dataset")).unwrap());
+    config.model.stage_count = 1;
+    assert!(matches!(ReductionCodec::new(&config.model, 0, &config.codec), ReductionCodec::Whitened(_)));
+    let validation = dataset.read_validation_sequences(512, config.model.sequence_length).unwrap();
+    let whitened = ClusterEmulation { codec: config.codec, replica_count: 3, ..Default::default() };
+    let ratios = [1, 2, 3].map(|seed| {
+        let [loss, exact_loss] = [whitened.clone(), ClusterEmulation::default()].map(|emulation| {
+            let (trainer, _) = train_in_process(&config, &dataset, seed, emulation);
+            compute_mean_loss(trainer.get_stages(), &validation.inputs, &validation.targets).unwrap()
+        });
+        loss / exact_loss
+    });
+    assert!(ratios.iter().sum::<f64>() / 3.0 < 1.02, "the losses are {ratios:?} times those without compression");
 }
