@@ -223,12 +223,7 @@ def record_run(
     with ExitStack() as stack:
         cluster, recorder = RunningCluster(output_directory, options, stack), Recorder(output_directory)
         model = tomllib.loads(config_path.read_text())["model"]
-        recorder.add_record(
-            "config",
-            model=model,
-            loss_tolerance=profile.inexact_loss_tolerance,
-            multiplicity_tolerance=profile.multiplicity_tolerance,
-        )
+        recorder.add_record("config", model=model, loss_tolerance=profile.inexact_loss_tolerance)
         cluster.wait_until("a saved step", lambda: (cluster.directory / "nodes.json").exists() and cluster.read_steps())
         (output_directory / "exports").mkdir()
         for member in [*MEMBERS, TIMEOUT_MEMBER]:

@@ -23,7 +23,8 @@ WHITENED_CODECS = {
     "reduction_bits": 8,
     "whitening_threshold": 0,
 }
-WHITENED_MODEL = {"stage_count": 3, "width": 64, "ffn_width": 128, "training_precision": "bf16"}
+# In a smaller stage, the codecs' noise would hide the loss of a microbatch from one shard.
+WHITENED_MODEL = {"stage_count": 3, "width": 128, "ffn_width": 352, "training_precision": "bf16"}
 OVERLAP = {"overlap_steps": True}
 # Steps are then slow enough for the clients to export consecutive ones, which promise_training.py recomputes.
 SLOW_ROUND_TRIP = "200ms"
@@ -38,8 +39,6 @@ class Profile:
     # The limit on the difference from the loss of `reference`, if training is inexact by design. It bounds only the
     # drift, and the gradients show a wrong microbatch. Such a run has no control cluster.
     inexact_loss_tolerance: float | None = None
-    # The limit on how far a microbatch's weight in a stage's gradient is from 1. A lost one has 0, a repeated one 2.
-    multiplicity_tolerance: float = 0.15
 
     def write_config(self, path: Path, eviction_timeout: str) -> None:
         tables = tomllib.loads(CONFIG_PATH.read_text()) | {"membership": {"eviction_timeout": eviction_timeout}}
@@ -108,19 +107,18 @@ PROFILES = {
         {"model": {"stage_count": 8, "training_precision": "bf16"}, **DEFAULT_CODECS_AND_MOMENTUM},
         inexact_loss_tolerance=0.03,
     ),
-    # The whitened reduction and whitened rows, whose noise alone changes a multiplicity by up to 0.12.
+    # The whitened reduction and whitened rows.
     "whitened": Profile(
         describe_links(SLOW_ROUND_TRIP, ["100mbit"]),
         {"model": WHITENED_MODEL, "codec": WHITENED_CODECS, "training": STRIPES},
         inexact_loss_tolerance=0.03,
-        multiplicity_tolerance=0.35,
     ),
-    # The same with a narrow skip boundary and overlapped steps. Its smaller stages need a finer quantization step.
+    # The same with a narrow skip boundary and overlapped steps.
     "narrow": Profile(
         describe_links(SLOW_ROUND_TRIP, ["100mbit"]),
         {
-            "model": WHITENED_MODEL | {"boundary_width": 16},
-            "codec": WHITENED_CODECS | {"whitening_step": 0.5},
+            "model": WHITENED_MODEL | {"boundary_width": 32},
+            "codec": WHITENED_CODECS,
             "training": STRIPES | OVERLAP,
         },
         inexact_loss_tolerance=0.03,

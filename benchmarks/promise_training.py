@@ -153,3 +153,10 @@ class TrainingRun:
 def estimate_multiplicities(sequence_gradients: Tensor, applied_gradient: Tensor) -> Tensor:
     """Return how often each sequence counted, by least squares. A codec's noise averages out over the stage."""
     return torch.squeeze(torch.linalg.lstsq(sequence_gradients.T, applied_gradient[:, None]).solution)
+
+
+def remove_sequence_from_shard(sequence_gradients: Tensor, applied_gradient: Tensor, seed: int) -> Tensor:
+    """Return `applied_gradient` without one sequence's part in a third of its values. `seed` selects both."""
+    gradient = applied_gradient.clone()
+    gradient.chunk(3)[seed % 3].sub_(sequence_gradients[seed % len(sequence_gradients)].chunk(3)[seed % 3])
+    return gradient

@@ -11,7 +11,7 @@ import torch
 from llama import DEFAULT_CONFIG, Weights, compute_logits, load_stage
 from numpy.typing import NDArray
 from promise_billing import count_received_tokens, list_due_answers
-from promise_training import TrainingRun, estimate_multiplicities
+from promise_training import TrainingRun, estimate_multiplicities, remove_sequence_from_shard
 from running_cluster import Record, read_lines
 
 TOLERANCE = 1e-3
@@ -19,6 +19,8 @@ LOSS_TOLERANCE = 0.002
 CONTROL_LOSS_TOLERANCE = 1e-5
 # Three roundings of an f32 loss. Staleness changes the loss by 4e-6 or more.
 PLANNED_LOSS_TOLERANCE = 1.5e-6
+# A lost or repeated microbatch changes its multiplicity by 1, and its loss from one of three shards by about 0.33.
+MULTIPLICITY_TOLERANCE = 0.15
 QUOTA_TOKENS = 600
 INITIAL_DEPOSIT = 10**9
 DEPOSITOR = "single-a"
@@ -202,12 +204,14 @@ class Verdicts:
 
     def check_gradients(self, run: TrainingRun) -> None:
         promise = "P2: a stage applies each microbatch once"
-        tolerance = self.records["config"][0]["multiplicity_tolerance"]
         for step in filter(run.has_gradients, self.export_paths):
             for stage_index, gradients in enumerate(run.list_gradients(step)):
                 multiplicities = estimate_multiplicities(*gradients).numpy()
                 evidence = step, stage_index, multiplicities.round(2)
-                self.require_close(promise, multiplicities - 1, tolerance, evidence)
+                self.require_close(promise, multiplicities - 1, MULTIPLICITY_TOLERANCE, evidence)
+                planted = estimate_multiplicities(gradients[0], remove_sequence_from_shard(*gradients, step)).numpy()
+                is_detected = bool(np.abs(planted - 1).max() > MULTIPLICITY_TOLERANCE)
+                self.require_condition("a planted partial loss is detected", is_detected, (step, planted.round(2)))
         if run.training["overlap_steps"] or not run.has_momentum:
             self.require_evidence(promise)
 

@@ -72,7 +72,9 @@ class Replica:
 
 def read_local_machines(directory: Path) -> Iterator[Machine]:
     """Yields the initial nodes of a local cluster, also those that churn has replaced."""
-    profile_count = 1 + max(node["profile_index"] for node in json.loads((directory / "cluster.json").read_text())["nodes"])
+    profile_count = 1 + max(
+        node["profile_index"] for node in json.loads((directory / "cluster.json").read_text())["nodes"]
+    )
     for path in sorted(directory.glob("node-*/node.json"))[:profile_count]:
         supervision = json.loads(path.read_text())["settings"]["supervision"]
         link = supervision["link"]
@@ -101,10 +103,14 @@ def read_listed_machines(path: Path, scenario_path: Path) -> Iterator[Machine]:
 
     for stage_index, region, megabits, slowdown in csv.reader(path.read_text().splitlines()):
         round_trips = [get_round_trip_seconds({region, name}) for name in regions["names"]]
-        yield Machine(int(stage_index), regions["names"].index(region), round_trips, 1e6 * float(megabits), float(slowdown))
+        yield Machine(
+            int(stage_index), regions["names"].index(region), round_trips, 1e6 * float(megabits), float(slowdown)
+        )
 
 
-def build_stages(machines: list[Machine], microbatch_seconds: float, tensor_bytes: int, gradient_bytes: int) -> list[list[Replica]]:
+def build_stages(
+    machines: list[Machine], microbatch_seconds: float, tensor_bytes: int, gradient_bytes: int
+) -> list[list[Replica]]:
     """Returns the replicas of each stage. Times other than `gradient_seconds` are for one microbatch."""
     last_stage_index = max(machine.stage_index for machine in machines)
     stages: dict[int, list[Replica]] = defaultdict(list)

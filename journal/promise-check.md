@@ -497,3 +497,33 @@ This review read the differences of all tests, harnesses and checkers, and ran n
 | The 0.5% rotation test covers the skip boundary | Yes, with the same bound and seed. It passes partly by chance: on other seeds, full width reaches 0.61%. |
 | The dashboard test waits until `nodes.json` lists the restarted gateway | Yes. It adds a condition to the setup and changes no assertion. |
 | The configuration, storage, capacity, gateway and dashboard tests follow new signatures, and the curve test moved | Yes. No assertion is weaker. |
+
+## The evidence for 0.2.0
+
+The faults include whole-cluster restarts with old disks, open majorities that vanish, and SIGTERM to a whole stage, but
+not real power loss, separate machines or Byzantine members. The round's 11 runs cover the default and whitened codecs,
+overlapped steps and a narrow boundary. They had 137 faults and 37,970 completion attempts, on 32 shared cores of an
+AMD EPYC, and all passed:
+
+| Promise | Evidence |
+| --- | --- |
+| P1 | 7,045 probes never went back; 14,292 cluster statuses never fell below a confirmed report; 20,460 exports equaled another replica's |
+| P2 | 3,072 stage gradients held each microbatch once. Without compression, 511 steps had the loss of a cluster without faults within 7e-7, and 30 steps of an overlapped run had their recomputed loss within 3.5e-7 |
+| P3 | No identity appeared in two stages, with 77 joiners |
+| P4 | 5,457 answers equaled their recomputation within 6e-7 |
+| P5 | Two rotations committed within 5.3 s in each of 46 outages of minorities |
+| Billing | 6,929 `usage` reports never fell below a final one; in 88 accounts, deposits counted once and only delivered answers were charged |
+
+## One limit for every profile
+
+The `whitened` profile had a limit of 0.35, which missed 19 of 51 planted partial losses, and `narrow` used a finer
+quantization step than the default. A codec's noise averages out over a stage's values, so both now use width 128
+instead of 64, with the default codecs and the common limit of 0.15. Every run also plants a partial loss in each gradient
+that it checks, and requires its detection.
+
+| `--profile`, seed 3, 15 faults | Gradients | Largest deviation | Planted losses missed |
+| --- | --- | --- | --- |
+| `whitened` | 339 | 0.10 | 0 |
+| `narrow` | 408 | 0.041 | 0 |
+
+The wider model lowered the deviation of `whitened` only from 0.12, where I expected it to halve.
