@@ -1,4 +1,4 @@
-# Certificates that survive a lying coordinator
+# Certificates that survive a Byzantine coordinator
 
 ## Problem
 

@@ -64,3 +64,16 @@ an idle machine.
 | Quiet, 45 steps | 8,360 | 7.5 s |
 
 Each pair shared 32 cores. Seven departures a run are a small sample, and their cost is below the noise.
+
+## What faults cost in 0.1.0
+
+Each script in `benchmarks/` takes `--output-directory DIR`, and uses `$SHAPESHIFT_BINARY` or the release build. These are
+single runs of 0.1.0 on a loaded 32-core AMD EPYC, at 100 Mbit/s and 80 ms except for the soak
+([details](first-release-measurements.md#faults)).
+
+| Script | Workload | Result |
+| --- | --- | --- |
+| `faults.py kills --steps 62` | 32 stages of 4 replicas, 3.7 s a step; each role is killed four times | A save is late by at most 0.6 s for a replica, 0.9 s for a stage lead and 1.9 s for the coordinator |
+| `faults.py churn --steps 45` | The same with 7 crashes in 175 s | 8,408 saved tokens/s, against 8,360 for `quiet` |
+| `join.py` | A node joins a training stage of 250 MB | 42 s, of which the link needs 29 s; 44 s if it loses a source and restarts |
+| `soak.py` | 12 nodes, a tiny model, 10,000 rotations and churn | A node stays within 128 kB of state, 156 MB of memory and 19 descriptors |

@@ -69,3 +69,22 @@ machine: the four sources served the 83 MB snapshot from disk, and the joiner re
 - A source keeps 64 MiB of pinned snapshots and updates in memory, and the rest as temporary files in `transfer/`, within
   `--max-disk` and never in the space that its own versions need. Seeds stay in memory. A pin ends 30 s after its last
   renewal, after 16,384 operations, or when 512 MiB of updates find no room on the disk.
+
+## Real-size stages in 0.2.0
+
+```sh
+python benchmarks/join.py --real-size --separate-cores --output-directory DIR   # 47 GB of memory, 23 GB of disk, about 7 min
+```
+
+Three CPU replicas of each of two stages of 235M parameters train on three sequences of 4,096 tokens a step, with
+`max_unsaved_steps = 1` and a rotation after every step. Two nodes in turn join, each from a snapshot of 1.4 GB. These
+runs used the dev profile and 8 cores of a 32-core AMD EPYC, whose load average was 40 to 200.
+
+| Measure | Result |
+| --- | --- |
+| A join over its link time, with four cores of its own (one run) | 1.15 with a rotation to replay, 1.22 with a step and a rotation |
+| Without `--separate-cores`, within one step | 1.13 |
+| With a step and a rotation to replay, on the replicas' cores | 1.30, 1.35, 1.36, 1.36 and 1.54 |
+| Peak memory | 6.2 to 7.6 GB for a replica, and up to 8.7 GB for a joiner |
+| A step on all 8 cores | 75 to 152 s, of which 41 to 78 s follow the last backward pass: weight gradients, reduction, update, fold and save |
+| From a step's save to its rotation's | 1 to 5 s |

@@ -120,7 +120,7 @@ impl Environment {
         check_protocol_version(ledger.get_protocol_version(), self.max_protocol_version)
     }
 
-    /// Checks that no trusted peer has refused this node as too old. Any other peer could stop nodes by Byzantine.
+    /// Checks that no trusted peer has refused this node as too old. Any other peer may be Byzantine.
     pub fn check_peer_versions(
         &self,
         is_trusted: impl Fn(&PublicKey) -> bool,

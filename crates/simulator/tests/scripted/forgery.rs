@@ -1,4 +1,4 @@
-//! A single founder, coordinator or member cannot obtain a second stage, even when it lies.
+//! A single founder, coordinator or member cannot obtain a second stage, even if it is Byzantine.
 
 use std::cell::RefCell;
 use std::rc::Rc;
