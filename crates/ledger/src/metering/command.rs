@@ -169,11 +169,6 @@ impl Metering {
             (MeteringCommand::GrantTopLogProbabilities { member, max_count }, true) => {
                 self.find_account_mut(member)?.max_top_count = *max_count;
             }
-            (MeteringCommand::ReverseDeposit { .. } | MeteringCommand::ReversePayouts(_), _)
-                if !run.is_active(Feature::Reversals) =>
-            {
-                return Err(MeteringError::UpgradePending);
-            }
             (MeteringCommand::ReverseDeposit { member, amount }, true) => self.reverse_deposit(member, *amount)?,
             (MeteringCommand::ReversePayouts(payouts), true) => self.reverse_payouts(payouts)?,
             (MeteringCommand::RecordPayouts(payouts), true) => self.record_payouts(payouts)?,
