@@ -16,6 +16,8 @@ const LINK_EFFICIENCY: f64 = 0.95;
 const UNSHAPED_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// Assumed for the wake-ups and the encryption of a message, at both ends together.
 const MESSAGE_LATENCY: Duration = Duration::from_millis(2);
+/// The CPU's time before a reduction's first stripe and after its last, from a small rehearsal (`journal/rehearsal.md`).
+const SERIAL_SECONDS_PER_PARAMETER: f64 = 25e-9;
 const DEFAULT_THREAD_COUNT: usize = 4;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
@@ -79,6 +81,7 @@ fn estimate_speed(config: &RunConfig, stage_index: usize, profile: &NodeProfile)
     let uplink_bits_per_second = link.uplink_bits_per_second.unwrap_or(UNSHAPED_BITS_PER_SECOND);
     MachineSpeed {
         microbatch_seconds,
+        update_seconds: SERIAL_SECONDS_PER_PARAMETER * sizes.trainable_count as f64,
         uplink_bytes_per_second: LINK_EFFICIENCY * uplink_bits_per_second as f64 / 8.0,
         region_index: link.region.into(),
     }

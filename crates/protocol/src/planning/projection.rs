@@ -13,6 +13,8 @@ use crate::ledger::MemberId;
 pub struct MachineSpeed {
     /// The computation of a step, divided by the replica's microbatches.
     pub microbatch_seconds: f64,
+    /// The computation between the last pass and the new version that the reduction does not hide.
+    pub update_seconds: f64,
     pub uplink_bytes_per_second: f64,
     pub region_index: usize,
 }
@@ -33,7 +35,7 @@ pub fn project_step_seconds(config: &RunConfig, stages: &[Vec<MachineSpeed>], ro
                 forward_upload_seconds: sizes.forward_bytes / machine.uplink_bytes_per_second,
                 backward_upload_seconds: sizes.backward_bytes / machine.uplink_bytes_per_second,
                 reduction_seconds: sizes.gradient_bytes / machine.uplink_bytes_per_second,
-                update_seconds: 0.0,
+                update_seconds: machine.update_seconds,
                 stage_round_trip_seconds: machines
                     .iter()
                     .map(|sibling| round_trip_seconds[machine.region_index][sibling.region_index])

@@ -98,10 +98,21 @@ pub(super) struct Pipeline {
     postponed_indices: BTreeSet<u32>,
     /// Microbatches whose forward pass waits for send credit, by the recipient of its result.
     blocked_indices: BTreeMap<MemberId, BTreeSet<u32>>,
+    /// The recipients for whose credit an earlier step waits.
+    reserved_recipients: BTreeSet<MemberId>,
     next_batch: Option<AccumulationBatch>,
     turnaround: Turnaround,
     /// How many microbatches have passed each phase, by the phase's first event.
     phase_counts: BTreeMap<StepPhase, usize>,
+}
+
+fn has_credit(
+    context: &Context,
+    recipient: MemberId,
+    reserved_recipients: &BTreeSet<MemberId>,
+    pending_count: usize,
+) -> bool {
+    !reserved_recipients.contains(&recipient) && context.has_activation_credit(recipient, pending_count)
 }
 
 impl Pipeline {
@@ -267,7 +278,7 @@ impl Pipeline {
         // A backward pass needs no credit, because it frees more memory than its result takes.
         if !is_backward
             && let Some(recipient) = scope.routes.get_destination(context, TensorKind::Activation, index)
-            && !context.has_activation_credit(recipient, self.running_pass_count)
+            && !has_credit(context, recipient, &self.reserved_recipients, self.running_pass_count)
         {
             self.blocked_indices.entry(recipient).or_default().insert(index);
             return;
@@ -295,12 +306,26 @@ impl Pipeline {
         self.weight_tape_count += usize::from(is_backward);
     }
 
+    /// Uses the credit that earlier steps have not reserved, and adds the recipients for whose credit this step waits.
+    pub fn use_send_credit(
+        &mut self,
+        context: &mut Context,
+        scope: &StepScope,
+        reserved_recipients: &mut BTreeSet<MemberId>,
+    ) {
+        self.reserved_recipients.clone_from(reserved_recipients);
+        self.resume_forward_passes(context, scope);
+        reserved_recipients
+            .extend(self.blocked_indices.iter().filter(|(_, indices)| !indices.is_empty()).map(|(id, _)| *id));
+    }
+
     /// Starts the blocked forward passes that have send credit now, in the order of their microbatches.
-    pub fn resume_forward_passes(&mut self, context: &mut Context, scope: &StepScope) {
+    fn resume_forward_passes(&mut self, context: &mut Context, scope: &StepScope) {
         loop {
             let candidates = self.blocked_indices.iter().filter_map(|(id, indices)| Some((*indices.first()?, *id)));
-            let Some((index, recipient)) =
-                candidates.filter(|(_, id)| context.has_activation_credit(*id, self.running_pass_count)).min()
+            let Some((index, recipient)) = candidates
+                .filter(|(_, id)| has_credit(context, *id, &self.reserved_recipients, self.running_pass_count))
+                .min()
             else {
                 return;
             };

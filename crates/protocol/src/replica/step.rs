@@ -1,6 +1,6 @@
 //! One replica's work on one step: its microbatches, then its part of the reduction, then the update.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -315,8 +315,8 @@ impl StepWork {
         chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress });
     }
 
-    pub fn resume_forward_passes(&mut self, context: &mut Context) {
-        self.pipeline.resume_forward_passes(context, &self.scope);
+    pub fn use_send_credit(&mut self, context: &mut Context, reserved_recipients: &mut BTreeSet<MemberId>) {
+        self.pipeline.use_send_credit(context, &self.scope, reserved_recipients);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {

@@ -1,6 +1,6 @@
 //! The steps that a replica has open, and the messages that are ahead of its ledger.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,7 @@ pub(super) struct Trainer {
     pub dataset: Option<(Digest, Arc<Dataset>)>,
     steps: BTreeMap<u64, StepWork>,
     next_work_id: u64,
+    has_blocked_passes: bool,
     deferred_messages: VecDeque<(Instant, MemberId, StepMessage)>,
     deferred_byte_count: usize,
     successor_waiters: Vec<(MemberId, Version)>,
@@ -199,11 +200,17 @@ impl Trainer {
                 work.apply_finished_update(context, chain);
             }
         }
+        if self.has_blocked_passes {
+            self.resume_forward_passes(context);
+        }
     }
 
+    /// Gives send credit to the oldest step first. Steps that shared it would end together (`journal/rehearsal.md`).
     pub fn resume_forward_passes(&mut self, context: &mut Context) {
         let unsaved_steps = self.steps.range_mut(context.ledger.get_saved_step() + 1..);
-        unsaved_steps.for_each(|(_, work)| work.resume_forward_passes(context));
+        let mut reserved_recipients = BTreeSet::new();
+        unsaved_steps.for_each(|(_, work)| work.use_send_credit(context, &mut reserved_recipients));
+        self.has_blocked_passes = !reserved_recipients.is_empty();
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
@@ -218,5 +225,6 @@ impl Trainer {
         }
         let unsaved_steps = self.steps.range_mut(context.ledger.get_saved_step() + 1..);
         unsaved_steps.for_each(|(_, work)| work.handle_tick(context));
+        self.resume_forward_passes(context);
     }
 }
