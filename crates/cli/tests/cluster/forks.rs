@@ -21,6 +21,8 @@ fn continues_the_confirmed_history_even_if_a_recovery_names_the_other_first() {
 
     // Two voters alone commit that the other stages are unreachable, and one of them then gets its old disk back.
     kill_nodes(&others);
+    let history_path = Path::new(&restored[0].data_dir).join("events.jsonl");
+    let old_history = std::fs::read(&history_path).unwrap();
     back_up_disks(restored, "old");
     let read_ledger = || Some(StoppedNode::read(&NodeDirectory((&returning.data_dir).into())).ok()??.ledger);
     let backup_index = workspace.wait_for_status(&restored[0].data_dir, |_| true)["ledger_index"].as_u64();
@@ -29,6 +31,7 @@ fn continues_the_confirmed_history_even_if_a_recovery_names_the_other_first() {
     });
     kill_nodes(&voters[..2]);
     restore_disks(restored, "old");
+    std::fs::write(history_path, old_history).unwrap();
     let _others = Vec::from_iter(others.iter().chain(restored).map(|node| workspace.restart_node(node)));
     let restart_step = get_saved_step(&workspace.wait_for_available_replica(&restored[0].data_dir));
     let confirmed_step = restart_step + 10;

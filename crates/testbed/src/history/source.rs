@@ -20,8 +20,22 @@ pub struct History {
 
 impl History {
     /// Returns `None` if no record names an owner, because the node was never admitted.
-    pub fn new(name: String, records: Vec<HistoryRecord>) -> Option<Self> {
-        Some(Self { name, owner: records.iter().find_map(|record| record.owner)?, records })
+    pub fn new(name: String, mut records: Vec<HistoryRecord>) -> Option<Self> {
+        let owner = records.iter().find_map(|record| record.owner)?;
+        // Versions and epochs that precede `HistorySetAside` may be those of the abandoned ledger.
+        let end = records.iter().rposition(|record| matches!(record.event, Event::HistorySetAside { .. }));
+        let names_version = |record: &mut HistoryRecord| {
+            matches!(
+                record.event,
+                Event::Saved { .. }
+                    | Event::RolledBack { .. }
+                    | Event::RotationBegun { .. }
+                    | Event::VersionComputed { .. }
+                    | Event::Registered { .. }
+            )
+        };
+        records.extract_if(..end.unwrap_or(0), names_version).for_each(drop);
+        Some(Self { name, owner, records })
     }
 
     pub fn list_events(&self) -> impl Iterator<Item = &Event> {
