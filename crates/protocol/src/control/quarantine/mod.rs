@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 pub(super) use self::links::is_link_planned;
 pub(super) use self::prediction::StepTiming;
-use self::prediction::{find_late_member, predict_busy_duration};
+use self::prediction::{find_late_member, is_step_shorter_without};
 use super::responsiveness::CONFIRMATION_DURATION;
 use crate::ledger::{Ledger, MemberId, QuarantineCause};
 use crate::message::StageReport;
@@ -131,7 +131,7 @@ impl Quarantines {
             let has_gain = || {
                 ledger.count_quorum_members(&others) >= ledger.get_quorum_size(ledger.members[&member_id].stage_index)
                     && (!ledger.is_available(member_id)
-                        || predict_busy_duration(ledger, report, &others) <= timing.get_save_interval())
+                        || is_step_shorter_without(ledger, report, timing, member_id, &others))
             };
             if (is_blocking && !others.is_empty()) || has_gain() {
                 selected.insert(member_id, cause);

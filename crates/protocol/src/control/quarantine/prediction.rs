@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::control::decode_margin;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{MemberSummary, StageReport};
+use crate::planning::UploadSizes;
 
 /// A shorter delay is never worth a repair.
 const MIN_STRAGGLER_DELAY: Duration = Duration::from_secs(2);
@@ -13,6 +14,8 @@ const MIN_STRAGGLER_DELAY: Duration = Duration::from_secs(2);
 const HUNG_JOB_FACTOR: u32 = 15;
 /// A peer whose delay is this many times shorter than the straggler's shows that the stage is not overloaded.
 const PROMPT_PEER_FACTOR: u32 = 4;
+/// One late save may have another cause, such as a takeover, so it justifies at most this growth of a stage's busy time.
+const MAX_UNMEASURED_SLOWDOWN: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(in crate::control) struct StepTiming {
@@ -22,12 +25,6 @@ pub(in crate::control) struct StepTiming {
     pub save_age: Duration,
     /// The number of steps in flight, whose jobs share each replica's queue.
     pub running_step_count: u32,
-}
-
-impl StepTiming {
-    pub fn get_save_interval(self) -> Duration {
-        self.step_duration.unwrap_or_default().max(self.save_age)
-    }
 }
 
 /// Returns the replica whose oldest job is older than all steps in flight while its peers keep up, and whether that job
@@ -42,12 +39,32 @@ pub(super) fn find_late_member(ledger: &Ledger, report: &StageReport, timing: St
     (2 * prompt_count >= members.count()).then_some((latest.member_id, get_delay(latest) > HUNG_JOB_FACTOR * limit))
 }
 
+/// Whether `others`, the remaining workers of the stage of `report`, would finish a step sooner than they do with `suspect`.
+pub(super) fn is_step_shorter_without(
+    ledger: &Ledger,
+    report: &StageReport,
+    timing: StepTiming,
+    suspect: MemberId,
+    others: &BTreeSet<MemberId>,
+) -> bool {
+    let all_workers = others.iter().copied().chain([suspect]).collect();
+    let sizes = UploadSizes::new(ledger.get_config(), ledger.members[&suspect].stage_index);
+    let predict_duration = |workers| predict_busy_duration(ledger, report, &sizes, workers);
+    let save_age = timing.save_age.min(MAX_UNMEASURED_SLOWDOWN * predict_duration(&all_workers));
+    predict_duration(others) <= timing.step_duration.unwrap_or_default().max(save_age)
+}
+
 /// Returns the time for which `workers` would compute or upload in each step, or zero if none has a measured speed.
-pub(super) fn predict_busy_duration(ledger: &Ledger, report: &StageReport, workers: &BTreeSet<MemberId>) -> Duration {
+fn predict_busy_duration(
+    ledger: &Ledger,
+    report: &StageReport,
+    sizes: &UploadSizes,
+    workers: &BTreeSet<MemberId>,
+) -> Duration {
     let config = ledger.get_config();
+    let upload_bytes = (sizes.forward_bytes + sizes.backward_bytes) as f32;
     let get_rate = |MemberSummary { performance, .. }: &MemberSummary| {
-        let upload_seconds =
-            performance.uplink_bytes_per_second.map(|rate| config.get_activation_bytes() as f32 / rate);
+        let upload_seconds = performance.uplink_bytes_per_second.map(|rate| upload_bytes / rate);
         Some(1.0 / performance.microbatch_seconds?.max(upload_seconds.unwrap_or(0.0)))
     };
     let members = report.members.iter().filter(|member| workers.contains(&member.member_id));

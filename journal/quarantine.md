@@ -1,0 +1,43 @@
+# Who gets no work
+
+## Problem
+
+Three rules excluded a replica independently: late heartbeats, a late job, and a broken link. Each marked it as
+unavailable, which also removed its vote. None asked what the stage would do without it. Successive stragglers could
+therefore take a stage's majority, and the run stopped although every process was alive. Excluding the fastest machine
+of an uneven stage made the others late in turn.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Limit each rule to a minority | Three minorities are a majority, and a minority can hold most of a stage's capacity |
+| Let the planner give a straggler no microbatches | A plan takes effect steps later, and cannot unblock the step that waits |
+| The rules only name suspects; one component selects among them (**kept**) | It sees the whole stage, so it can check the quorum and predict the step time |
+
+`Member::quarantine` separates "gets no work" from "is dead". A quarantined replica catches up, acknowledges and votes.
+Because the cause is in the ledger, the node can explain its state, and a new coordinator continues the quarantine
+instead of repeating the stall.
+
+## The prediction
+
+A straggler loses its work if the others are a quorum, and their measured compute and upload times fit into the present
+save interval. A single late save counts only up to twice the stage's busy time, because a takeover causes one too. A
+broken link or a hung job blocks the step entirely, so any remaining replica is a gain.
+
+The prediction ignores latency and the reduction. It can therefore exclude a replica for no gain, but it does not keep
+one whose removal would clearly help.
+
+A job is late when it is older than all steps in flight. The earlier limit of one step would accuse every replica of a
+deep pipeline, whose queues hold the jobs of several steps.
+
+## Result
+
+`uneven` with 8 stages on 8 vCPUs saved 128 steps in 200 s without a quarantine (one run, development profile).
+Successive stragglers in one stage are tested in the simulator only.
+
+## Failures
+
+A quarantined replica missed the seed of a fold, because seeds went only to available replicas. The simulator found it.
