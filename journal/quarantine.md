@@ -40,4 +40,9 @@ Successive stragglers in one stage are tested in the simulator only.
 
 ## Failures
 
-A quarantined replica missed the seed of a fold, because seeds went only to available replicas. The simulator found it.
+The simulator found these:
+
+- A quarantined replica missed the seed of a fold, because seeds went only to available replicas.
+- Broken links are reported one by one, so the healthy end is sometimes quarantined. That could leave the two faulty
+  ends as the last workers of their stages, for good. A pair without a broken link now replaces them.
+- A suspect that kept its work as the last of its stage still counted as excluded, so the other end was never suspected.

@@ -76,6 +76,20 @@ fn quarantined_replica_votes_until_its_link_is_repaired() {
 }
 
 #[test]
+fn give_the_work_to_the_only_connected_pair_of_two_stages() {
+    for intact_index in 0..9 {
+        let mut config = create_rotating_config(4, 3);
+        config.rotation.interval = Duration::from_secs(3600);
+        let mut cluster = TestCluster::form(config);
+        let list_links = |index| cluster.list_replicas(2).into_iter().map(move |peer| (index, peer));
+        let mut links: Vec<_> = cluster.list_replicas(1).into_iter().flat_map(list_links).collect();
+        links.remove(intact_index);
+        cut_links(&mut cluster, &links);
+        cluster.wait_for_steps(15);
+    }
+}
+
+#[test]
 fn successive_stragglers_leave_a_working_quorum() {
     let mut cluster = TestCluster::form(create_rotating_config(2, 5));
     cluster.wait_for_steps(5);

@@ -1,10 +1,15 @@
 //! Chooses which end of a broken link loses its work, since both ends look healthy to their leads.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{MIN_DURATION_AFTER_STALL, Quarantines};
 use crate::ledger::{Ledger, MemberId, Plan, QuarantineCause};
+
+/// Limits the ledger entries if replacements for two broken links undo each other.
+const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
+
+type Link = (MemberId, MemberId);
 
 /// Whether a plan in `ledger` makes the members `first` and `second` exchange tensors.
 pub(in crate::control) fn is_link_planned(ledger: &Ledger, first: MemberId, second: MemberId) -> bool {
@@ -23,7 +28,7 @@ pub(in crate::control) fn is_link_planned(ledger: &Ledger, first: MemberId, seco
 
 impl Quarantines {
     /// Records `links`, pairs of a reporter and a peer that it cannot reach. A suspect stays one while its link is broken.
-    pub fn record_broken_links(&mut self, ledger: &Ledger, now: Instant, links: &[(MemberId, MemberId)]) {
+    pub fn record_broken_links(&mut self, ledger: &Ledger, now: Instant, links: &[Link]) {
         // For each member, the broken links that it reports, and those that are reported to it.
         let mut counts = BTreeMap::<MemberId, (usize, usize)>::new();
         for (reporter, peer) in links {
@@ -36,13 +41,19 @@ impl Quarantines {
                 let mut replicas = ledger.replicas[ledger.members[member_id].stage_index].iter();
                 replicas.any(|other| other != member_id && ledger.is_live(*other) && !is_blocked(other))
             };
+            // The last worker of a stage keeps its work even as a suspect.
+            let is_excluded = |id: &MemberId| is_blocked(id) && (!ledger.is_available(*id) || has_substitute(id));
             // Open members go first, so that no number of them can take a vetted replica out of the plan.
             let get_rank = |id: &MemberId| (!ledger.is_quorum_member(*id), counts[id].0 + counts[id].1);
-            let suspect = match (is_blocked(&reporter), is_blocked(&peer)) {
+            let suspect = match (is_excluded(&reporter), is_excluded(&peer)) {
                 (true, false) => Some(reporter),
                 (false, true) if ledger.is_quorum_member(reporter) || !ledger.is_quorum_member(peer) => Some(peer),
                 (false, false) if is_link_planned(ledger, reporter, peer) => {
-                    [reporter, peer].into_iter().filter(has_substitute).max_by_key(get_rank)
+                    let suspect = [reporter, peer].into_iter().filter(has_substitute).max_by_key(get_rank);
+                    if suspect.is_none() {
+                        self.replace_last_workers(ledger, now, (reporter, peer), links);
+                    }
+                    suspect
                 }
                 _ => None,
             };
@@ -51,6 +62,30 @@ impl Quarantines {
             let cause =
                 if is_reporter { QuarantineCause::UnreachablePeers } else { QuarantineCause::UnreachableMember };
             self.record_suspicion(now, member_id, cause, MIN_DURATION_AFTER_STALL);
+        }
+    }
+
+    /// Replaces `first` and `second`, the last workers of their stages, with a pair of replicas that is not in `links`.
+    fn replace_last_workers(&mut self, ledger: &Ledger, now: Instant, (first, second): Link, links: &[Link]) {
+        if self.replacement_time.is_some_and(|time| now - time < MIN_REPLACEMENT_INTERVAL) {
+            return;
+        }
+        self.replacement_time = Some(now);
+        let [first_candidates, second_candidates] = [first, second].map(|member_id| {
+            let replicas = ledger.replicas[ledger.members[&member_id].stage_index].iter().copied();
+            let mut candidates: Vec<_> = replicas.filter(|id| ledger.is_live(*id)).collect();
+            candidates.sort_by_cached_key(|&id| {
+                (!ledger.is_quorum_member(id), links.iter().filter(|link| link.0 == id || link.1 == id).count())
+            });
+            candidates
+        });
+        let mut pairs = first_candidates.iter().flat_map(|&id| second_candidates.iter().map(move |&peer| (id, peer)));
+        let Some(pair) = pairs.find(|&(id, peer)| !links.contains(&(id, peer)) && !links.contains(&(peer, id))) else {
+            return;
+        };
+        for (worker, replacement) in [(first, pair.0), (second, pair.1)] {
+            self.record_suspicion(now, worker, QuarantineCause::UnreachablePeers, MIN_DURATION_AFTER_STALL);
+            self.suspicions.remove(&replacement);
         }
     }
 }

@@ -37,6 +37,8 @@ pub(super) struct Quarantines {
     /// Since when each member's heartbeats have been reported as late without interruption.
     slowness_start_times: BTreeMap<MemberId, Instant>,
     suspicions: BTreeMap<MemberId, Suspicion>,
+    /// When the ends of a broken link were last found to be the only workers of their stages.
+    replacement_time: Option<Instant>,
 }
 
 impl Quarantines {
