@@ -62,7 +62,9 @@ another cause of slow transfers, after these runs. A pushed chunk could overtake
 stream. It was dropped, and then awaited for 4 s. That learner stalled 18 times in 87 s and never caught up. Pushed
 offers now share the stream of their chunks.
 
-## 64 processes a core: not solved
+## 64 processes a core
+
+This attempt failed. [overload.md](overload.md) continues it.
 
 With 8 x 64 nodes on 8 vCPUs, in the development profile, a node's main thread used 1.2% of a core, or three quarters of
 the machine in all. The median wait for a core was about 12 ms, and rose to 90 to 150 ms in the collapse. Leads then time
