@@ -25,7 +25,8 @@ impl StageGroup {
             && context.member_id < sender
             && !self.peers.contains_key(&sender)
         {
-            self.demotion_count = self.demotion_count.max(heartbeat.demotion_count.saturating_add(1));
+            // A leaving lead has the count `u32::MAX`. Copying it would keep this replica from ever leading.
+            self.demotion_count = self.demotion_count.max(heartbeat.demotion_count.checked_add(1).unwrap_or(0));
         }
         let Some(lead) = self.lead_id.and_then(|lead_id| self.peers.get_mut(&lead_id)) else { return };
         if self.lead_id != Some(sender) {
