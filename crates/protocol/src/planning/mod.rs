@@ -94,7 +94,9 @@ impl Planner {
                 !has_worker || 2 * get_active_members(&plan.stages[index]).len() < get_available(index).len()
             })
         };
-        if ledger.plans.is_empty() || ledger.plans.iter().any(is_depleted) {
+        // A plan that was proposed before a rollback and committed after it starts later than the next step.
+        let lacks_plan = ledger.plans.first().is_none_or(|plan| plan.first_step > ledger.get_saved_step() + 1);
+        if lacks_plan || ledger.plans.iter().any(is_depleted) {
             let is_everyone_back = stage_indices().all(|index| get_available(index) == ledger.replicas[index]);
             let is_settled = now - *self.deficit_time.get_or_insert(now) >= SETTLING_TIME;
             return (is_everyone_back || is_settled).then(|| {
