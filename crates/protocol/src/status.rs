@@ -45,6 +45,9 @@ pub struct Status {
     pub saved_step: u64,
     pub saved_tokens: u64,
     pub total_steps: u64,
+    /// The number of steps in flight that the coordinator has chosen.
+    #[serde(default)]
+    pub steps_in_flight: u64,
     pub epoch: u64,
     pub rotation_count: u64,
     /// The epoch of the rotation in progress.
@@ -140,6 +143,7 @@ impl Status {
             saved_step,
             saved_tokens: saved_step * ledger.get_config().training.batch_tokens as u64,
             total_steps: ledger.total_steps,
+            steps_in_flight: ledger.get_target_depth(),
             epoch: ledger.get_saved_position().map_or(0, |position| position.epoch),
             rotation_count: ledger.rotation_count,
             pending_epoch: ledger.rotation.as_ref().map(|rotation| rotation.epoch),

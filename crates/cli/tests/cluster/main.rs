@@ -23,6 +23,7 @@ mod options;
 mod outages;
 mod overlap;
 mod placement;
+mod planning;
 mod quorums;
 mod reachability;
 mod released_data;

@@ -1,0 +1,32 @@
+//! The coordinator's division of work and choice of depth, on uneven links.
+
+use serde_json::Value;
+
+use crate::harness::Workspace;
+
+#[test]
+fn link_bound_cluster_divides_work_by_uplink_and_lowers_its_depth() {
+    let workspace = Workspace::new();
+    workspace.append_config("overlap_steps = true\nmax_steps_in_flight = 8");
+    workspace.write_file("scenario.toml", "pinned_draw = true\nlinks = [{ uplink = '4mbit' }, { uplink = '1mbit' }]");
+    let mut local = workspace.spawn_local("--scenario scenario.toml --steps 1000000 --batch-tokens 8192");
+    local.wait_for_step(1);
+
+    let status = workspace.wait_for_status("cluster", |status| status["saved_step"].as_u64() >= Some(1));
+    let members = status["stages"][1]["members"].as_array().unwrap();
+    let describe_node = |node: crate::harness::NodeEntry| {
+        let settings = workspace.read_json(&format!("{}/node.json", node.data_dir))["settings"].take();
+        let member = members.iter().find(|member| member["identity"] == node.identity).unwrap();
+        [&settings["uplink_bits_per_second"], &member["microbatch_count"]].map(|value| value.as_u64().unwrap())
+    };
+    let mut loads: Vec<_> = workspace.read_stage_nodes(1).into_iter().map(describe_node).collect();
+    loads.sort_unstable();
+    let [[slow_uplink, slow_count], .., [fast_uplink, fast_count]] = loads[..] else { panic!("{loads:?}") };
+    assert!(slow_uplink < fast_uplink && 2 * slow_count < fast_count, "{loads:?}");
+
+    let is_shallow = |status: &Value| status["steps_in_flight"].as_u64().is_some_and(|depth| (1..8).contains(&depth));
+    let saved_step = workspace.wait_for_status("cluster", is_shallow)["saved_step"].as_u64().unwrap();
+    // The change takes effect after the 16 steps that may have started.
+    local.wait_for_step(saved_step + 20);
+    workspace.check_history();
+}
