@@ -34,15 +34,15 @@ fn formation_spreads_fast_uplinks_over_the_stages() {
 fn volunteer_needs_only_the_memory_of_the_smaller_stages() {
     let workspace = Workspace::new();
     let config = std::fs::read_to_string(workspace.get_path("config.toml")).unwrap();
-    workspace.write_file("config.toml", &config.replace("[model]", "[model]\nvocabulary_size = 200000"));
+    workspace.write_file("config.toml", &config.replace("[model]", "[model]\nvocabulary_size = 500000"));
     workspace.append_config("[placement]\nunguarded_stages = [1, 2]");
     let _local = workspace.spawn_local("--steps 0 --keep-running");
     workspace.wait_for_status("cluster", |status| status["is_initialized"] == true);
-    // The head's 3.2M parameters do not fit into this limit.
+    // The head's 8M parameters do not fit into this limit.
     let tokens = workspace.run_successfully("invite --data-dir cluster --count 4");
     for (index, token) in tokens.lines().enumerate() {
         let _node =
-            workspace.spawn_process(&format!("node --data-dir small-{index} --invite {token} --max-memory 100MB"));
+            workspace.spawn_process(&format!("node --data-dir small-{index} --invite {token} --max-memory 200MB"));
         let status = workspace.wait_for_status(&format!("small-{index}"), |status| !status["stage_index"].is_null());
         assert_eq!(status["stage_index"], 1);
     }
