@@ -53,7 +53,8 @@ products instead of five, but no atomics. On Hopper the same kernels use `wgmma`
 
 ## Volunteers' cards
 
-These faults came from a mock loader, drivers' compilers and specifications. The fixes have run only on lavapipe.
+These faults came from a mock loader, drivers' compilers and specifications. The fixes have run only on lavapipe:
+every attempt to obtain a GPU machine failed.
 
 | Fault | Choice | Rejected |
 | --- | --- | --- |
