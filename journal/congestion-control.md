@@ -84,19 +84,68 @@ loaded machine. BBRv3 never sends parity and tied with the default before, so it
 Of the remaining 11 ms, 6 are the parity's own bytes. The rest is probably blocks with two losses and bursts sent before
 the third loss was seen. The gain of parity alone in `uneven` was not measured.
 
-## The resulting controller
-
-The node estimates its uplink from the spacing of acknowledgements on all connections, and keeps the estimate while
-idle. A burst therefore starts at the link's rate, to any peer. Pacing falls when queueing delay exceeds 10 ms or loss
-exceeds 2%. Each path also has a window that shrinks for a slow downlink or a relay. Until the first measurement, 320 KB
-may be unacknowledged.
-
-The same estimate is reported to the planner. It needs one burst of about 20 ms at the link's rate. It is too low while
-a node's only heavy traffic goes to one congested receiver, and too high at gigabit rates.
-
 ### Parity
 
 A node that has lost three isolated packets among its last 10,000 adds an XOR stripe of 1,456 bytes to every 32 KiB of a
 `Tensor` message, or of the last 2 MiB of a longer one.
 The receiver rebuilds a lost packet from it instead of waiting for the retransmission. This adds 8% to
 a 17 KB tensor, so it is skipped while more than 1.25 round trips of tensors are queued.
+
+## The second estimator
+
+The packet-train estimator above was tuned on uniform links, and failed in three ways on others. `link_benchmark mesh`
+reproduced each.
+
+- It never measured a link of 1 or 2 Mbit/s. Its bins expired before a deep queue returned their acknowledgements, and an
+  unmeasured node sent at least 10 Mbit/s.
+- It read a half-loaded 20 Mbit/s uplink as 82 to 95 Mbit/s when the traffic went to several uneven peers. That is
+  probably why the planner gave slow replicas so much work.
+- A longer route looked like a standing queue until the base round trip expired, after 30 to 60 s. Each reduction was
+  relative to the bytes of the last round, so the window fell to its minimum.
+
+The replacement takes the maximum of lower bounds. An acknowledged packet proves that the uplink carried all earlier bytes
+of its train, to any peer, by its send time plus its queueing delay. Noise can only lower that, so no sample has to be
+judged. A lasting queue on all paths resets the maximum. Because the uplink is first-in first-out, one acknowledgement also
+confirms the earlier bytes of all other paths, which gives a node-wide window that a dead peer cannot block.
+
+Emulated links with 5 ms of jitter and 0.5% loss; one run of 10 s each, development builds, a loaded machine:
+
+| `mesh` arguments | Measure | Packet trains | BBRv3 | Lower bounds |
+| --- | --- | --- | --- | --- |
+| None | Tensor delay, mean and 99th percentile, ms | 46, 553 | 241, 5,272 | 33, 299 |
+| `--downlink-ratio 4 --load 0.8` | The same | 97, 1,233 | 174, 1,847 | 56, 871 |
+| `--nodes 41 --max-rate 12 --downlink-ratio 4` | The same | 16, 191 | not run | 16, 195 |
+| `--nodes 4 --load 1.1 --max-rate 500 --downlink-ratio 4` | Payload, of 370 Mbit/s | 308 | 274 | 339 |
+| `--nodes 2 --rates 100 --rtt-increase 90` | Payload, Mbit/s | 12.5 | 96 | 95 |
+| `--rates 1,2 --buffer 4000 --load 1.5 --downlink-ratio 10` | Heartbeat delay, mean and maximum, ms | 1,718, 7,827 | 1,675, 7,254 | 53, 718 |
+
+On eight separate machines, in the three alternating runs that [docs/network.md](../docs/network.md#speed) describes. The
+new build also has the changes of [packet-cost.md](packet-cost.md).
+
+| Controller | Mean delay, ms | 99th percentile, ms | Estimates of 20 and of 50 Mbit/s |
+| --- | --- | --- | --- |
+| Packet trains | 61, 72, 64 | 499, 790, 464 | 29 to 34; 61 to 92 |
+| BBRv3 | 534, 315, 499 | 5,516, 3,043, 6,309 | none |
+| Lower bounds (**kept**) | 44, 38, 41 | 268, 257, 261 | 19 to 21; 49 to 51 |
+
+With up to 60 Mbit/s a node, an early version tied with the old one in a single run (83 against 78 ms). The price of the
+window is a slow start: a process's first burst of 850 KB ends 320 ms late instead of 56, and its second about 30 ms.
+
+What failed:
+
+- **Raising the gain with the time since the last congestion** made every burst after an idle period overshoot: 105 ms of
+  queue instead of 60. It now rises with the bytes sent.
+- **Draining for a fixed 200 ms** never emptied the queue, so base round trips rose by 80 ms in 200 s of simulation.
+- **Paths with only heartbeats** have a base that includes a delayed acknowledgement, so their bounds were not bounds:
+  lightly loaded nodes reported up to twice their uplink. Such a path now adds that delay.
+- **Pacing each path at 1.3 times its own capacity** was expected to stop the losses at slow downlinks. The mean delay was
+  46 against 44 ms with 1.8% loss either way, probably because several senders cause them together.
+- **A token bucket** of 250 ms passes every short train at line rate. The estimator ignores short trains once it has
+  twice fallen to the same rate. The worst queue at 2 Mbit/s went from 1.2 to 0.8 s, in one run each.
+
+## Reductions and later steps
+
+A separate priority for reductions was rejected without a trial. A replica's input gradients would wait behind its own
+reduction, which takes 20 s in a large stage, so the stages would reduce one after another. It would also have needed a new
+stream that older nodes refuse. Ordering by step keeps the order within a step and changes nothing on the wire. Its own
+gain was not measured.

@@ -31,6 +31,16 @@ next hole-punching check, up to 60 s later.
 After a router's public address changes, messages flow through the relay after 3.6 to 3.9 s. The direct path returns
 after 20 to 24 s.
 
+## A new address without a relay
+
+A replica's new IP address stalled the run for 15 s in about half the cases. The suspect was iroh, but the replica did
+redial at once. A peer compared the two connections only when the new one said hello. If it had sent nothing lately, the
+old one still looked alive, and it kept that until the idle timeout. It now compares them whenever the current one is
+unresponsive.
+
+With 3 stages of 3 replicas on a loaded machine, the next six saves took 1.3, 15.8, 11.5, 2.7 and 13.6 s before, and 1.5
+to 4.6 s in seven changes after.
+
 ## The relay without a certificate authority
 
 The relay protocol runs over plain HTTP, since its payload is already encrypted between peers. Address discovery for hole

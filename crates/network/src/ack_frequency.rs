@@ -1,4 +1,4 @@
-//! Asks peers for fewer acknowledgements, which otherwise are a third of all packets.
+//! Asks peers for fewer acknowledgements, which otherwise are up to a third of all packets.
 //!
 //! noq 1.7 writes an ACK_FREQUENCY frame without checking the space, and panics if it retransmits the frame in the second
 //! datagram of a batch that starts with a small loss probe. A connection sends that frame once. Until it is acknowledged,
@@ -18,8 +18,8 @@ use noq::{AckFrequencyConfig, UdpSender, udp::Transmit};
 const ACK_PACKET_COUNT: u32 = 12;
 const MAX_ACK_DELAY: Duration = Duration::from_millis(12);
 pub(crate) const STARTUP_WINDOW_BYTES: u64 = 64 * MIN_FULL_DATAGRAM_BYTES as u64;
-/// The startup window, and as many datagrams again for the handshake and the loss probes until the idle timeout.
-const UNBATCHED_DATAGRAM_COUNT: usize = 128;
+/// The startup window, the handshake, and two loss probes a second until the idle timeout.
+const UNBATCHED_DATAGRAM_COUNT: usize = 256;
 /// Shorter datagrams are not counted, because no window limits acknowledgements.
 pub(crate) const MIN_FULL_DATAGRAM_BYTES: usize = 1200;
 
