@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    net::SocketAddr,
     sync::{Arc, atomic::AtomicUsize},
     time::{Duration, Instant},
 };
@@ -29,6 +30,8 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// iroh dials only the path of an existing connection. An unresponsive connection to a peer that has other addresses
 /// or a relay is therefore closed after this long plus two round trips.
 const ALTERNATIVE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for any other connection of iroh, which also imposes its dead path on a new one.
+const STALE_PATH_TIMEOUT: Duration = Duration::from_secs(3);
 const SUPERSESSION_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -80,6 +83,17 @@ impl Peer {
         }
     }
 
+    /// After a change of the local address, iroh keeps selecting the old path until a peer's last connection has closed.
+    /// The peer cannot dial the new address yet, so this side does even if it has nothing to send.
+    fn replace_unrelayed_sessions(&mut self, now: Instant) {
+        let is_unrelayed =
+            |session: &&Arc<Session>| session.connection.is_traversing() && !session.connection.has_relay_path();
+        for session in self.sessions.iter().filter(is_unrelayed) {
+            session.close("address changed");
+            self.last_request_time = Some(now);
+        }
+    }
+
     /// Closes unused and unresponsive sessions. A paused peer keeps its session, and so loses no messages.
     fn check_sessions(&mut self, now: Instant, timeout_margin: Duration) {
         for session in &self.sessions {
@@ -105,8 +119,11 @@ impl Peer {
         }
         self.unreachable_since.get_or_insert(unresponsive_since);
         let has_alternatives = self.addresses.len() > 1 || current.connection.has_relay_path();
-        let timeout = ALTERNATIVE_ADDRESS_TIMEOUT + timeout_margin + 2 * current.get_path_state().unwrap_or_default().0;
-        if self.has_new_addresses || (has_alternatives && now - unresponsive_since >= timeout) {
+        let timeout = if has_alternatives { ALTERNATIVE_ADDRESS_TIMEOUT } else { STALE_PATH_TIMEOUT };
+        let timeout = timeout + timeout_margin + 2 * current.get_path_state().unwrap_or_default().0;
+        if self.has_new_addresses
+            || ((has_alternatives || current.connection.is_traversing()) && now - unresponsive_since >= timeout)
+        {
             self.sessions.iter().for_each(|session| session.close("unresponsive"));
         }
     }
@@ -118,6 +135,7 @@ struct State {
     /// The peers that `check_peers` visits: those with a session, a recent request or a recent supersession.
     active_peers: HashSet<PeerId>,
     connection_count: usize,
+    detected_addresses: Vec<SocketAddr>,
     /// The counters of closed connections, and the dropped messages.
     past_traffic: Traffic,
 }
@@ -317,9 +335,15 @@ impl PeerTable {
     pub fn check_peers(&self, shared: &Arc<Shared>) {
         let timeout_margin = shared.get_timeout_margin();
         let now = Instant::now();
-        let State { peers, active_peers, past_traffic, .. } = &mut *self.state.lock();
+        let addresses = shared.endpoint.get_detected_addresses();
+        let State { peers, active_peers, past_traffic, detected_addresses, .. } = &mut *self.state.lock();
+        let has_lost_address = detected_addresses.iter().any(|old| addresses.iter().all(|new| new.ip() != old.ip()));
+        *detected_addresses = addresses;
         active_peers.retain(|id| {
             let Some(peer) = peers.get_mut(id) else { return false };
+            if has_lost_address {
+                peer.replace_unrelayed_sessions(now);
+            }
             peer.check_sessions(now, timeout_margin);
             peer.start_dialing(shared, *id);
             let current = peer.sessions.first().filter(|session| session.get_unresponsive_since().is_none());

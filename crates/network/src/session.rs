@@ -64,9 +64,9 @@ struct Activity {
     is_retained: bool,
     last_write_time: Option<Instant>,
     check_time: Instant,
-    /// A datagram has arrived after this time.
+    /// An acknowledgement has arrived after this time.
     last_response_time: Instant,
-    received_datagram_count: u64,
+    ack_frame_count: u64,
     sent_frame_count: u64,
     /// The bytes of sent datagrams that were not lost.
     transmitted_bytes: u64,
@@ -76,7 +76,7 @@ struct Activity {
     new_tensor_bytes: u64,
     /// When more than control traffic was last written, sent or lost.
     busy_time: Instant,
-    /// When sent frames were first observed without a later received datagram.
+    /// When sent frames were first observed without a later acknowledgement.
     unanswered_since: Option<Instant>,
     is_unresponsive: bool,
     /// The last result of `get_path_state`, and when it was read.
@@ -91,7 +91,7 @@ impl Session {
             last_write_time: None,
             check_time: Instant::now(),
             last_response_time: Instant::now(),
-            received_datagram_count: 0,
+            ack_frame_count: 0,
             sent_frame_count: 0,
             transmitted_bytes: 0,
             buffered_tensor_bytes: 0,
@@ -215,13 +215,15 @@ impl Session {
         // Loss probes are made of these frames too.
         let sent_frame_count =
             statistics.frame_tx.stream + statistics.frame_tx.ping + statistics.frame_tx.immediate_ack;
-        if statistics.udp_rx.datagrams != activity.received_datagram_count {
+        // Path probes still arrive from a peer that can no longer be reached.
+        let ack_frame_count = statistics.frame_rx.acks + statistics.frame_rx.path_acks;
+        if ack_frame_count != activity.ack_frame_count {
             activity.last_response_time = previous_check_time;
             activity.unanswered_since = None;
         } else if sent_frame_count != activity.sent_frame_count {
             activity.unanswered_since.get_or_insert(now);
         }
-        activity.received_datagram_count = statistics.udp_rx.datagrams;
+        activity.ack_frame_count = ack_frame_count;
         activity.sent_frame_count = sent_frame_count;
         let transmitted_bytes = statistics.udp_tx.bytes.saturating_sub(statistics.lost_bytes);
         if transmitted_bytes.abs_diff(activity.transmitted_bytes) >= MIN_FULL_DATAGRAM_BYTES as u64

@@ -53,6 +53,10 @@ impl Connection {
         }
     }
 
+    pub fn is_traversing(&self) -> bool {
+        matches!(self, Self::Traversing(_))
+    }
+
     pub fn has_relay_path(&self) -> bool {
         matches!(self, Self::Traversing(connection) if connection.paths().iter().any(|path| path.is_relay()))
     }

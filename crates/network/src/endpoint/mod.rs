@@ -121,8 +121,12 @@ impl Endpoint {
     pub fn get_udp_addresses(&self) -> Vec<SocketAddr> {
         match &self.direct {
             Some(direct) => direct.endpoint.local_addr().into_iter().collect(),
-            None => self.traversing.get().map_or(Vec::new(), |endpoint| endpoint.addr().ip_addrs().copied().collect()),
+            None => self.get_detected_addresses(),
         }
+    }
+
+    pub fn get_detected_addresses(&self) -> Vec<SocketAddr> {
+        self.traversing.get().map_or(Vec::new(), |endpoint| endpoint.addr().ip_addrs().copied().collect())
     }
 
     pub async fn connect(&self, peer: PeerId, addresses: &[TransportAddr]) -> Result<Connection, DialError> {
