@@ -20,7 +20,7 @@ use crate::{
     CongestionControl, Incoming, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, NetworkConfig, NetworkError,
     PeerId, Priority, Traffic, acceptor,
     address::{self, MAX_ADDRESS_COUNT},
-    congestion::{self, UplinkEstimator},
+    congestion::UplinkEstimator,
     dial_policy::DialPolicy,
     dialer::DialedAddresses,
     emulator::Emulator,
@@ -92,9 +92,8 @@ impl Network {
         let emulator = config.emulated_link.clone().map(|conditions| Emulator::bind(config.listen, conditions));
         let emulator = emulator.transpose().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
         let estimator = Arc::new(Mutex::new(UplinkEstimator::new(Instant::now())));
-        let controller_factory = congestion::build_controller_factory(config.congestion_control, estimator.clone());
         let timers = Timers::start().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
-        let endpoint = Endpoint::bind(&config, emulator.as_ref(), controller_factory, &timers).await?;
+        let endpoint = Endpoint::bind(&config, emulator.as_ref(), &estimator, &timers).await?;
         let estimator = (config.congestion_control == CongestionControl::SharedUplink).then_some(estimator);
         let (incoming, receiver) = mpsc::channel(INCOMING_CHANNEL_CAPACITY);
         let shared = Arc::new(Shared {

@@ -7,6 +7,8 @@ const INITIAL_RTT: Duration = Duration::from_millis(100);
 const WINDOW: Duration = Duration::from_secs(30);
 /// QUIC's default delay of the acknowledgement of a single packet.
 const DEFAULT_MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+/// The first samples may all have been queued.
+const MIN_SAMPLE_COUNT: u64 = 8;
 /// Until then the base may include a delayed acknowledgement, as on a path that carries only heartbeats.
 const MIN_PROMPT_SAMPLE_COUNT: u64 = 16;
 /// A route change is an increase of at least `MIN_INCREASE` that stays within `MAX_SPREAD` for `CHANGE_INTERVAL_COUNT`
@@ -36,6 +38,7 @@ pub(super) struct BaseRtt {
     pub max_ack_delay: Duration,
     /// Samples of several packets, which the peer has probably acknowledged at once.
     prompt_sample_count: u64,
+    sample_count: u64,
 }
 
 impl BaseRtt {
@@ -47,6 +50,7 @@ impl BaseRtt {
             plateau: None,
             max_ack_delay: DEFAULT_MAX_ACK_DELAY,
             prompt_sample_count: 0,
+            sample_count: 0,
         }
     }
 
@@ -56,6 +60,9 @@ impl BaseRtt {
 
     /// Returns an upper bound on the queueing delay in `rtt`.
     pub fn get_max_delay(&self, rtt: Duration) -> Duration {
+        if self.sample_count < MIN_SAMPLE_COUNT {
+            return rtt;
+        }
         let uncertainty =
             if self.prompt_sample_count < MIN_PROMPT_SAMPLE_COUNT { self.max_ack_delay } else { Duration::ZERO };
         rtt.saturating_sub(self.get_duration().saturating_sub(uncertainty))
@@ -71,6 +78,7 @@ impl BaseRtt {
         is_single_packet: bool,
         is_saturated: bool,
     ) -> (Duration, bool) {
+        self.sample_count += 1;
         self.prompt_sample_count += u64::from(!is_single_packet);
         if is_single_packet && self.min_rtts != [None; 2] {
             rtt = rtt.saturating_sub(self.max_ack_delay).max(rtt.min(self.get_duration()));

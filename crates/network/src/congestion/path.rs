@@ -20,7 +20,9 @@ use super::{
     base_rtt::BaseRtt,
     capacity::{CapacityFilter, TrainPosition},
 };
-use crate::{ack_frequency::STARTUP_WINDOW_BYTES, statistics::DATAGRAM_OVERHEAD_BYTES};
+use crate::{
+    ack_frequency::STARTUP_WINDOW_BYTES, endpoint::MAX_STANDARD_DATAGRAM_BYTES, statistics::DATAGRAM_OVERHEAD_BYTES,
+};
 
 const MIN_WINDOW_BYTES: f64 = 6000.0;
 /// A jumbo frame alone can exceed `MIN_WINDOW_BYTES`.
@@ -44,6 +46,8 @@ const RECOVERY_RATE: f64 = 1.0;
 const SATURATED_FRACTION: f64 = 0.85;
 /// Beyond this many unacknowledged packets, the oldest yield no measurement.
 const MAX_TRACKED_PACKET_COUNT: usize = 1 << 15;
+/// QUIC declares a packet lost once one that is this much later is acknowledged.
+const LOSS_DETECTION_PACKET_COUNT: u64 = 3;
 const IDLE_TRACKED_PACKET_CAPACITY: usize = 64;
 
 pub(super) struct PathControllerFactory {
@@ -99,6 +103,8 @@ pub(super) struct PathController {
     /// The uplink's offset when an ACK_FREQUENCY frame was written, until a later packet is acknowledged.
     startup_offset: Option<u64>,
     last_sent_offset: u64,
+    /// The packet number and the size of a jumbo MTU probe in flight, which must not fill the window.
+    probe: Option<(u64, u16)>,
     window: u64,
     mtu: u16,
     /// The time and the resulting window of the last reduction.
@@ -121,6 +127,7 @@ impl PathController {
             batch: AckBatch::default(),
             startup_offset: None,
             last_sent_offset: 0,
+            probe: None,
             window: 0,
             mtu,
             reduction: None,
@@ -133,6 +140,7 @@ impl PathController {
     }
 
     pub fn record_acked_packet(&mut self, send_time: Instant, byte_count: u64, packet_number: u64) {
+        self.probe.take_if(|(number, _)| packet_number > *number + LOSS_DETECTION_PACKET_COUNT);
         self.batch.packet_count += 1;
         self.batch.byte_count += byte_count + DATAGRAM_OVERHEAD_BYTES;
         // The handshake's packet number spaces overlap, so the send time is compared first.
@@ -191,8 +199,14 @@ impl PathController {
 
 impl Controller for PathController {
     fn on_packet_sent(&mut self, now: Instant, byte_count: u16, packet_number: u64) {
-        let byte_count = u64::from(byte_count) + DATAGRAM_OVERHEAD_BYTES;
         let mut estimator = self.estimator.lock();
+        if byte_count > self.mtu.max(MAX_STANDARD_DATAGRAM_BYTES) {
+            self.probe = Some((packet_number, byte_count));
+            if !estimator.admit_jumbo_probe(byte_count) {
+                return;
+            }
+        }
+        let byte_count = u64::from(byte_count) + DATAGRAM_OVERHEAD_BYTES;
         self.uplink_capacity = estimator.get_capacity();
         if self.packets.len() == MAX_TRACKED_PACKET_COUNT {
             self.packets.pop_front();
@@ -279,7 +293,9 @@ impl Controller for PathController {
 
     fn window(&self) -> u64 {
         let limit = if self.startup_offset.is_some() { STARTUP_WINDOW_BYTES } else { u64::MAX };
-        self.window.min(limit).max(MIN_WINDOW_PACKET_COUNT * u64::from(self.mtu))
+        (self.window + self.probe.map_or(0, |(_, byte_count)| byte_count.into()))
+            .min(limit)
+            .max(MIN_WINDOW_PACKET_COUNT * u64::from(self.mtu))
     }
 
     /// Without a pacing rate, QUIC spreads the window over a round trip.

@@ -1,7 +1,7 @@
 //! Detects random packet loss, against which parity helps.
 
-/// Longer packets do not fit a parity stripe.
-const MAX_PACKET_BYTES: u16 = 1472;
+use crate::endpoint::MAX_STANDARD_DATAGRAM_BYTES;
+
 /// A loss within this many packet numbers of the previous one on its path is part of a burst.
 const BURST_PACKET_COUNT: u64 = 8;
 /// Loss counts as random while the last `LOSS_COUNT` isolated losses lie within this many sent packets: 0.03%.
@@ -24,13 +24,13 @@ impl RandomLossDetector {
     }
 
     /// A full buffer or an outage drops bursts, which parity cannot repair. Each further loss of a burst therefore
-    /// cancels one isolated loss.
+    /// cancels one isolated loss. A jumbo frame does not fit a parity stripe.
     pub fn record_loss(&mut self, path_id: u64, packet_number: u64, byte_count: u16) {
         let previous = self.last_loss.replace((path_id, packet_number));
         if previous.is_some_and(|(id, number)| id == path_id && packet_number.abs_diff(number) <= BURST_PACKET_COUNT) {
             self.loss_positions.rotate_right(1);
             self.loss_positions[0] = None;
-        } else if byte_count <= MAX_PACKET_BYTES {
+        } else if byte_count <= MAX_STANDARD_DATAGRAM_BYTES {
             self.loss_positions.rotate_left(1);
             self.loss_positions[LOSS_COUNT - 1] = Some(self.sent_count);
         }

@@ -16,10 +16,14 @@ const MIN_RATE: f64 = 12.5e3;
 const MIN_WINDOW_BYTES: u64 = 32_000;
 /// A packet that was queued for less than this raises the window to twice the bytes that were in flight with it.
 const WINDOW_GROWTH_DELAY: Duration = Duration::from_millis(80);
+/// A packet that was queued for this long stops the growth for as long.
+const LONG_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// After an overload, the window covers the round trip plus this.
 const WINDOW_MARGIN: Duration = Duration::from_millis(200);
 /// A full window admits one write at this interval, because the bytes in flight may all be for a dead peer.
 const WINDOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Below 10 Mbit/s, one jumbo frame delays a heartbeat noticeably, and a search for the MTU takes seconds of the link.
+const MIN_JUMBO_RATE: f64 = 1.25e6;
 /// Pacing above the estimate keeps the link busy and reveals spare capacity. The gain rises by `GAIN_PER_SECOND` of sending
 /// without congestion, and to `MAX_GAIN` at once when the estimate has grown by `GROWTH_RATIO`.
 const STEADY_GAIN: f64 = 1.05;
@@ -72,7 +76,10 @@ pub(crate) struct UplinkEstimator {
     /// Bytes that the scheduler has released since the last acknowledgement, and that QUIC has not sent.
     granted_bytes: u64,
     window_bytes: u64,
+    growth_resume_time: Instant,
     last_grant_time: Instant,
+    /// The size of the MTU probe that the socket must discard.
+    pub refused_probe_bytes: Option<usize>,
     last_blocked_time: Option<Instant>,
     last_congestion: Option<Congestion>,
     /// The minimum queueing delays of the previous and the current window. A queue on the uplink delays every path.
@@ -97,7 +104,9 @@ impl UplinkEstimator {
             acked_offset: 0,
             granted_bytes: 0,
             window_bytes: MIN_WINDOW_BYTES,
+            growth_resume_time: now,
             last_grant_time: now,
+            refused_probe_bytes: None,
             last_blocked_time: None,
             last_congestion: None,
             min_delays: [None; 2],
@@ -131,7 +140,10 @@ impl UplinkEstimator {
         }
         self.recent_acked_bytes += ack.byte_count as f64;
         (self.acked_offset, self.granted_bytes) = (self.acked_offset.max(ack.packet.offset), 0);
-        if ack.delay < WINDOW_GROWTH_DELAY {
+        // A path that was opened behind a long queue takes that queue for propagation.
+        if ack.delay > LONG_QUEUE_DELAY {
+            self.growth_resume_time = now + LONG_QUEUE_DELAY;
+        } else if ack.max_delay < WINDOW_GROWTH_DELAY && now >= self.growth_resume_time {
             self.window_bytes = self.window_bytes.max(2 * ack.packet.in_flight_bytes);
         }
         self.filter.record_ack(now, ack.packet.position, &ack);
@@ -195,6 +207,14 @@ impl UplinkEstimator {
             self.last_blocked_time = Some(now);
         }
         allowance.max(u64::from(now - self.last_grant_time > WINDOW_PROBE_INTERVAL))
+    }
+
+    /// QUIC sends MTU probes outside all congestion control, about 190 KB of them on each connection with jumbo frames.
+    pub(super) fn admit_jumbo_probe(&mut self, byte_count: u16) -> bool {
+        let is_admitted = self.get_capacity() >= MIN_JUMBO_RATE
+            && self.sent_offset - self.acked_offset + u64::from(byte_count) <= self.window_bytes;
+        self.refused_probe_bytes = (!is_admitted).then_some(byte_count.into());
+        is_admitted
     }
 
     /// Records that the scheduler released `byte_count` bytes of the window.

@@ -4,6 +4,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use iroh::TransportAddr;
 use noq::{ClientConfig, EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig};
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::{
@@ -13,7 +14,10 @@ use super::{
     socket::QuicSocket,
     tls,
 };
-use crate::{NetworkConfig, PeerId, ack_frequency::build_ack_frequency_config, emulator::Emulator, timers::Timers};
+use crate::{
+    NetworkConfig, PeerId, ack_frequency::build_ack_frequency_config, congestion::UplinkEstimator, emulator::Emulator,
+    timers::Timers,
+};
 
 /// The UDP payload of a 1,500-byte IPv6 packet.
 const EMULATED_MTU: u16 = 1452;
@@ -38,6 +42,7 @@ impl DirectEndpoint {
         local_id: &PeerId,
         emulator: Option<&Arc<Emulator>>,
         controller_factory: &ControllerFactory,
+        estimator: &Arc<Mutex<UplinkEstimator>>,
         timers: &Timers,
     ) -> io::Result<Self> {
         let runtime = Arc::new(QuicRuntime(timers.clone()));
@@ -63,7 +68,11 @@ impl DirectEndpoint {
             let jumbo_path = build_path_config(&|transport| {
                 transport.mtu_discovery_config(Some(MtuDiscoveryConfig::default().upper_bound(JUMBO_MTU).clone()));
             });
-            (Box::new(QuicSocket::bind(config.listen, timers)?) as _, build_path_config(&|_| {}), Some(jumbo_path))
+            (
+                Box::new(QuicSocket::bind(config.listen, estimator, timers)?) as _,
+                build_path_config(&|_| {}),
+                Some(jumbo_path),
+            )
         };
         let server_config = Some((*standard_path.server).clone());
         let endpoint = noq::Endpoint::new_with_abstract_socket(endpoint_config, server_config, socket, runtime)?;
@@ -119,9 +128,17 @@ mod tests {
     /// Binds an endpoint that has the key of `seed`, and presents the public key of `claimed_seed`.
     fn bind_endpoint(seed: u8, claimed_seed: u8) -> DirectEndpoint {
         let controller_factory: ControllerFactory = Arc::new(CubicConfig::default());
+        let estimator = Arc::new(Mutex::new(UplinkEstimator::new(std::time::Instant::now())));
         let config = NetworkConfig::new([seed; 32], [0; 32], 1);
-        DirectEndpoint::bind(&config, &get_id(claimed_seed), None, &controller_factory, &Timers::start().unwrap())
-            .unwrap()
+        DirectEndpoint::bind(
+            &config,
+            &get_id(claimed_seed),
+            None,
+            &controller_factory,
+            &estimator,
+            &Timers::start().unwrap(),
+        )
+        .unwrap()
     }
 
     /// Returns the client's and the server's result.

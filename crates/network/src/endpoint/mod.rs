@@ -16,10 +16,18 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 pub(crate) use connection::Connection;
 use direct::DirectEndpoint;
 use iroh::{EndpointAddr, EndpointId, TransportAddr};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::{NetworkConfig, NetworkError, PeerId, Priority, emulator::Emulator, timers::Timers};
+use crate::{
+    NetworkConfig, NetworkError, PeerId, Priority,
+    congestion::{UplinkEstimator, build_controller_factory},
+    emulator::Emulator,
+    timers::Timers,
+};
 
+/// The UDP payload of a 1,500-byte IPv4 packet.
+pub(crate) const MAX_STANDARD_DATAGRAM_BYTES: u16 = 1472;
 /// The same in every protocol version; the version is negotiated in the hello message.
 const ALPN: &[u8] = b"shapeshift";
 /// A connection that receives nothing for this long is closed.
@@ -92,14 +100,15 @@ impl Endpoint {
     pub async fn bind(
         config: &NetworkConfig,
         emulator: Option<&Arc<Emulator>>,
-        controller_factory: ControllerFactory,
+        estimator: &Arc<Mutex<UplinkEstimator>>,
         timers: &Timers,
     ) -> Result<Self, NetworkError> {
         let local_id = *iroh::SecretKey::from_bytes(&config.secret_key).public().as_bytes();
+        let controller_factory = build_controller_factory(config.congestion_control, estimator.clone());
         let has_fixed_address = !config.advertise.is_empty() || !config.listen.ip().is_unspecified();
         let (mut direct, mut traversing) = (None, None);
         if emulator.is_some() || (has_fixed_address && config.relay.is_none()) {
-            let endpoint = DirectEndpoint::bind(config, &local_id, emulator, &controller_factory, timers);
+            let endpoint = DirectEndpoint::bind(config, &local_id, emulator, &controller_factory, estimator, timers);
             direct = Some(endpoint.map_err(|error| NetworkError::from_bind_error(config.listen, &error))?);
         } else {
             traversing = Some(traversing::bind_endpoint(config, &controller_factory).await?);

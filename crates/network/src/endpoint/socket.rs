@@ -17,12 +17,14 @@ use noq::{
     AsyncUdpSocket, UdpSender,
     udp::{RecvMeta, Transmit, UdpSocketState},
 };
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{Interest, unix::AsyncFd};
 
-use super::jumbo::JUMBO_MTU;
+use super::{MAX_STANDARD_DATAGRAM_BYTES, jumbo::JUMBO_MTU};
 use crate::{
     ack_frequency::{MIN_FULL_DATAGRAM_BYTES, delay_batching},
+    congestion::UplinkEstimator,
     timers::{Timer, Timers},
 };
 
@@ -40,6 +42,7 @@ const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) struct QuicSocket {
     socket: Arc<UdpSocket>,
     state: Arc<UdpSocketState>,
+    estimator: Arc<Mutex<UplinkEstimator>>,
     timers: Timers,
     /// `None` while `read_timer` replaces it.
     registration: Option<AsyncFd<Arc<UdpSocket>>>,
@@ -52,7 +55,7 @@ pub(super) struct QuicSocket {
 }
 
 impl QuicSocket {
-    pub fn bind(address: SocketAddr, timers: &Timers) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, estimator: &Arc<Mutex<UplinkEstimator>>, timers: &Timers) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
         // Some systems refuse a size above their limit instead of capping it. The default size also works.
         let _ = SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES);
@@ -62,6 +65,7 @@ impl QuicSocket {
         Ok(Self {
             state: Arc::new(UdpSocketState::new((&socket).into())?),
             socket: Arc::new(socket),
+            estimator: estimator.clone(),
             timers: timers.clone(),
             registration: None,
             read_timer: timers.create_timer(now, now),
@@ -96,7 +100,13 @@ impl QuicSocket {
 impl AsyncUdpSocket for QuicSocket {
     fn create_sender(&self) -> Pin<Box<dyn UdpSender>> {
         let retry_timer = self.timers.create_timer(Instant::now(), Instant::now());
-        delay_batching(Sender { socket: self.socket.clone(), state: self.state.clone(), retry_timer, sent_bytes: 0 })
+        delay_batching(Sender {
+            socket: self.socket.clone(),
+            state: self.state.clone(),
+            estimator: self.estimator.clone(),
+            retry_timer,
+            sent_bytes: 0,
+        })
     }
 
     fn poll_recv(
@@ -145,6 +155,7 @@ impl AsyncUdpSocket for QuicSocket {
 struct Sender {
     socket: Arc<UdpSocket>,
     state: Arc<UdpSocketState>,
+    estimator: Arc<Mutex<UplinkEstimator>>,
     retry_timer: Timer,
     /// The part of the pending batch that has been sent. noq repeats a batch until it is ready.
     sent_bytes: usize,
@@ -152,6 +163,13 @@ struct Sender {
 
 impl UdpSender for Sender {
     fn poll_send(mut self: Pin<&mut Self>, transmit: &Transmit, context: &mut Context) -> Poll<io::Result<()>> {
+        let byte_count = transmit.contents.len();
+        if transmit.segment_size.is_none()
+            && byte_count > MAX_STANDARD_DATAGRAM_BYTES.into()
+            && self.estimator.lock().refused_probe_bytes.take_if(|refused| *refused == byte_count).is_some()
+        {
+            return Poll::Ready(Ok(()));
+        }
         let segment_size = transmit.segment_size.unwrap_or(MAX_BATCH_BYTES);
         let unsent_bytes = transmit.contents.get(self.sent_bytes..).unwrap_or_default();
         for contents in unsent_bytes.chunks(MAX_BATCH_BYTES / segment_size * segment_size) {
