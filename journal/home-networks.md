@@ -38,8 +38,15 @@ redial at once. A peer compared the two connections only when the new one said h
 old one still looked alive, and it kept that until the idle timeout. It now compares them whenever the current one is
 unresponsive.
 
-With 3 stages of 3 replicas on a loaded machine, the next six saves took 1.3, 15.8, 11.5, 2.7 and 13.6 s before, and 1.5
-to 4.6 s in seven changes after.
+That fix looked complete after seven changes, but about one in ten still stalled. iroh kept selecting the path with the
+old local address, for new connections too. The node now closes all such connections at once, which clears the selection,
+and only acknowledgements count as replies.
+
+| 3 stages of 3 replicas on a loaded machine | Time until six more saves |
+| --- | --- |
+| Before | 1.3, 15.8, 11.5, 2.7 and 13.6 s |
+| Peers move to the newer connection | Mostly under 5 s; of 34 changes, two took 42 s (with a longer idle timeout), one over 25 s and two 8 s |
+| The node also redials everything | 1.3 to 4.2 s in 72 changes |
 
 ## The relay without a certificate authority
 

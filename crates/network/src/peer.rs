@@ -32,6 +32,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const ALTERNATIVE_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for any other connection of iroh, which also imposes its dead path on a new one.
 const STALE_PATH_TIMEOUT: Duration = Duration::from_secs(3);
+const REPLACEMENT_DELAY: Duration = Duration::from_millis(150);
 const SUPERSESSION_RETENTION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -114,8 +115,12 @@ impl Peer {
         };
         // A peer with a new IP address redials before this side has noticed that the old connection is dead.
         if let Some(index) = self.sessions.iter().rposition(|other| other.replaces_session(current)) {
-            current.close("replaced");
-            return self.select_session(index);
+            // A peer that resumes from a pause may answer the redial just before the old connection.
+            if now - self.sessions[index].creation_time >= REPLACEMENT_DELAY {
+                current.close("replaced");
+                self.select_session(index);
+            }
+            return;
         }
         self.unreachable_since.get_or_insert(unresponsive_since);
         let has_alternatives = self.addresses.len() > 1 || current.connection.has_relay_path();
@@ -293,7 +298,8 @@ impl PeerTable {
         // After simultaneous dials both sides prefer the connection that the lower key dialed.
         let is_preferred = session.connection.side().is_server() == (session.peer < self.local_id);
         let is_same_process = current.remote_start_time.get().is_none_or(|time| *time == start_time);
-        if is_superseded(&current) || current.get_unresponsive_since().is_some() {
+        let may_resume = current.remote_start_time.get() == Some(&start_time);
+        if is_superseded(&current) || (current.get_unresponsive_since().is_some() && !may_resume) {
             current.close("replaced");
             peer.select_session(index);
         } else if is_preferred && is_same_process && !current.has_written() {
