@@ -59,13 +59,13 @@ impl BaseRtt {
     }
 
     /// Returns an upper bound on the queueing delay in `rtt`.
-    pub fn get_max_delay(&self, rtt: Duration) -> Duration {
+    pub fn get_max_delay(&self, rtt: Duration) -> Option<Duration> {
         if self.sample_count < MIN_SAMPLE_COUNT {
-            return rtt;
+            return None;
         }
         let uncertainty =
             if self.prompt_sample_count < MIN_PROMPT_SAMPLE_COUNT { self.max_ack_delay } else { Duration::ZERO };
-        rtt.saturating_sub(self.get_duration().saturating_sub(uncertainty))
+        Some(rtt.saturating_sub(self.get_duration().saturating_sub(uncertainty)))
     }
 
     /// Returns the queueing delay in `rtt`, and whether the sample completed a route change. `is_single_packet` means

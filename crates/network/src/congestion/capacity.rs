@@ -116,11 +116,12 @@ impl CapacityFilter {
             self.acked_train = (position.start_time, Deliveries::default());
         }
         self.acked_train.1.acked_bytes += ack.byte_count;
+        let Some(max_delay) = ack.max_delay else { return };
         let byte_count = position.byte_count.saturating_sub(UNTIMED_BYTES) as f64;
         let send_duration = ack.packet.send_time - position.start_time;
         let is_burst = self.has_token_bucket && position.byte_count < MAX_TOKEN_BUCKET_BYTES;
         let min_duration = if is_burst { MAX_TRAIN_DURATION } else { MIN_DELIVERY_DURATION };
-        let rate = byte_count / (send_duration + ack.max_delay).max(min_duration).as_secs_f64();
+        let rate = byte_count / (send_duration + max_delay).max(min_duration).as_secs_f64();
         if rate > self.get_lower_bound() {
             self.fastest_path_id = ack.path_id;
         }

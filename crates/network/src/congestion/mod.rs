@@ -45,8 +45,8 @@ struct Acknowledgement {
     packet: SentPacket,
     /// The packet's queueing delay, if the peer delayed the acknowledgement for as long as it may.
     delay: Duration,
-    /// The same if the peer did not delay it.
-    max_delay: Duration,
+    /// The same if the peer did not delay it, once the base round trip is reliable.
+    max_delay: Option<Duration>,
     byte_count: u64,
     /// In bytes per second; infinite if nothing has limited the path.
     path_capacity: f64,

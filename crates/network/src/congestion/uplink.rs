@@ -18,6 +18,8 @@ const MIN_WINDOW_BYTES: u64 = 32_000;
 const WINDOW_GROWTH_DELAY: Duration = Duration::from_millis(80);
 /// A packet that was queued for this long stops the growth for as long.
 const LONG_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// In a path's first samples, any longer round trip counts as queueing.
+const MAX_ASSUMED_RTT: Duration = Duration::from_millis(120);
 /// After an overload, the window covers the round trip plus this.
 const WINDOW_MARGIN: Duration = Duration::from_millis(200);
 /// A full window admits one write at this interval, because the bytes in flight may all be for a dead peer.
@@ -141,9 +143,11 @@ impl UplinkEstimator {
         self.recent_acked_bytes += ack.byte_count as f64;
         (self.acked_offset, self.granted_bytes) = (self.acked_offset.max(ack.packet.offset), 0);
         // A path that was opened behind a long queue takes that queue for propagation.
+        let rtt = now - ack.packet.send_time;
+        let delay = ack.max_delay.unwrap_or(ack.delay.max(rtt.saturating_sub(MAX_ASSUMED_RTT)));
         if ack.delay > LONG_QUEUE_DELAY {
             self.growth_resume_time = now + LONG_QUEUE_DELAY;
-        } else if ack.max_delay < WINDOW_GROWTH_DELAY && now >= self.growth_resume_time {
+        } else if delay < WINDOW_GROWTH_DELAY && now >= self.growth_resume_time {
             self.window_bytes = self.window_bytes.max(2 * ack.packet.in_flight_bytes);
         }
         self.filter.record_ack(now, ack.packet.position, &ack);
