@@ -144,8 +144,11 @@ What failed:
   twice fallen to the same rate. The worst queue at 2 Mbit/s went from 1.2 to 0.8 s, in one run each.
 - **Late losses** were blamed for estimates of up to 2.4 times the uplink with 40 peers, and then jitter. Neither
   correction changed them. Ignoring each path's first eight samples, which may all be queued, lowered the worst to 1.45.
+- **A queue on the reverse path** shrank the window, although no reduction relieves it: a simulated path carried 29 of
+  40 Mbit/s. Delays below 250 ms now leave a window of 70% of the path's peak rate.
 - **MTU probes** bypass congestion control, and a jumbo search sends 190 KB. A coordinator on 2 Mbit/s with 32 connections
-  saved no step in a minute. With probes admitted only within the node's window, it saved six.
+  saved no step in a minute. With probes admitted only within the node's window, and no growth of that window behind a
+  long queue, it saved six.
 
 On real sockets behind `tc tbf`, 16 stages of 2 replicas at 1 Mbit/s with a 4 s queue, one run of two minutes each: 0.2.0
 saved 3 steps, filled the queues and changed its coordinator. This build, with its other changes, saved 11 with one

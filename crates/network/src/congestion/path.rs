@@ -35,6 +35,10 @@ const UPLINK_GAIN: f64 = 1.5;
 const PACING_GAIN: f64 = 8.0;
 /// A round is congested if even its fastest packet was queued for this long.
 const CONGESTED_DELAY: Duration = Duration::from_millis(70);
+/// A shorter delay may be the peer's own uplink or processor, which no reduction here relieves. It therefore leaves the
+/// window `MIN_PEAK_FRACTION` of the path's peak rate.
+const SEVERE_DELAY: Duration = Duration::from_millis(250);
+const MIN_PEAK_FRACTION: f64 = 0.7;
 const CONGESTED_LOSS_FRACTION: f64 = 0.05;
 /// Rounds with fewer bytes carry only control traffic and are not evaluated.
 const MIN_ROUND_BYTES: u64 = 8000;
@@ -97,6 +101,8 @@ pub(super) struct PathController {
     /// As of the last packet event.
     uplink_capacity: f64,
     filter: CapacityFilter,
+    /// The highest bound, less the reductions for heavy loss and `SEVERE_DELAY` since then.
+    peak_rate: f64,
     base_rtt: BaseRtt,
     packets: VecDeque<TrackedPacket>,
     batch: AckBatch,
@@ -123,6 +129,7 @@ impl PathController {
             uplink_capacity,
             filter: CapacityFilter::new(now),
             base_rtt: BaseRtt::new(now),
+            peak_rate: 0.0,
             packets: VecDeque::new(),
             batch: AckBatch::default(),
             startup_offset: None,
@@ -177,6 +184,9 @@ impl PathController {
         } else {
             return;
         };
+        if has_heavy_loss || round.min_delay > SEVERE_DELAY {
+            self.peak_rate *= window / self.window as f64;
+        }
         self.reduction = Some((now, window.max(MIN_WINDOW_BYTES)));
         // The window must not recover before the reduction has had its effect on the queue.
         if has_standing_queue {
@@ -187,13 +197,17 @@ impl PathController {
 
     fn update_window(&mut self, now: Instant) {
         let rate = (UPLINK_GAIN * self.uplink_capacity).min(self.get_path_capacity());
-        let mut window = rate * (self.base_rtt.get_duration() + WINDOW_MARGIN).as_secs_f64();
+        let seconds = (self.base_rtt.get_duration() + WINDOW_MARGIN).as_secs_f64();
+        let mut window = rate * seconds;
         if let Some((time, reduced_window)) = self.reduction {
             let limit = reduced_window * (RECOVERY_RATE * (now - time).as_secs_f64().powi(2)).exp();
             self.reduction.take_if(|_| limit > window);
             window = window.min(limit);
+        } else {
+            self.peak_rate = self.peak_rate.max(self.filter.get_lower_bound());
         }
-        self.window = window.max(MIN_WINDOW_BYTES) as u64;
+        let min_window = MIN_PEAK_FRACTION * self.peak_rate.min(self.uplink_capacity) * seconds;
+        self.window = window.max(min_window).max(MIN_WINDOW_BYTES) as u64;
     }
 }
 

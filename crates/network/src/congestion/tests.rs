@@ -40,6 +40,8 @@ struct Simulation {
     link_rate: f64,
     buffer_duration: Duration,
     jitter: Duration,
+    /// Acknowledgements wait in a queue whose length varies between this and twice this.
+    reverse_delay: Duration,
     /// The rate at which the application produces bytes during a burst.
     application_rate: f64,
     /// The receivers acknowledge nothing in these ranges of milliseconds after the start of a burst.
@@ -74,6 +76,7 @@ impl Simulation {
             link_rate: link_megabits * MEGABIT,
             buffer_duration: Duration::from_secs(4),
             jitter: Duration::ZERO,
+            reverse_delay: Duration::ZERO,
             application_rate: f64::INFINITY,
             receiver_pauses: Vec::new(),
         };
@@ -124,7 +127,8 @@ impl Simulation {
                     path.idle_times[0] = path.idle_times[0].max(link_idle_time) + get_duration(path.downlink_rate);
                 }
                 max_uplink_delay = max_uplink_delay.max(link_idle_time - now);
-                let delay = path.round_trip_time + self.jitter.mul_f64(self.random.random());
+                let reverse_delay = self.reverse_delay.mul_f64(1.0 + ((now - start_time).as_secs_f64() / 1.3).fract());
+                let delay = path.round_trip_time + reverse_delay + self.jitter.mul_f64(self.random.random());
                 let mut ack_time = path.idle_times[1].max(path.idle_times[0].max(link_idle_time) + delay);
                 for pause in &self.receiver_pauses {
                     let [start, end] = pause.map(|milliseconds| start_time + Duration::from_millis(milliseconds));
@@ -225,6 +229,17 @@ fn longer_route_is_not_taken_for_congestion() {
         let report = simulation.send_for_seconds(&[0], 20.0);
         assert!(report.utilization > 0.85 * load, "{report:?} at load {load} and {milliseconds} ms");
     }
+}
+
+#[test]
+fn queue_on_the_reverse_path_does_not_starve_the_path() {
+    let mut simulation = Simulation::new(200.0, &[20, 20]);
+    simulation.send_for_seconds(&[0], 2.0);
+    simulation.link_rate *= 1.1;
+    simulation.send_for_seconds(&[1], 2.0);
+    (simulation.application_rate, simulation.reverse_delay) = (40.0 * MEGABIT, Duration::from_millis(75));
+    let report = simulation.send_for_seconds(&[0], 40.0);
+    assert!(report.utilization * simulation.link_rate > 0.95 * simulation.application_rate, "{report:?}");
 }
 
 #[test]
