@@ -46,3 +46,5 @@ The simulator found these:
 - Broken links are reported one by one, so the healthy end is sometimes quarantined. That could leave the two faulty
   ends as the last workers of their stages, for good. A pair without a broken link now replaces them.
 - A suspect that kept its work as the last of its stage still counted as excluded, so the other end was never suspected.
+- When a job was late on every replica, the last to finish it counted as a straggler. Its peers' delays are now their
+  maxima over 2 s.

@@ -31,6 +31,7 @@ It now cuts arbitrary pairs and groups of nodes for the rest of a run, and still
 - The first version of that rule demoted any lead without a quorum. It defeated the check for a lead that withholds
   ledger entries, and was replaced.
 - Members that were placed during the formation did not find each other if their stage's only replica was dead.
+- A former coordinator that had been evicted kept accepting reports, so a lead that reached only it was never replaced.
 - A learner left its stage while its promotion was being committed.
 
 Partitions that leave a stage without a connected majority still stop the run. `status` names the broken links.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 pub(super) use self::links::is_link_planned;
 pub(super) use self::prediction::StepTiming;
-use self::prediction::{find_late_member, is_step_shorter_without};
+use self::prediction::{PeakDelays, is_step_shorter_without};
 use super::responsiveness::CONFIRMATION_DURATION;
 use crate::ledger::{Ledger, MemberId, QuarantineCause};
 use crate::message::StageReport;
@@ -36,6 +36,7 @@ struct Suspicion {
 pub(super) struct Quarantines {
     /// Since when each member's heartbeats have been reported as late without interruption.
     slowness_start_times: BTreeMap<MemberId, Instant>,
+    peak_delays: PeakDelays,
     suspicions: BTreeMap<MemberId, Suspicion>,
     /// When the ends of a broken link were last found to be the only workers of their stages.
     replacement_time: Option<Instant>,
@@ -92,7 +93,8 @@ impl Quarantines {
     pub fn record_stragglers(&mut self, ledger: &Ledger, now: Instant, report: &StageReport, timing: StepTiming) {
         let member_ids = report.members.iter().map(|member| &member.member_id).chain(&report.silent_members);
         member_ids.for_each(|id| self.record_late_heartbeats(now, *id, report.slow_members.contains(id)));
-        if let Some((member_id, is_hung)) = find_late_member(ledger, report, timing) {
+        self.peak_delays.record_report(ledger, now, report);
+        if let Some((member_id, is_hung)) = self.peak_delays.find_late_member(ledger, report, timing) {
             let suspicion = self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION_AFTER_STALL);
             suspicion.is_blocking |= is_hung;
         }

@@ -1,7 +1,7 @@
 //! Compares the present step time with the one that a stage would have without a straggler.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use crate::control::decode_margin;
 use crate::ledger::{Ledger, MemberId};
@@ -27,16 +27,44 @@ pub(in crate::control) struct StepTiming {
     pub running_step_count: u32,
 }
 
-/// Returns the replica whose oldest job is older than all steps in flight while its peers keep up, and whether that job
-/// seems to hang.
-pub(super) fn find_late_member(ledger: &Ledger, report: &StageReport, timing: StepTiming) -> Option<(MemberId, bool)> {
-    let limit = MIN_STRAGGLER_DELAY.max(timing.step_duration? * timing.running_step_count)
-        + decode_margin(report.margin_milliseconds);
-    let get_delay = |member: &MemberSummary| Duration::from_millis(member.performance.job_delay_milliseconds.into());
-    let members = report.members.iter().filter(|member| ledger.is_available(member.member_id));
-    let latest = members.clone().max_by_key(|member| get_delay(member)).filter(|member| get_delay(member) > limit)?;
-    let prompt_count = members.clone().filter(|peer| PROMPT_PEER_FACTOR * get_delay(peer) < get_delay(latest)).count();
-    (2 * prompt_count >= members.count()).then_some((latest.member_id, get_delay(latest) > HUNG_JOB_FACTOR * limit))
+/// Each member's longest job delay within the last `MIN_STRAGGLER_DELAY`, and when it was reported. Without them, the
+/// last replica to finish a job that was late on all of them would be a straggler.
+#[derive(Default)]
+pub(super) struct PeakDelays(BTreeMap<MemberId, (Duration, Instant)>);
+
+fn get_job_delay(member: &MemberSummary) -> Duration {
+    Duration::from_millis(member.performance.job_delay_milliseconds.into())
+}
+
+impl PeakDelays {
+    pub fn record_report(&mut self, ledger: &Ledger, now: Instant, report: &StageReport) {
+        for member in &report.members {
+            let (peak, time) = self.0.entry(member.member_id).or_insert((Duration::ZERO, now));
+            if get_job_delay(member) >= *peak || now - *time > MIN_STRAGGLER_DELAY {
+                (*peak, *time) = (get_job_delay(member), now);
+            }
+        }
+        if self.0.len() > ledger.members.len() {
+            self.0.retain(|member_id, _| ledger.members.contains_key(member_id));
+        }
+    }
+
+    /// Returns the replica whose oldest job is older than all steps in flight while its peers keep up, and whether
+    /// that job seems to hang.
+    pub fn find_late_member(
+        &self,
+        ledger: &Ledger,
+        report: &StageReport,
+        timing: StepTiming,
+    ) -> Option<(MemberId, bool)> {
+        let limit = MIN_STRAGGLER_DELAY.max(timing.step_duration? * timing.running_step_count)
+            + decode_margin(report.margin_milliseconds);
+        let members = report.members.iter().filter(|member| ledger.is_available(member.member_id));
+        let (delay, member_id) = members.clone().map(|member| (get_job_delay(member), member.member_id)).max()?;
+        let peaks = members.clone().filter_map(|member| self.0.get(&member.member_id));
+        let prompt_count = peaks.filter(|(peak, _)| PROMPT_PEER_FACTOR * *peak < delay).count();
+        (delay > limit && 2 * prompt_count >= members.count()).then_some((member_id, delay > HUNG_JOB_FACTOR * limit))
+    }
 }
 
 /// Whether `others`, the remaining workers of the stage of `report`, would finish a step sooner than they do with `suspect`.
