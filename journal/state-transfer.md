@@ -88,3 +88,19 @@ runs used the dev profile and 8 cores of a 32-core AMD EPYC, whose load average 
 | Peak memory | 6.2 to 7.6 GB for a replica, and up to 8.7 GB for a joiner |
 | A step on all 8 cores | 75 to 152 s, of which 41 to 78 s follow the last backward pass: weight gradients, reduction, update, fold and save |
 | From a step's save to its rotation's | 1 to 5 s |
+
+## A nearly full downlink
+
+A scripted joiner without work, whose downlink the stage's updates fill to 70% or 94%, never caught up in 150 steps. Every
+update crossed its link twice: a pushed offer queues behind the chunks in transit, the save overtook it, and the
+joiner requested the same update. A subscriber now sends no request until its downloads have been idle for 500 ms.
+
+| Share of the link | Step | Available for good after, in simulated time |
+| --- | --- | --- |
+| 70% | 0.7 s; 1 s | 3 s; 4.5 s |
+| 94% | 0.7 s; 1 s | 27 s; 35 s, each after falling behind once more |
+| 70%; 94% | 4.9 s | It keeps falling behind; it never catches up |
+
+The last row is unsolved. There one chunk takes 3 to 4 s, which is near the source timeout. My first guess was that an
+available replica fetches an update whose broadcast is still arriving. Delaying that fetch shortened one of these six
+cases by 3 s and changed no other, so it was not kept.

@@ -50,7 +50,7 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    fn get_first_parent(&self, chain: &Chain) -> Option<Version> {
+    pub fn get_first_parent(&self, chain: &Chain) -> Option<Version> {
         self.deriving_version.or(chain.get_tip_version())
     }
 

@@ -35,7 +35,8 @@ const MAX_SNAPSHOT_BYTES: usize = 1 << 38;
 const MAX_SOURCE_COUNT: usize = 4;
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// An available replica waits this long for the last shards of a broadcast before it fetches the update.
+/// An available replica waits this long for the last shards of a broadcast before it fetches the update, and a
+/// subscriber for the next push.
 const BROADCAST_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// A replica that has been fetching for this long gives up its share of the work.
 const LAG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -86,6 +87,10 @@ pub(super) struct CatchUp {
     snapshot: Option<BlobId>,
     sourceless_round_count: u32,
     renewal_time: Option<Instant>,
+    /// Whether the last renewal has asked a source to push.
+    is_subscribed: bool,
+    /// When a download was last in progress.
+    download_time: Option<Instant>,
     behind_since: Option<Instant>,
     fetching_since: Option<Instant>,
     snapshot_count: u32,
@@ -179,11 +184,22 @@ impl CatchUp {
             Some(blob_id) => self.backlog.downloader.count_sources(blob_id) >= MAX_SOURCE_COUNT,
             None => self.backlog.is_saturated(chain),
         };
+        let grace_period = BROADCAST_GRACE_PERIOD + context.environment.timeout_margin;
         let awaits_broadcast = self.fetching_since.is_none()
             && context.ledger.is_available(context.member_id)
-            && context.now - last_shard_time.map_or(behind_since, |time| time.max(behind_since))
-                < BROADCAST_GRACE_PERIOD + context.environment.timeout_margin;
-        if is_busy || awaits_broadcast || frontier.is_some_and(|frontier| frontier.position >= saved.position) {
+            && context.now - last_shard_time.map_or(behind_since, |time| time.max(behind_since)) < grace_period;
+        if frontier != self.backlog.get_first_parent(chain) && self.get_progress(context.now).is_some() {
+            self.download_time = Some(context.now);
+        }
+        // A pushed offer queues behind the chunks in transit, so a request would fetch its update a second time.
+        let awaits_push = self.is_subscribed
+            && !context.ledger.is_available(context.member_id)
+            && self.download_time.is_some_and(|time| context.now - time < grace_period);
+        if is_busy
+            || awaits_push
+            || awaits_broadcast
+            || frontier.is_some_and(|frontier| frontier.position >= saved.position)
+        {
             return;
         }
         self.fetching_since.get_or_insert(context.now);
@@ -203,6 +219,7 @@ impl CatchUp {
             self.renewal_time = Some(context.now);
             let has_capacity = self.backlog.downloader.count_bytes() < PUSH_CREDIT_BYTES;
             let publisher = self.sources.iter().find(|source| context.ledger.is_quorum_replica(**source));
+            self.is_subscribed = has_capacity && publisher.is_some();
             for source in &self.sources {
                 let is_subscription = has_capacity && publisher == Some(source);
                 context.send(*source, Message::Transfer(TransferMessage::RenewPin { position, is_subscription }));
