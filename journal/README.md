@@ -1,0 +1,114 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes
+the code of its time; [docs/](../docs) describes the present.
+
+## Benchmarks
+
+- [Benchmark runs, goals and misses](benchmark-runs.md)
+- [Runs on separate machines](separate-machines.md)
+- [Headroom at 2,048 nodes](headroom.md)
+- [Where a step's time goes](step-latency.md)
+- [Rehearsal of the 8B model](rehearsal.md)
+- [The real shape](real-shape.md)
+- [The first end-to-end version](first-end-to-end.md)
+- [Component measurements of the first release](first-release-measurements.md)
+
+## Training
+
+- [Two steps in flight](staleness.md)
+- [Dividing a step among replicas](planning.md)
+- [Where routing and repair are decided](local-repair.md)
+- [Overlapping weight gradients, reduction and update](pipelined-update.md)
+- [Optimizer defaults and the cost of orthogonalization](optimizer.md)
+- [Data preparation](data-preparation.md)
+
+## Model, rotation and codecs
+
+- [Folding only the boundary](boundary-folds.md)
+- [Haar against structured transforms](transforms.md)
+- [A balanced 8B configuration](balanced-8b.md)
+- [Narrow boundaries, and the 8B configuration](narrow-boundary.md)
+- [Bit widths, mean removal, entropy coding and narrow boundaries](codecs.md)
+- [Whitened, entropy-coded activations and gradients](row-codec.md)
+- [A reduction at about 2 bits a value](whitened-reduction.md)
+
+## Kernels, devices and memory
+
+- [The boundary between the protocol and the arithmetic](compute-boundary.md)
+- [Matrix products](matrix-products.md)
+- [Passes of small stages](small-stage-passes.md)
+- [bf16 products in training](bf16-training.md)
+- [The GPU backend](gpu-backend.md)
+- [The memory budget](memory-budget.md)
+
+## Durability and recovery
+
+- [Checking offers, tokens and transfer files when they are used](check-at-use.md)
+- [The bytes and the time of a join](state-transfer.md)
+- [Checkpoints, rollbacks and divergence](checkpoints.md)
+- [A recovery must not destroy the model](safe-recovery.md)
+- [Evidence for a restart, and forks](restart-evidence.md)
+- [Reporting only what a restart cannot lose](confirmed-reports.md)
+- [Voters with empty, old and corrupt disks](consensus-disk-recovery.md)
+- [Formats that can evolve](evolving-formats.md)
+
+## Control plane
+
+- [Election timing](consensus-elections.md)
+- [Failover on long links](failover.md)
+- [Training across a lasting partial partition](reachability.md)
+- [Who gets no work](quarantine.md)
+- [Slow nodes must not set the pace](stragglers.md)
+- [64 processes a core](overload.md)
+
+## Network
+
+- [Congestion control and priorities](congestion-control.md)
+- [Send credits and chunked tensors](send-credits.md)
+- [The CPU cost of a packet](packet-cost.md)
+- [Plain QUIC beside iroh](plain-quic.md)
+- [Reconnection, NAT and the relay](home-networks.md)
+- [Which addresses a node dials](dial-policy.md)
+- [The link emulator](link-emulator.md)
+
+## Admission and security
+
+- [The draw, pacing and containment](placement.md)
+- [Placing volunteers by capacity and region](placement-by-capacity.md)
+- [Certificates that survive a Byzantine coordinator](certificates.md)
+- [Authenticating the relayed ledger](ledger-authentication.md)
+- [Quorums of vetted replicas](vetted-quorums.md)
+- [Operators and vetters](operators.md)
+- [The extraction audit and the default guarded set](extraction-audit.md)
+- [Changing a run after its genesis](amendments.md)
+- [Proposals with an unknown outcome](proposal-outcomes.md)
+
+## Serving and billing
+
+- [Pinned versions, routes and metering](serving-versions.md)
+- [Verified answers](verified-answers.md)
+- [Replicas that compute NaN](faulty-serving-replicas.md)
+- [The same logits from any batch, chunking or draft tree](inference-bit-identity.md)
+- [Speculative decoding without weights](speculative-decoding.md)
+- [The HTTP gateway](http-gateway.md)
+- [Evaluation through the API](evaluation-api.md)
+- [Imports that answer like `transformers`, and corpora without silent losses](import-fidelity.md)
+- [Charging after delivery](charging-after-delivery.md)
+- [Revenue shares that never shrink](revenue-shares.md)
+- [Account names that only founders can read](account-names.md)
+
+## Tests
+
+- [What the simulator runs, and what it found](simulator.md)
+- [What fault tests on real processes found](fault-tests.md)
+- [Checking real histories without trusting clocks](history-checker.md)
+- [Checking the promises from outside](promise-check.md)
+
+## Code and tools
+
+- [Crate layout and the send path](crate-layout.md)
+- [The node's runtime](node-runtime.md)
+- [Supervising a local cluster](local-cluster.md)
+- [Command and endpoint timing](command-timing.md)
+- [The dashboard](dashboard.md)
