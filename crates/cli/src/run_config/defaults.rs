@@ -1,6 +1,6 @@
 //! Every default of a new run that depends on another setting. Constant defaults are in `RunConfig::default`.
 
-use shapeshift_model::{CodecConfig, OptimizerConfig, ReductionCodec};
+use shapeshift_model::{CodecConfig, Layout, OptimizerConfig, ReductionCodec, compute_stage_lag};
 use shapeshift_protocol::config::{RunConfig, TrainingConfig};
 
 use super::settings::ExplicitSettings;
@@ -9,8 +9,10 @@ use super::settings::ExplicitSettings;
 const MIN_OVERLAP_STEP_COUNT: u64 = 1000;
 /// With fewer stages, propagation and filling the pipeline are a small part of a step.
 const MIN_OVERLAP_STAGE_COUNT: usize = 8;
-/// A run affords `n` steps in flight within the same bound from `n³` times this many steps (`journal/pipeline-depth.md`).
-const STEPS_PER_CUBED_DEPTH: u64 = 100;
+/// A run affords a further step in flight within the same bound for each this many steps (`journal/pipeline-depth.md`).
+const STEPS_PER_DEPTH: u64 = 1600;
+/// Each step in flight takes about 20 bytes a weight, so this bounds the versions of a stage to 2 GB.
+const MAX_VALUES_IN_FLIGHT: usize = 100_000_000;
 /// The loss of deeper pipelines is unmeasured.
 const MAX_DEFAULT_DEPTH: u64 = 8;
 /// With more than two steps in flight, the stages without a lag limit the period unless they are few.
@@ -63,12 +65,7 @@ pub fn derive_defaults(
         if max_depth > 2 && !is_imported {
             config.optimizer = OptimizerConfig::create_for_deep_pipeline();
         }
-        config.training.stale_stage_fraction = match (config.model.stage_count, max_depth) {
-            // The usual fraction would round up to the last stage, which gains nothing from staleness.
-            (2, _) => 0.5,
-            (_, 3..) => DEEP_STALE_STAGE_FRACTION,
-            _ => TrainingConfig::default().stale_stage_fraction,
-        };
+        config.training.stale_stage_fraction = choose_stale_stage_fraction(config.model.stage_count, max_depth);
         if config.training.overlap_steps {
             config.codec = config.codec.fit_to_overlap();
         }
@@ -76,7 +73,15 @@ pub fn derive_defaults(
     Ok(config.validate()?)
 }
 
-/// Returns the most steps in flight that the run's length, its codecs and its explicit settings allow.
+/// Returns a fraction at which the last stage has no lag, which would raise the loss and gain no speed.
+fn choose_stale_stage_fraction(stage_count: usize, depth: u64) -> f32 {
+    let fraction = if depth > 2 { DEEP_STALE_STAGE_FRACTION } else { TrainingConfig::default().stale_stage_fraction };
+    let max_count = (1..=stage_count).rfind(|count| compute_stage_lag(depth, *count, stage_count - 1) == 0);
+    // The count is the fraction of the stages, rounded up.
+    max_count.map_or(fraction, |count| fraction.min((count as f32 - 0.25) / stage_count as f32))
+}
+
+/// Returns the most steps in flight that the run's length, its size, its codecs and its explicit settings allow.
 fn choose_max_depth(RunConfig { model, codec, training, .. }: &RunConfig, settings: &ExplicitSettings) -> u64 {
     // Whitened reductions and two steps in flight already use the whole bound (`journal/whitened-reduction.md`).
     let is_whitened =
@@ -84,8 +89,10 @@ fn choose_max_depth(RunConfig { model, codec, training, .. }: &RunConfig, settin
     if (0..model.stage_count).any(is_whitened) {
         return training.min_steps_in_flight.max(2);
     }
-    let length_limit = (1..=MAX_DEFAULT_DEPTH).rfind(|depth| depth.pow(3) * STEPS_PER_CUBED_DEPTH <= training.steps);
-    let mut depth = length_limit.unwrap_or(0).min(model.stage_count as u64);
+    let value_counts = (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index).get_value_count());
+    let memory_limit = (MAX_VALUES_IN_FLIGHT / value_counts.fold(1, usize::max)) as u64;
+    let length_limit = (1 + training.steps / STEPS_PER_DEPTH).min(MAX_DEFAULT_DEPTH);
+    let mut depth = length_limit.min(memory_limit).min(model.stage_count as u64);
     if settings.has_setting("training", "max_unsaved_steps") {
         depth = depth.min(training.max_unsaved_steps / 2);
     }

@@ -167,7 +167,7 @@ pub mod tests {
             ("steps = 1000\nmax_unsaved_steps = 1", (false, 1)),
             ("steps = 1000\n[model]\nstage_count = 4", (false, 2)),
             ("steps = 1000", (true, 4)),
-            ("steps = 8000", (true, 8)),
+            ("steps = 8000", (true, 12)),
             ("steps = 1000000", (true, 16)),
             ("steps = 1000000\nmax_unsaved_steps = 3", (true, 3)),
             ("steps = 1000000\n[codec]\nwhitening_threshold = 0", (true, 4)),
@@ -178,6 +178,22 @@ pub mod tests {
         assert!(build_config("steps = 1000").optimizer.muon_momentum > OptimizerConfig::default().muon_momentum);
         let resumed = create_options(file.path()).override_config(RunConfig::default()).unwrap();
         assert_eq!((resumed.optimizer, resumed.training.overlap_steps), (OptimizerConfig::default(), false));
+    }
+
+    #[test]
+    fn the_last_stage_has_no_lag_by_default() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for stage_count in [2, 3, 16, 32] {
+            for steps in [100, 4000, 8000, 100_000] {
+                let settings = format!(
+                    "model.stage_count = {stage_count}\ntraining = {{ steps = {steps}, overlap_steps = true }}"
+                );
+                std::fs::write(&file, &settings).unwrap();
+                let config = create_options(file.path()).build_config().unwrap();
+                let lags = [0, stage_count - 1].map(|stage_index| config.get_max_lag(stage_index));
+                assert_eq!(lags, [config.get_max_depth() - 1, 0], "{settings}");
+            }
+        }
     }
 
     #[test]
