@@ -3,35 +3,17 @@
 //! The parts are level-triggered. After any change, `Replica::reconcile_with_ledger` compares what the node holds with
 //! what the ledger schedules and starts whatever is missing, so that recovery has no code path of its own.
 
-mod accumulation;
 mod ancestors;
 mod archive;
-mod backlog;
 mod basis_files;
-mod catch_up;
 mod chain;
-mod checked_message;
-mod checkpoint_transfer;
 mod checkpoints;
-mod corpus;
 mod disk_format;
-mod offer_checks;
-mod partners;
 mod persistence;
-mod pipeline;
-mod reduction;
 mod retention;
-mod routes;
 mod seeds;
-mod stale_weights;
-mod step;
-mod step_progress;
-mod trainer;
-mod transfer;
-mod transfer_store;
-mod turnaround;
-mod unadopted_update;
-mod warm_up;
+mod state_transfer;
+mod training;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -41,19 +23,19 @@ use shapeshift_data::Dataset;
 use shapeshift_model::compute::{JobError, StateId};
 
 use self::archive::{Archive, ArchiveJobResult, ArchiveKey};
-pub(crate) use self::catch_up::check_download_records;
-use self::catch_up::{CatchUp, VerifiedChunk};
 use self::chain::{Chain, Derived};
-use self::checkpoint_transfer::{CheckpointJobResult, CheckpointTransfer};
 pub(crate) use self::disk_format::check_update_records;
 pub use self::disk_format::{RestoreError, restore_stored_version};
-use self::partners::ReductionPartners;
 use self::persistence::{EncodedVersion, Persistence};
 use self::seeds::SeedExchange;
-use self::step::StepJobResult;
-use self::trainer::Trainer;
-use self::transfer::{SourceJobResult, TransferSource};
-use self::unadopted_update::UnadoptedUpdate;
+pub(crate) use self::state_transfer::catch_up::check_download_records;
+use self::state_transfer::catch_up::{CatchUp, VerifiedChunk};
+use self::state_transfer::checkpoint_transfer::{CheckpointJobResult, CheckpointTransfer};
+use self::state_transfer::transfer::{SourceJobResult, TransferSource};
+use self::state_transfer::unadopted_update::UnadoptedUpdate;
+use self::training::partners::ReductionPartners;
+use self::training::step::StepJobResult;
+use self::training::trainer::Trainer;
 use crate::context::Context;
 use crate::io::{InitialWeights, RoleOutput, StoredContents, TransferSpool};
 use crate::ledger::{Ledger, MemberId};
@@ -268,7 +250,7 @@ impl Replica {
         let has_steps = context.ledger.get_saved_step() < context.ledger.get_last_scheduled_step();
         if let Some(held) = self.chain.iter().next().filter(|_| has_steps && !self.is_warmed_up) {
             self.is_warmed_up = true;
-            warm_up::submit_warm_up(context, held.state.clone());
+            training::warm_up::submit_warm_up(context, held.state.clone());
         }
         self.persistence.start_restoration(context, &mut self.chain);
         if !self.persistence.is_restoring() && !self.restore_from_archive(context) {

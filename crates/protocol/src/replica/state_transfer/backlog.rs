@@ -5,13 +5,13 @@ use std::collections::VecDeque;
 use shapeshift_model::compute::{DeriveJob, UpdateId, UpdateInputs};
 use shapeshift_model::{FoldKind, Layout};
 
-use super::chain::{Chain, Derivation};
 use super::offer_checks::{OfferError, Readiness, check_operation, may_offer_saved_state};
 use crate::blob::BlobId;
 use crate::context::Context;
 use crate::download::Downloader;
 use crate::ledger::MemberId;
 use crate::message::{MAX_OFFER_COUNT, OperationOffer};
+use crate::replica::chain::{Chain, Derivation};
 use crate::version::{Version, VersionRecord};
 
 const MAX_OPERATION_COUNT: usize = 4 * MAX_OFFER_COUNT;

@@ -5,14 +5,14 @@
 
 use shapeshift_model::compute::{DeriveJob, StaleVersion, StateId};
 
-use super::chain::Chain;
 use super::step::{StepJobOutput, StepScope};
 use crate::context::Context;
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::StaleSource;
+use crate::replica::chain::Chain;
 use crate::version::Version;
 
-pub(super) struct StaleWeights {
+pub(in crate::replica) struct StaleWeights {
     source: StaleSource,
     /// The version of `source`, once the weights or the job that computes them have been taken from it.
     pub acquired_version: Option<Version>,

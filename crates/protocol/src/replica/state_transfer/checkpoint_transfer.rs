@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 
-use super::ReplicaJobResult;
-use super::archive::Archive;
 use super::backlog::get_max_blob_byte_count;
 use crate::blob::{Blob, BlobId};
 use crate::context::Context;
@@ -17,6 +15,8 @@ use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
 use crate::ledger::checkpoints::Checkpoint;
 use crate::message::{CheckpointMessage, Message, TransferMessage};
+use crate::replica::ReplicaJobResult;
+use crate::replica::archive::Archive;
 use crate::version::Version;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(300);
@@ -59,7 +59,7 @@ struct Download {
 }
 
 #[derive(Default)]
-pub(super) struct CheckpointTransfer {
+pub(in crate::replica) struct CheckpointTransfer {
     upload: Option<Upload>,
     is_encoding: bool,
     chunk_job_count: usize,

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use super::chain::Chain;
 use crate::context::Context;
 use crate::ledger::MemberId;
+use crate::replica::chain::Chain;
 use crate::version::Version;
 
 /// Leaves a waiting replica the time to adopt the update from a vetted peer.
@@ -21,7 +21,7 @@ struct Wait {
 }
 
 #[derive(Default)]
-pub(super) struct UnadoptedUpdate(Option<Wait>);
+pub(in crate::replica) struct UnadoptedUpdate(Option<Wait>);
 
 impl UnadoptedUpdate {
     /// Records that `waiter` lacks parts of the update that follows `parent` in `chain`.

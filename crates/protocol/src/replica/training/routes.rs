@@ -7,7 +7,7 @@ use crate::ledger::{MemberId, Plan};
 use crate::message::TensorKind;
 
 #[derive(Default)]
-pub(super) struct Routes {
+pub(in crate::replica) struct Routes {
     /// For each relevant stage, the plan revision and the owner of each microbatch.
     stages: BTreeMap<usize, (u64, Vec<MemberId>)>,
     /// The microbatches that this node owns, in ascending order.

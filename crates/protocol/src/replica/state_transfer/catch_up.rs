@@ -12,9 +12,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::StoredState;
 
-use super::ReplicaJobResult;
 use super::backlog::{Backlog, get_max_blob_byte_count};
-use super::chain::Chain;
 use super::offer_checks::may_offer_saved_state;
 use crate::blob::{BlobId, CHUNK_SIZE, ProvenChunk, build_tree};
 use crate::context::Context;
@@ -24,6 +22,8 @@ use crate::io::{JobLane, JobPriority, StorageRequest, StoredContents};
 use crate::ledger::MemberId;
 use crate::message::{Message, PUSH_CREDIT_BYTES, TransferMessage};
 use crate::migration::version1;
+use crate::replica::ReplicaJobResult;
+use crate::replica::chain::Chain;
 use crate::status::DownloadProgress;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Version};
@@ -79,7 +79,7 @@ struct Round {
 }
 
 #[derive(Default)]
-pub(super) struct CatchUp {
+pub(in crate::replica) struct CatchUp {
     sources: Vec<MemberId>,
     round: Option<Round>,
     backlog: Backlog,

@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 use std::time::{Duration, Instant};
 
-use super::ReplicaJobResult;
-use super::chain::{Chain, Operation};
 use super::transfer_store::TransferStore;
 use crate::blob::{Blob, BlobId};
 use crate::context::Context;
@@ -14,6 +12,8 @@ use crate::event::Event;
 use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
 use crate::message::{MAX_OFFER_COUNT, Message, OperationOffer, PUSH_CREDIT_BYTES, TransferMessage};
+use crate::replica::ReplicaJobResult;
+use crate::replica::chain::{Chain, Operation};
 use crate::version::{Position, Version, VersionRecord};
 
 /// A pin ends this long after its learner's last request, which leaves the learner time to restart.
@@ -56,7 +56,7 @@ impl Pin {
 }
 
 #[derive(Default)]
-pub(super) struct TransferSource {
+pub(in crate::replica) struct TransferSource {
     pub store: TransferStore,
     pins: BTreeMap<MemberId, Pin>,
     chunk_job_counts: BTreeMap<MemberId, usize>,

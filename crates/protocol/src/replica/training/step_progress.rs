@@ -10,13 +10,13 @@ const REPORT_DURATION: Duration = Duration::from_secs(3);
 
 /// A part of a step, with its microbatch index or shard index.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum WorkItem {
+pub(in crate::replica) enum WorkItem {
     Forward(u32),
     Backward(u32),
     Shard(usize),
 }
 
-pub(super) struct StepProgress {
+pub(in crate::replica) struct StepProgress {
     start_time: Instant,
     advance_time: Instant,
     finished_items: BTreeSet<WorkItem>,

@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 use shapeshift_data::Dataset;
 use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
-use super::ReplicaJobResult;
-use super::chain::{Chain, Derivation};
 use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
 use super::reduction::{Reduction, ReductionJobOutput, VerifiedShard};
@@ -20,6 +18,8 @@ use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobOutput, JobPriority};
 use crate::ledger::MemberId;
 use crate::message::{Message, StepBody, StepMessage, StepTag};
+use crate::replica::ReplicaJobResult;
+use crate::replica::chain::{Chain, Derivation};
 use crate::version::{Digest, Position, Version};
 
 /// After this long without progress, missing parts are requested. Requests are small, and a sender ignores those
@@ -44,7 +44,7 @@ pub(crate) struct StepJobResult {
 }
 
 /// What the pipeline and the reduction of one step share.
-pub(super) struct StepScope {
+pub(in crate::replica) struct StepScope {
     pub work_id: u64,
     pub tag: StepTag,
     /// The version that the step updates.
@@ -100,12 +100,12 @@ impl StepJobOutput {
         }
     }
 
-    pub(super) fn address_to(self, work_id: u64) -> JobOutput {
+    pub(in crate::replica) fn address_to(self, work_id: u64) -> JobOutput {
         Box::new(ReplicaJobResult::Step(StepJobResult { work_id, output: self }))
     }
 }
 
-pub(super) struct StepWork {
+pub(in crate::replica) struct StepWork {
     pub scope: StepScope,
     pipeline: Pipeline,
     reduction: Option<Reduction>,
@@ -341,6 +341,6 @@ impl StepWork {
 }
 
 /// The position of the version that the step which produces `position` updates.
-pub(super) fn get_parent_position(position: Position) -> Position {
+pub(in crate::replica) fn get_parent_position(position: Position) -> Position {
     Position { step: position.step - 1, epoch: position.epoch }
 }

@@ -5,11 +5,11 @@
 
 use shapeshift_model::compute::{StateId, WarmUpJob};
 
-use super::ReplicaJobResult;
 use crate::context::Context;
 use crate::io::{JobLane, JobPriority};
+use crate::replica::ReplicaJobResult;
 
-pub(super) fn submit_warm_up(context: &mut Context, state: StateId) {
+pub(in crate::replica) fn submit_warm_up(context: &mut Context, state: StateId) {
     let config = context.ledger.get_config();
     let sequence_count = config.training.microbatch_sequences.min(config.get_sequences_per_step());
     let token_count = sequence_count * config.model.sequence_length;

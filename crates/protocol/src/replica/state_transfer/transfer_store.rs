@@ -5,11 +5,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use super::chain::{Chain, Operation};
 use super::transfer::SourceJobResult;
 use crate::blob::{Blob, BlobId};
 use crate::context::Context;
 use crate::io::{JobLane, JobPriority, TransferSpool};
+use crate::replica::chain::{Chain, Operation};
 use crate::version::{Position, Version, VersionRecord};
 
 /// History that is kept without a pin, for a replica that missed a broadcast.
@@ -27,7 +27,7 @@ struct HistoryLimit {
 }
 
 #[derive(Default)]
-pub(super) struct TransferStore {
+pub(in crate::replica) struct TransferStore {
     /// In the order of their positions.
     history: VecDeque<(VersionRecord, Operation)>,
     /// `None` while the snapshot is being encoded.

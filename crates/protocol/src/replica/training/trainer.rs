@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use shapeshift_data::Dataset;
 
-use super::chain::Chain;
 use super::checked_message::{Verdict, check_message};
 use super::pipeline::PipelineJobOutput;
 use super::stale_weights::StaleWeights;
@@ -16,6 +15,7 @@ use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{StepMessage, StepTag};
 use crate::planning::{PassKind, SpeedEstimate};
+use crate::replica::chain::Chain;
 use crate::version::{Digest, Position, Version};
 
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
@@ -24,7 +24,7 @@ const MAX_DEFERRED_COUNT: usize = 4096;
 const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Trainer {
+pub(in crate::replica) struct Trainer {
     /// With the digest of its manifest.
     pub dataset: Option<(Digest, Arc<Dataset>)>,
     steps: BTreeMap<u64, StepWork>,

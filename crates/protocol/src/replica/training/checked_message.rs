@@ -10,7 +10,7 @@ use crate::message::{StepBody, StepMessage, StepTag};
 const STEP_TOLERANCE: u64 = 2;
 
 /// A message whose step, epoch, attempt and sender match the ledger.
-pub(super) struct CheckedMessage {
+pub(in crate::replica) struct CheckedMessage {
     sender: MemberId,
     tag: StepTag,
     body: StepBody,
@@ -27,7 +27,7 @@ impl CheckedMessage {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Mismatch {
+pub(in crate::replica) enum Mismatch {
     #[error("expected epoch {expected_epoch}, but the message for step {step} is from epoch {received_epoch}")]
     Epoch { step: u64, expected_epoch: u64, received_epoch: u64 },
     #[error("expected attempt {expected_attempt}, but the message is from attempt {received_attempt}")]
@@ -40,7 +40,7 @@ pub(super) enum Mismatch {
     Revision(u64),
 }
 
-pub(super) enum Verdict {
+pub(in crate::replica) enum Verdict {
     Accept(CheckedMessage),
     /// The sender's ledger is ahead, so the message is checked again when this node's ledger advances.
     Defer(StepMessage),
@@ -50,7 +50,7 @@ pub(super) enum Verdict {
 }
 
 /// `open_tag` is the tag of this node's work on the message's step, if it has any.
-pub(super) fn check_message(
+pub(in crate::replica) fn check_message(
     context: &Context,
     sender: MemberId,
     message: StepMessage,

@@ -9,7 +9,7 @@ use crate::ledger::MemberId;
 const MAX_REQUESTS_PER_TICK: usize = 2;
 
 #[derive(Default)]
-pub(super) struct ReductionPartners {
+pub(in crate::replica) struct ReductionPartners {
     revision: Option<u64>,
     /// The next one is last.
     pending_members: Vec<MemberId>,

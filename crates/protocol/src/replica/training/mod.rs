@@ -1,0 +1,15 @@
+//! One replica's work on the open steps: passes, reductions and updates.
+
+mod accumulation;
+mod checked_message;
+mod corpus;
+pub(super) mod partners;
+mod pipeline;
+mod reduction;
+mod routes;
+mod stale_weights;
+pub(super) mod step;
+mod step_progress;
+pub(super) mod trainer;
+mod turnaround;
+pub(super) mod warm_up;
