@@ -93,7 +93,7 @@ runs used the dev profile and 8 cores of a 32-core AMD EPYC, whose load average 
 
 A scripted joiner without work, whose downlink the stage's updates fill to 70% or 94%, never caught up in 150 steps. Every
 update crossed its link twice: a pushed offer queues behind the chunks in transit, the save overtook it, and the
-joiner requested the same update. A subscriber now sends no request until its downloads have been idle for 500 ms.
+joiner requested the same update. With [this patch](patches/await-push.patch), a subscriber sends no request until its downloads have been idle for 500 ms.
 
 | Share of the link | Step | Available for good after, in simulated time |
 | --- | --- | --- |
@@ -104,3 +104,7 @@ joiner requested the same update. A subscriber now sends no request until its do
 The last row is unsolved. There one chunk takes 3 to 4 s, which is near the source timeout. My first guess was that an
 available replica fetches an update whose broadcast is still arriving. Delaying that fetch shortened one of these six
 cases by 3 s and changed no other, so it was not kept.
+
+**The patch was reverted, so the duplicate remains.** With it, the cluster test of a join through a lost source never
+caught up. The probable cause is that one source's uplink is the bottleneck there, and only requests spread the chunks
+over several sources. A fix has to let the source refuse a request for a chunk that it has already pushed.
