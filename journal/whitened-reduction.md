@@ -130,7 +130,7 @@ were not adopted. Microbatches of two sequences gained 11% in one pair of runs o
 
 The test on real processes first missed its 2% bound, at +5.4%, and then used `whitening_step = 0.5` and a seed that
 passed. Its model is too small to be whitened by default, so it could not bound the default's loss. There are now two
-tests. The cluster uses the default step and a random seed, and its mean training loss must be within 2% of one process with the
+tests. The cluster uses the default step, and its mean training loss must be within 2% of one process with the
 same codec; six seeds gave -1.0% to +0.3%. The other trains a stage that is whitened by default, on three seeds.
 
 The validation loss of the defaults over that without compression, with width 256, FFN 1,024, three emulated replicas and

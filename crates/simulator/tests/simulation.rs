@@ -4,7 +4,7 @@ use shapeshift_simulator::{Options, PlantedBug, Promise, simulate_byzantine_memb
 
 #[test]
 fn keep_every_promise_on_a_thousand_seeds() {
-    let (totals, failures) = simulate_seeds(0..1250, Options::default());
+    let (totals, failures) = simulate_seeds(0..2100, Options::default());
     assert_eq!(
         failures,
         [],
