@@ -1,12 +1,10 @@
 //! A joiner reaches a stage that moves faster than its round trip, and one that has moved far during its download.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::io::{TICK_INTERVAL, TransferSpool};
-use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{Priority, TransferMessage};
 use shapeshift_protocol::version::Digest;
@@ -63,56 +61,6 @@ fn catch_up_while_bulk_messages_overtake_control_messages() {
         cluster.is_serving(joiner)
     });
     assert!(has_joined, "{:?}", cluster.get_status(joiner).activity);
-}
-
-#[test]
-fn catch_up_on_a_downlink_that_the_updates_almost_fill() {
-    const UTILIZATION: f64 = 0.94;
-    let mut config = create_config(2, 3);
-    (config.model.width, config.model.ffn_width, config.membership.eviction_timeout) =
-        (16, 512, Duration::from_secs(3600));
-    let mut cluster = TestCluster::form(config.clone());
-    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(50)));
-    // The link has no room for activations, so the joiner gets no work.
-    cluster.entry_filter = Box::new(|ledger, bytes| {
-        let mut commands = ledger.decode_entry(&bytes).unwrap();
-        commands.retain(|command| !matches!(command, Command::SetPlan(_)));
-        ledger.encode_entry(&commands).into()
-    });
-    cluster.wait_for_steps(2);
-    let start_time = cluster.elapsed;
-    (0..40).for_each(|_| cluster.wait_for_steps(1));
-    let ticks_per_step = (cluster.elapsed - start_time).div_duration_f64(40 * TICK_INTERVAL);
-
-    let (joiner, (held_sender, held_messages)) = (cluster.invite_node(true), mpsc::channel());
-    cluster.interceptor = Box::new(move |sender, recipient, message| {
-        recipient != joiner
-            || !matches!(message, Message::Step(_) | Message::Transfer(_))
-            || message.get_priority() == Priority::Control
-            || held_sender.send((sender, message.clone())).is_err()
-    });
-    cluster.wait_until(|cluster| cluster.nodes[joiner].stage_index.is_some());
-    let codec = config.get_stage_config(cluster.nodes[joiner].stage_index.unwrap()).create_gradient_codec();
-    let bytes_per_tick = codec.get_max_byte_count(0..codec.get_block_count()) as f64 / ticks_per_step / UTILIZATION;
-    let (mut queue, mut byte_credit, mut availability) = (VecDeque::new(), 0.0, Vec::new());
-    for _ in 0..(150.0 * ticks_per_step) as usize {
-        cluster.run_for(TICK_INTERVAL);
-        queue
-            .extend(held_messages.try_iter().map(|(sender, message)| (message.encode().len() as f64, sender, message)));
-        byte_credit = if queue.is_empty() { 0.0 } else { byte_credit + bytes_per_tick };
-        while let Some((byte_count, sender, message)) =
-            queue.pop_front_if(|(byte_count, ..)| *byte_count <= byte_credit)
-        {
-            byte_credit -= byte_count;
-            cluster.handle_input(joiner, Input::Message { peer: cluster.nodes[sender].identity, message });
-        }
-        availability.push(cluster.ledger.is_available(cluster.get_member_id(joiner).unwrap()));
-    }
-    let periods = Vec::from_iter(availability.chunk_by(bool::eq).map(|period| (period[0], period.len())));
-    assert!(
-        !availability[availability.len() / 2..].contains(&false),
-        "availability and its duration in ticks: {periods:?}"
-    );
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn get_first_parent(&self, chain: &Chain) -> Option<Version> {
+    fn get_first_parent(&self, chain: &Chain) -> Option<Version> {
         self.deriving_version.or(chain.get_tip_version())
     }
 

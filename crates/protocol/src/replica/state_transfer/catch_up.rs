@@ -35,8 +35,7 @@ const MAX_SNAPSHOT_BYTES: usize = 1 << 38;
 const MAX_SOURCE_COUNT: usize = 4;
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// An available replica waits this long for the last shards of a broadcast before it fetches the update, and a
-/// subscriber for the next push.
+/// An available replica waits this long for the last shards of a broadcast before it fetches the update.
 const BROADCAST_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// A replica that has been fetching for this long gives up its share of the work.
 const LAG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -87,10 +86,6 @@ pub(in crate::replica) struct CatchUp {
     snapshot: Option<BlobId>,
     sourceless_round_count: u32,
     renewal_time: Option<Instant>,
-    /// Whether the last renewal has asked a source to push.
-    is_subscribed: bool,
-    /// When a download was last in progress.
-    download_time: Option<Instant>,
     behind_since: Option<Instant>,
     fetching_since: Option<Instant>,
     snapshot_count: u32,
@@ -188,18 +183,7 @@ impl CatchUp {
         let awaits_broadcast = self.fetching_since.is_none()
             && context.ledger.is_available(context.member_id)
             && context.now - last_shard_time.map_or(behind_since, |time| time.max(behind_since)) < grace_period;
-        if frontier != self.backlog.get_first_parent(chain) && self.get_progress(context.now).is_some() {
-            self.download_time = Some(context.now);
-        }
-        // A pushed offer queues behind the chunks in transit, so a request would fetch its update a second time.
-        let awaits_push = self.is_subscribed
-            && !context.ledger.is_available(context.member_id)
-            && self.download_time.is_some_and(|time| context.now - time < grace_period);
-        if is_busy
-            || awaits_push
-            || awaits_broadcast
-            || frontier.is_some_and(|frontier| frontier.position >= saved.position)
-        {
+        if is_busy || awaits_broadcast || frontier.is_some_and(|frontier| frontier.position >= saved.position) {
             return;
         }
         self.fetching_since.get_or_insert(context.now);
@@ -219,7 +203,6 @@ impl CatchUp {
             self.renewal_time = Some(context.now);
             let has_capacity = self.backlog.downloader.count_bytes() < PUSH_CREDIT_BYTES;
             let publisher = self.sources.iter().find(|source| context.ledger.is_quorum_replica(**source));
-            self.is_subscribed = has_capacity && publisher.is_some();
             for source in &self.sources {
                 let is_subscription = has_capacity && publisher == Some(source);
                 context.send(*source, Message::Transfer(TransferMessage::RenewPin { position, is_subscription }));
