@@ -169,7 +169,7 @@ longer search for routes gains at most 4% ([journal](planning.md)).
 
 ### wide
 
-The tables above predate the [whitened reduction](model.md#whitened-reduction). With it, a node uploads about 31 MB a step
+The tables above predate the [whitened reduction](../docs/model.md#whitened-reduction). With it, a node uploads about 31 MB a step
 (2.5 s), which overlaps 1.5 TFLOP of bf16 passes (1.9 s at the peak of two Zen 5 cores) and 0.5 TFLOP for the update
 (1.2 s). With 0.3 s of propagation the limit is 3.4 s a step, or 4,800 tokens/s.
 

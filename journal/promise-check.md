@@ -197,7 +197,7 @@ completed only 8 faults and 48 steps. The clients made 18,810 completion attempt
 | The same within bounds, where connections broke without a retry | 0 of 25 |
 | A quota is never exceeded | 0 of 7 |
 
-The models are small, so this round does not cover the purge of freed memory in a node above 1 GiB.
+The models are small, so this check does not cover the purge of freed memory in a node above 1 GiB.
 
 ## Round six
 
@@ -362,7 +362,7 @@ node has no notice, and marks an unconfirmed save only by `confirmed_step`.
 
 | Change | As strict? |
 | --- | --- |
-| The gradient fit whitens each matrix | Yes. Both sides get the same invertible map, which depends only on PyTorch's gradients. In 300 stage gradients of this round, every planted lost or repeated microbatch was detected, with a deviation of at least 0.89. A microbatch missing from a third of the values was detected in all 249 of `overlapped`, `long` and `narrow`, but in only 32 of 51 of `whitened`, whose limit was later raised to 0.35. |
+| The gradient fit whitens each matrix | Yes. Both sides get the same invertible map, which depends only on PyTorch's gradients. In 300 stage gradients of this check, every planted lost or repeated microbatch was detected, with a deviation of at least 0.89. A microbatch missing from a third of the values was detected in all 249 of `overlapped`, `long` and `narrow`, but in only 32 of 51 of `whitened`, whose limit was later raised to 0.35. |
 | Disks are replaced only between calls of `status` and `usage` | Yes for what is promised. `read_newest_stopped_node` does read the selected disk twice, which fits the report. All nodes are stopped at that time, so their faults are the same. A command that runs during a restoration is no longer tested. |
 
 ### Results

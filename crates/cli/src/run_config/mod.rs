@@ -33,7 +33,7 @@ pub struct RunOptions {
     /// The tokens in one step; a multiple of the sequence length.
     #[arg(long, value_name = "N")]
     pub batch_tokens: Option<usize>,
-    /// The time between rotations. [default: 30s, or longer if its snapshots would exceed 25 GB a day]
+    /// The time between rotations. [default: 30s]
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
     pub rotation_interval: Option<Duration>,
     /// Parsed once, because `config` may be a pipe.
