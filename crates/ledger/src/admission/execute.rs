@@ -60,7 +60,10 @@ impl Ledger {
                 return Err(invalid_value("total_steps", total_steps.to_string(), requirement).into());
             }
             FounderAction::Extend { total_steps } => self.set_schedule(*total_steps, self.is_paused),
-            FounderAction::EndTraining => self.set_schedule(self.get_saved_step(), false),
+            // `Extend` must not continue a diverged run, whose containment is suspended.
+            FounderAction::EndTraining => {
+                self.set_schedule(self.get_saved_step(), self.checkpoints.divergence.is_some())
+            }
             FounderAction::SetRotationInterval(interval) if interval.is_zero() => {
                 return Err(invalid_value("interval", format!("{interval:?}"), "positive".to_owned()).into());
             }

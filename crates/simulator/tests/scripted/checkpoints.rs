@@ -151,6 +151,18 @@ fn containment_limit_pauses_the_run_without_evicting_a_replica() {
 }
 
 #[test]
+fn diverged_run_stays_paused_after_end_training_and_extend() {
+    let mut config = create_config(3, 3);
+    config.containment.max_activation_rms = 1e-9;
+    let mut cluster = TestCluster::start(config);
+    (0..cluster.run.count_formation_volunteers()).for_each(|_| _ = cluster.invite_node(true));
+    cluster.wait_until(|cluster| cluster.ledger.checkpoints.divergence.is_some());
+    cluster.execute_action(0, FounderAction::EndTraining);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 10 });
+    assert_eq!(cluster.ledger.get_last_scheduled_step(), 0);
+}
+
+#[test]
 fn rollback_does_not_wait_for_an_absent_sole_holder() {
     let mut config = create_config(3, 3);
     config.membership.eviction_timeout = Duration::from_secs(3600);
