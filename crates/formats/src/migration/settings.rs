@@ -17,11 +17,11 @@ fn get_later_settings() -> Value {
             "membership": {},
             // The limit applies only once `Feature::VettedQuorums` is active.
             "placement": { "max_open_members_per_stage": 32 },
-            // Verification starts only once `Feature::VerifiedAnswers` is active.
             // These apply only once `Feature::Checkpoints` is active.
             "checkpoints": {
                 "interval_steps": null, "periodic_count": 3, "divergence_loss_ratio": 1.5, "divergence_step_count": 5,
             },
+            // Verification starts only once `Feature::VerifiedAnswers` is active.
             "serving": { "verify_answers": true },
             "containment": {},
         },
