@@ -44,6 +44,16 @@ impl Ledger {
         self.get_member_stage(self.list_machines(operator).next()?)
     }
 
+    /// Whether the run has accepted a vetting of `operator`. An open member has a stage without one.
+    pub fn has_vetted_machine(&self, operator: PublicKey) -> bool {
+        self.list_machines(operator).any(|member_id| self.admission.is_vetted(member_id))
+    }
+
+    fn is_operator_removed(&self, operator: PublicKey) -> bool {
+        let is_removal = |proposal: &Proposal| proposal.terms.action == FounderAction::RemoveIdentity(operator);
+        self.admission.removals.values().any(is_removal)
+    }
+
     /// Checks the rules for operators and vetters on an invitation with `terms` that `identity` spends at `unix_time`.
     pub fn check_operator(
         &self,
@@ -64,8 +74,7 @@ impl Ledger {
                 return Err(InvitationError::OperatorMismatch { identity, operator });
             }
         }
-        let is_removal = |proposal: &Proposal| proposal.terms.action == FounderAction::RemoveIdentity(operator);
-        if admission.revoked_invitations.contains(&operator) || admission.removals.values().any(is_removal) {
+        if admission.revoked_invitations.contains(&operator) || self.is_operator_removed(operator) {
             return Err(InvitationError::OperatorRemoved(operator));
         }
         let is_revoked = |keys: &BTreeSet<PublicKey>| keys.contains(&terms.key) || keys.contains(&identity);
@@ -77,10 +86,10 @@ impl Ledger {
         if machine_count + admission.revoked_machines.get(&operator).map_or(0, BTreeSet::len) >= MAX_MACHINE_COUNT {
             return Err(InvitationError::MachineLimitReached { operator, limit: MAX_MACHINE_COUNT });
         }
-        let stage_index = self.find_operator_stage(operator);
-        if stage_index.is_none() {
+        if !self.has_vetted_machine(operator) {
             delegation.check_expiry(unix_time)?;
         }
+        let stage_index = self.find_operator_stage(operator);
         delegation.vetter.map_or(Ok(()), |vetter| admission.check_vetter(vetter, operator, stage_index))
     }
 
@@ -88,7 +97,13 @@ impl Ledger {
     pub(super) fn remove_identity(&mut self, identity: PublicKey, proposal: &Proposal) -> Result<(), AdmissionRefusal> {
         let member_ids: BTreeSet<_> = self.list_machines(identity).chain(self.find_member_id(&identity)).collect();
         member_ids.first().ok_or(AdmissionRefusal::UnknownIdentity(identity))?;
-        member_ids.into_iter().for_each(|member_id| self.remove_member(member_id, proposal));
+        for member_id in member_ids {
+            // The removal of a machine must not overwrite that of its operator, which bars later machines.
+            let operator = self.get_operator(member_id).filter(|operator| *operator != identity);
+            if !operator.is_some_and(|operator| self.is_operator_removed(operator)) {
+                self.remove_member(member_id, proposal);
+            }
+        }
         Ok(())
     }
 
@@ -99,7 +114,7 @@ impl Ledger {
         machine: PublicKey,
         proposal: &Proposal,
     ) -> Result<(), AdmissionRefusal> {
-        if !self.list_machines(operator).any(|member_id| self.admission.is_vetted(member_id)) {
+        if !self.has_vetted_machine(operator) {
             return Err(AdmissionRefusal::UnknownOperator(operator));
         }
         let member_id = self.find_member_id(&machine).or_else(|| self.admission.find_invitee(machine));

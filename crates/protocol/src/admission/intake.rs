@@ -79,9 +79,10 @@ impl Intake {
             return Ok(self.queue_applicant(identity, Some(index + 1)));
         }
         // A replaced founder's signature admits nobody new, but an admitted operator stays vetted.
-        match ledger.find_operator_stage(terms.get_operator(identity)).filter(|_| terms.delegation.is_some()) {
-            Some(_) => ledger.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, identity))?,
-            None => redemption.verify(&ledger.genesis, identity)?,
+        if terms.delegation.is_some_and(|delegation| ledger.has_vetted_machine(delegation.operator)) {
+            ledger.genesis.verify_with_any_founders(|genesis| redemption.verify(genesis, identity))?;
+        } else {
+            redemption.verify(&ledger.genesis, identity)?;
         }
         ledger.admission.check_unspent(terms.key)?;
         let unix_time = context.environment.get_unix_time().as_secs();

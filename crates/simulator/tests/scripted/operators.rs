@@ -175,6 +175,37 @@ fn remove_all_machines_of_removed_operator() {
 }
 
 #[test]
+fn keep_operator_removed_after_removal_of_its_only_machine() {
+    let mut driver = LedgerDriver::form(create_config(3, 3), 0);
+    let key = driver.run.create_key();
+    let operator = key.get_public_key();
+    let vetting = driver.run.invite_identity(operator, true).get_vetting().unwrap();
+    let [first, second] = [(); 2].map(|()| invite_machine(&mut driver.run, &key, vetting.clone()));
+    let member_id = driver.admit_bearers(&[first])[0];
+    for identity in [operator, driver.ledger.members[&member_id].public_key] {
+        let proposal = driver.run.create_proposal(FounderAction::RemoveIdentity(identity), 2);
+        driver.ledger.execute_proposal(&proposal, 0).unwrap();
+        let result = driver.ledger.check_operator(PublicKey([0; 32]), &second.get_terms(), 0);
+        assert_eq!(result, Err(InvitationError::OperatorRemoved(operator)));
+    }
+}
+
+#[test]
+fn refuse_outdated_vetting_of_open_member() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let index = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    let [expired, signed_by_replaced_founder] = [0, DEFAULT_EXPIRY].map(|expires_at| {
+        let token = cluster.run.create_invitation(Some(cluster.nodes[index].identity), expires_at, 2);
+        invite_machine(&mut cluster.run, &cluster.nodes[index].key, token.get_vetting().unwrap())
+    });
+    assert!(matches!(get_refusal(&mut cluster, expired), InvitationError::Expired { .. }));
+    let (old_key, new_key) = (cluster.run.founders[0].get_public_key(), cluster.run.create_key().get_public_key());
+    cluster.execute_action(0, FounderAction::ReplaceFounder { old_key, new_key });
+    assert!(matches!(get_refusal(&mut cluster, signed_by_replaced_founder), InvitationError::MissingSignatures(_)));
+}
+
+#[test]
 fn refuse_machines_without_valid_vetting() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let (key, victim_index) = (cluster.run.create_key(), cluster.list_replicas(2)[0]);
