@@ -10,7 +10,7 @@ const SEED: u64 = 7;
 /// Training amplifies rounding to about 1%, so the passes and codecs use f32, and the bf16 momentum has no effect.
 const CONFIG: &str = r#"
 model = { stage_count = 3, width = 16, ffn_width = 32, head_count = 2, sequence_length = 16, training_precision = "f32" }
-training = { batch_tokens = 256, microbatch_sequences = 2, overlap_steps = true, DEPTH_SETTINGS }
+training = { batch_tokens = 256, microbatch_sequences = 2, overlap_steps = true, stale_stage_fraction = 0.53, DEPTH_SETTINGS }
 codec = { activation_bits = 32, gradient_bits = 32, reduction_bits = 32 }
 
 [optimizer]

@@ -110,7 +110,6 @@ impl OptimizerConfig {
             adam_beta1: 0.5,
             warmup_fraction: 0.05,
             decay_fraction: 0.95,
-            stale_gradient_weight: 6.0,
             extrapolation_gain: 0.7,
             ..Self::default()
         }
