@@ -130,6 +130,20 @@ fn exclude_nobody_if_all_nodes_are_equally_slow() {
 }
 
 #[test]
+fn exclude_a_slow_replica_only_after_a_quarter_of_a_long_step() {
+    let mut fixture = Fixture::new(4, |cluster, stage_index| vec![cluster.list_replicas(stage_index)[3]]);
+    let node_count = fixture.cluster.nodes.len();
+    // Job durations grow gradually, so that no step times out.
+    for milliseconds in [250, 500, 1000, 2000, 4000, 8000, 12_000, 12_000] {
+        (0..node_count).for_each(|index| fixture.cluster.set_job_duration(index, Duration::from_millis(milliseconds)));
+        fixture.run_fault(None, milliseconds / 50);
+    }
+    assert_eq!(fixture.run_fault(Some(Fault::LinkOutages), 10), [BTreeSet::new()]);
+    assert_eq!(fixture.run_fault(None, 20), [BTreeSet::new()]);
+    assert_eq!(fixture.run_fault(Some(Fault::LinkOutages), 60).last(), Some(&fixture.targets));
+}
+
+#[test]
 fn readmit_a_slow_replica_that_the_quorum_needs() {
     let mut fixture = Fixture::new(3, |cluster, stage_index| vec![cluster.list_replicas(stage_index)[2]]);
     assert_eq!(fixture.run_fault(Some(Fault::Pauses), 12).last(), Some(&fixture.targets));

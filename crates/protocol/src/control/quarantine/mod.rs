@@ -23,6 +23,9 @@ const MIN_DURATION_AFTER_STALL: Duration = Duration::from_secs(30);
 const MAX_DURATION: Duration = Duration::from_secs(160);
 /// A later suspicion does not count as a recurrence.
 const RECURRENCE_WINDOW: Duration = Duration::from_secs(300);
+/// Heartbeats must be late for this fraction of a step, because a quarantine makes peers recompute the member's
+/// microbatches, which takes longer than a short delay (`journal/rehearsal.md`).
+const MIN_LATE_STEP_FRACTION: f32 = 0.25;
 
 struct Suspicion {
     cause: QuarantineCause,
@@ -78,13 +81,14 @@ impl Quarantines {
         suspicion
     }
 
-    fn record_late_heartbeats(&mut self, now: Instant, member_id: MemberId, is_late: bool) {
+    fn record_late_heartbeats(&mut self, now: Instant, member_id: MemberId, is_late: bool, step_duration: Duration) {
         if !is_late {
             self.slowness_start_times.remove(&member_id);
             return;
         }
-        self.slowness_start_times.entry(member_id).or_insert(now);
-        if self.has_late_heartbeats(member_id, now) || self.find_suspicion(member_id, now).is_some() {
+        let late_duration = now - *self.slowness_start_times.entry(member_id).or_insert(now);
+        let is_confirmed = late_duration >= CONFIRMATION_DURATION.max(step_duration.mul_f32(MIN_LATE_STEP_FRACTION));
+        if is_confirmed || self.find_suspicion(member_id, now).is_some() {
             self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION);
         }
     }
@@ -92,7 +96,10 @@ impl Quarantines {
     /// Records the stragglers in one stage's `report`.
     pub fn record_stragglers(&mut self, ledger: &Ledger, now: Instant, report: &StageReport, timing: StepTiming) {
         let member_ids = report.members.iter().map(|member| &member.member_id).chain(&report.silent_members);
-        member_ids.for_each(|id| self.record_late_heartbeats(now, *id, report.slow_members.contains(id)));
+        let step_duration = timing.step_duration.unwrap_or(timing.save_age);
+        for member_id in member_ids {
+            self.record_late_heartbeats(now, *member_id, report.slow_members.contains(member_id), step_duration);
+        }
         self.peak_delays.record_report(ledger, now, report);
         if let Some((member_id, is_hung)) = self.peak_delays.find_late_member(ledger, report, timing) {
             let suspicion = self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION_AFTER_STALL);
@@ -155,7 +162,7 @@ mod tests {
         let start_seconds = (0..600).filter(|second| {
             let now = start_time + Duration::from_secs(*second);
             let was_suspected = quarantines.find_suspicion(MemberId(0), now).is_some();
-            quarantines.record_late_heartbeats(now, MemberId(0), second % 20 < 3);
+            quarantines.record_late_heartbeats(now, MemberId(0), second % 20 < 3, Duration::from_secs(1));
             !was_suspected && quarantines.find_suspicion(MemberId(0), now).is_some()
         });
         assert_eq!(start_seconds.collect::<Vec<_>>(), [1, 21, 41]);
