@@ -15,7 +15,8 @@ pub struct Arguments {
     /// A local cluster, a node, or any directory with copies of events.jsonl files in it or below it.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// How long a due rotation may take while a majority of every stage is available. It must exceed two steps.
+    /// How long a due rotation may take while a majority of every stage is available, in addition to the usual
+    /// duration of the steps that it waits for. It must exceed one step.
     #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
     rotation_timeout: Duration,
     /// Print JSON.

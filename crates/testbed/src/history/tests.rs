@@ -6,7 +6,8 @@ use shapeshift_node::{HistoryOwner, HistoryRecord};
 use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
 use shapeshift_protocol::{Event, PublicKey};
 
-use super::{History, Promise, check_histories};
+use super::progress::check_progress;
+use super::{Findings, History, Promise, check_histories};
 
 /// The initial weights, a step, a rotation and a step.
 const POSITIONS: [(u64, u64); 4] = [(0, 0), (1, 0), (1, 1), (2, 1)];
@@ -164,4 +165,42 @@ fn catches_a_stalled_rotation_unless_an_outage_explains_it() {
     };
     assert_caught(Promise::P5, "epoch 1 outlasted", |records| (0..2).for_each(|_| append_delay(records, 5.0)));
     assert_eq!(list_violations(|records| (0..2).for_each(|_| append_delay(records, 30.0))), []);
+}
+
+/// Whether P5 holds with a timeout of 60 s. Epoch 0 has steps of `usual_seconds`. The rotation after step `after_step`
+/// is due throughout epoch 1, whose steps from step 4 on take `step_seconds`, and which ends `fold_seconds` later.
+fn is_delay_accepted(usual_seconds: u32, after_step: u64, step_seconds: &[u32], fold_seconds: u32) -> bool {
+    let mut history = build_history(0);
+    let records = &mut history.records;
+    records.truncate(4);
+    let append_save = |records: &mut Vec<HistoryRecord>, seconds: u32, step, epoch| {
+        let mut event = records[3].event.clone();
+        let Event::Saved { position, .. } = &mut event else { unreachable!() };
+        *position = Position { step, epoch };
+        append_event(records, seconds.into(), event);
+    };
+    let append_delay = |records: &mut Vec<HistoryRecord>, seconds: u32| {
+        (0..seconds / 5).for_each(|_| append_event(records, 5.0, Event::RotationDelayed { saved_epoch: 1 }));
+    };
+    (1..4).for_each(|step| append_save(records, usual_seconds, step, 0));
+    append_event(records, 0.0, Event::RotationBegun { epoch: 2, after_step });
+    for (step, seconds) in (4..).zip(step_seconds) {
+        append_delay(records, *seconds);
+        append_save(records, 0, step, 1);
+    }
+    append_delay(records, fold_seconds);
+    let mut findings = Findings::default();
+    check_progress(&[history], Duration::from_secs(60), &mut findings);
+    findings.violations.is_empty()
+}
+
+#[test]
+fn excludes_only_the_usual_duration_of_awaited_steps_from_a_rotation_delay() {
+    assert!(is_delay_accepted(80, 5, &[80, 80], 60));
+    assert!(!is_delay_accepted(80, 5, &[80, 80], 65), "the fold stalled");
+    assert!(!is_delay_accepted(80, 5, &[80, 145], 0), "a step stalled");
+    assert!(!is_delay_accepted(80, 5, &[], 65), "no step was saved");
+    assert!(!is_delay_accepted(80, 4, &[80, 80], 0), "the rotation was skipped");
+    assert!(!is_delay_accepted(1, 9, &[30; 6], 0), "only the steps of the delayed epoch were slow");
+    assert!(!is_delay_accepted(5, 33, &[5; 30], 0), "the rotation was scheduled after too many steps");
 }
