@@ -18,6 +18,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [Two steps in flight](staleness.md)
 - [Dividing a step among replicas](planning.md)
+- [Planning for several steps in flight](planning-overlap.md)
 - [Where routing and repair are decided](local-repair.md)
 - [Overlapping weight gradients, reduction and update](pipelined-update.md)
 - [Optimizer defaults and the cost of orthogonalization](optimizer.md)

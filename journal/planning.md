@@ -130,6 +130,8 @@ local search improves the planner's result by only 1 to 4%, so better routes alo
 
 ## Overlapped steps
 
+This section describes two steps in flight. [planning-overlap.md](planning-overlap.md) supersedes it.
+
 The period is the largest of half a stale stage's cycle, its busiest replica's work, and the step of the later stages as
 a synchronous pipeline of their own. The first of those has no slack, so it now gets as many shard owners as stage 0.
 A further candidate balances the two parts separately.
