@@ -4,6 +4,51 @@
 between commits, and the earlier runs. The sections "On separate machines" and "On one machine" describe 0.1.0 and the
 builds before it, except for the slow replicas and the whitened runs of `wide`.
 
+## With six steps in flight
+
+These are the first steps of runs of 8,000, at bee365c, on VMs with two vCPUs. `peer` on real links ran a slightly earlier
+build with the same depth and lags. The four benchmarks after `peer` used the first 4 MB of the corpus, and their nodes
+declared their true regions and uplinks.
+
+| Benchmark | Before | Goal | Result |
+| --- | --- | --- | --- |
+| `peer`, alternating with 0.2.0 | 19,711, 19,721, 19,650 over 33 steps | 60,000 | Missed: 53,552, 54,452 and 57,174 over 90, 92 and 385 steps |
+| `peer` on real links | 11,287 in three regions | 35,000 | 38,133; 39,077 after step 20. At depth 4: 31,146 |
+| Its longest interval after a failure | 6.7 s | 2.5 s | Missed: 3.14 s; four of twelve were above the goal |
+| `commons`, 76 steps | | 100,000; 75% of its roofline | 119,630; missed: 23% |
+| `dorado`, 47 steps on 128 VMs | 69,288 on 639 VMs | 200,000 | Missed: 85,193 |
+| `uneven`, three pinned draws | | 30,000; 75% of each roofline | Missed: a median of 13,205; 37%, 24%, 34% |
+
+The rooflines of `peer` and `dorado` are six batches in 62 hops of 40 ms. The others come from `benchmarks/roofline.py`,
+with 1 ms a microbatch, or 1.9 ms in `uneven`. PyTorch was not run again.
+
+- **`peer`.** A step's 3.36 s are 2.48 s of propagation, 0.62 s of queueing, 0.11 s of passes and 0.14 s of reduction.
+- **Real links.** Each rate limit applied in both directions, which is stricter than the scenario. A killed node
+  restarted after 10 s. No attempt was aborted. The rate was 45,801 in the 15 s before the first failure, 39,550 with
+  failures, and 37,307 during 58 s of a longer round trip. The first step took 7.6 s. The median VM was 26% busy.
+- **`commons`.** The median VM was 61% busy and the busiest 96%. In the steps examined, the longest waits were for passes.
+- **`dorado`.** A step took about 8 s from start to end, with waits of up to 1 s for single transfers. The median VM was
+  50% busy. Whether the product, the emulator or the tunnel causes those waits was not determined.
+
+### Why `uneven` is slow is still unknown
+
+| Seeds 1 to 3, `pinned_draw = true` | Tokens/s |
+| --- | --- |
+| 9c0113a, one idle 32-vCPU machine, 2 to 4 steps | 13,272, 12,291, 14,081 |
+| 968ba9b at depth 8, alternating with it, about 15 steps after step 9 | 16,216, 15,131, 20,410 |
+| bee365c at depth 6, 32 VMs, second half of 16 to 21 steps | 13,604, 11,753, 12,801 |
+
+A draw placed by capacity, with a roofline of 59,600, was no faster on 32 VMs: 11,346. A step spends 20 to 35 s in flight,
+of which 5 to 16 s pass between one stage's last pass and its neighbor's last receipt. These explanations failed:
+
+- **Processors.** One machine needs 60 CPU seconds of passes a step, but the median of the 32 VMs was only 25% busy.
+- **Saturated uplinks.** VMs with three 10 Mbit/s nodes sent 6 to 10 Mbit/s on average, and no VM sent more than 59.
+- **Windows that shrink after late acknowledgements.** 11e00b0 limits that, and the last row includes it.
+- **Packet loss alone.** A local cluster of 3 x 2 nodes with 200 Mbit/s and 0.2% loss saved about 94,000 tokens/s at round
+  trips of 20 and of 120 ms, and 119,000 without loss at 20 ms.
+
+The next measurement should be each path's congestion window and queue in such a run.
+
 ## With two steps in flight and whitened codecs
 
 | Benchmark | 0.1.0 | Goal | Result |

@@ -69,6 +69,13 @@ A run starts at its cap. The coordinator lowers the depth when, in five consecut
 lower depth fit the bottleneck's work with a margin of 25%, and the measured period is within 25% of the prediction. It
 raises the depth at once otherwise, and each increase doubles the reviews that the next decrease needs.
 
+## Measured
+
+`peer` on real links saved 38,133 tokens/s with failures, and `uneven` gained little or nothing
+([benchmark-runs.md](benchmark-runs.md#with-six-steps-in-flight)). The depth, placement and the congestion controller
+changed too, so the planner's own share of the gain is known only from the simulation. That simulation is optimistic:
+for `uneven` it predicts 2.0 to 2.4 s a step, and real runs took 3.2 to 5.8 s.
+
 ## Not built
 
 - **Feedback from paths.** The planner knows uplinks and round trips, but not a single path's throughput or a downlink.
