@@ -17,6 +17,7 @@ the code of its time; [docs/](../docs) describes the present.
 ## Training
 
 - [Two steps in flight](staleness.md)
+- [How many steps in flight](pipeline-depth.md)
 - [Dividing a step among replicas](planning.md)
 - [Planning for several steps in flight](planning-overlap.md)
 - [Where routing and repair are decided](local-repair.md)

@@ -88,3 +88,14 @@ default codecs, the steps after such a divergence have a tolerance of 0.5. The o
 Its test had gone from 3 detections in 60 seeds to 3 in 120. The checker had missed nothing: the sequence of faults
 seldom met all conditions of a rollback, each of which is drawn at random. With that bug planted they now all hold, 12
 of 60 seeds detect it, and the test requires 3 of 60 again.
+
+## Open failures with deep pipelines
+
+Of seeds 0 to 19,999 at 6693965, two fail. Neither loses a saved step, and neither is fixed.
+
+| Seed | Failure |
+| --- | --- |
+| 4374 | A gradient error of 0.515 against the tolerance of 0.5, after a repair replaced an unsaved version as described above |
+| 9855 | No progress. Stage 2 is reported without a reachable replica although two machines hold the version. Their availability alternates; the cause is unknown. |
+
+At 72ff417, seed 8853 of 8,000 with overlapped steps made no progress. It passes at 6693965, which does not show that its cause is gone.
