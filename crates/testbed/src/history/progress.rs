@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use shapeshift_node::HistoryRecord;
 use shapeshift_protocol::Event;
-use shapeshift_protocol::config::MAX_STEPS_IN_FLIGHT;
 use shapeshift_protocol::event::DELAY_REPORT_INTERVAL;
 use shapeshift_protocol::version::Position;
 
@@ -17,6 +16,8 @@ use super::{Findings, History, Promise};
 
 pub fn check_progress(histories: &[History], timeout: Duration, findings: &mut Findings) {
     let max_gap_seconds = 1.5 * DELAY_REPORT_INTERVAL.as_secs_f64();
+    // A rotation that becomes due late in a step also waits for the next one.
+    let max_step_count = find_max_steps_in_flight(histories) + 1;
     let mut step_seconds_by_epoch = BTreeMap::new();
     for process in histories.iter().flat_map(History::list_processes) {
         let get_report = |record: &HistoryRecord| match record.event {
@@ -36,7 +37,7 @@ pub fn check_progress(histories: &[History], timeout: Duration, findings: &mut F
             let step_count = count_awaited_steps(process, epoch, start_time - DELAY_REPORT_INTERVAL.as_secs_f64());
             let step_seconds =
                 step_seconds_by_epoch.entry(epoch).or_insert_with(|| get_median_step_seconds(histories, epoch));
-            if excess_seconds > step_count as f64 * *step_seconds {
+            if excess_seconds > step_count.min(max_step_count) as f64 * *step_seconds {
                 let text = format!(
                     "epoch {epoch} outlasted its interval by more than {timeout:?} with a majority of every stage"
                 );
@@ -54,6 +55,24 @@ fn list_step_saves(process: &[HistoryRecord]) -> impl Iterator<Item = (Position,
     })
 }
 
+/// Returns the largest observed number of started but unsaved steps, or 1 without samples.
+fn find_max_steps_in_flight(histories: &[History]) -> usize {
+    let mut max_count = 1;
+    for process in histories.iter().flat_map(History::list_processes) {
+        let mut saved_step = None;
+        for record in process {
+            match (&record.event, saved_step) {
+                (Event::Saved { position, .. }, _) => saved_step = Some(position.step),
+                (Event::StepStarted { position, .. }, Some(step)) => {
+                    max_count = max_count.max(position.step.saturating_sub(step));
+                }
+                _ => {}
+            }
+        }
+    }
+    max_count as usize
+}
+
 /// Counts the steps of `saved_epoch` that were saved after `due_time` and precede the first rotation scheduled to end it.
 fn count_awaited_steps(process: &[HistoryRecord], saved_epoch: u64, due_time: f64) -> usize {
     let last_step = process.iter().find_map(|record| match record.event {
@@ -64,7 +83,6 @@ fn count_awaited_steps(process: &[HistoryRecord], saved_epoch: u64, due_time: f6
         .filter(|(position, time)| {
             position.epoch == saved_epoch && Some(position.step) <= last_step && *time > due_time
         })
-        .take(MAX_STEPS_IN_FLIGHT as usize)
         .count()
 }
 

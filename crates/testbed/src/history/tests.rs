@@ -169,6 +169,7 @@ fn catches_a_stalled_rotation_unless_an_outage_explains_it() {
 
 /// Whether P5 holds with a timeout of 60 s. Epoch 0 has steps of `usual_seconds`. The rotation after step `after_step`
 /// is due throughout epoch 1, whose steps from step 4 on take `step_seconds`, and which ends `fold_seconds` later.
+/// Two steps are in flight.
 fn is_delay_accepted(usual_seconds: u32, after_step: u64, step_seconds: &[u32], fold_seconds: u32) -> bool {
     let mut history = build_history(0);
     let records = &mut history.records;
@@ -183,6 +184,7 @@ fn is_delay_accepted(usual_seconds: u32, after_step: u64, step_seconds: &[u32], 
         (0..seconds / 5).for_each(|_| append_event(records, 5.0, Event::RotationDelayed { saved_epoch: 1 }));
     };
     (1..4).for_each(|step| append_save(records, usual_seconds, step, 0));
+    append_event(records, 0.0, Event::StepStarted { position: Position { step: 5, epoch: 1 }, attempt: 0 });
     append_event(records, 0.0, Event::RotationBegun { epoch: 2, after_step });
     for (step, seconds) in (4..).zip(step_seconds) {
         append_delay(records, *seconds);
@@ -202,5 +204,6 @@ fn excludes_only_the_usual_duration_of_awaited_steps_from_a_rotation_delay() {
     assert!(!is_delay_accepted(80, 5, &[], 65), "no step was saved");
     assert!(!is_delay_accepted(80, 4, &[80, 80], 0), "the rotation was skipped");
     assert!(!is_delay_accepted(1, 9, &[30; 6], 0), "only the steps of the delayed epoch were slow");
-    assert!(!is_delay_accepted(5, 33, &[5; 30], 0), "the rotation was scheduled after too many steps");
+    assert!(is_delay_accepted(80, 6, &[80; 3], 0));
+    assert!(!is_delay_accepted(80, 7, &[80; 4], 0), "the rotation was scheduled after too many steps");
 }
