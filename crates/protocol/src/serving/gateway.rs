@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use super::lanes::{
-    LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, list_lane_replicas, split_stream_number,
-    verifies_answers,
+    LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas,
+    split_stream_number, verifies_answers,
 };
 use super::lease::LeaseHolder;
 use super::pacing::Pacing;
@@ -147,12 +147,12 @@ impl Gateway {
             }
             let member_hash = blake3::hash(ledger.metering.get_member(&reservation.key_hash)?.as_bytes());
             client_id = member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte));
-            let has_no_replica = |stage_index: &usize| ledger.get_available_replicas(*stage_index).next().is_none();
+            let has_no_replica = |stage_index: &usize| get_serving_replicas(ledger, *stage_index).next().is_none();
             if let Some(stage_index) = (0..ledger.get_stage_count()).find(has_no_replica) {
                 return Err(ServingError::MissingStage { stage_index });
             }
             let lacks_operators = |stage_index: &usize| {
-                let replicas = ledger.get_available_replicas(*stage_index);
+                let replicas = get_serving_replicas(ledger, *stage_index);
                 verifies_answers(ledger)
                     && divide_replicas(ledger, replicas, REQUIRED_OPERATOR_COUNT, |_| 0).iter().any(Vec::is_empty)
             };

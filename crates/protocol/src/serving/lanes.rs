@@ -3,7 +3,7 @@
 //! Every node derives the division from its ledger and the stream's first chunk, so lanes take different operators
 //! without coordination. It is only a preference: the gateway checks who has actually computed each stage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::feature::Feature;
 use crate::identity::PublicKey;
@@ -24,6 +24,15 @@ pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Opt
     ledger.get_operator(member_id).filter(|_| ledger.is_quorum_member(member_id))
 }
 
+/// Returns the available replicas of `stage_index`, and its quarantined ones too if an answer needs their operators.
+pub(super) fn get_serving_replicas(ledger: &Ledger, stage_index: usize) -> impl Iterator<Item = MemberId> + '_ {
+    let operators: BTreeSet<_> =
+        ledger.get_available_replicas(stage_index).map(|member_id| get_vouching_operator(ledger, member_id)).collect();
+    let lacks_operators = verifies_answers(ledger) && operators.len() < REQUIRED_OPERATOR_COUNT;
+    let is_serving = move |id: &MemberId| ledger.is_available(*id) || (lacks_operators && ledger.is_live(*id));
+    ledger.replicas[stage_index].iter().copied().filter(is_serving)
+}
+
 /// Returns the number of an attempt's first lane, and the index of the lane with `stream_number`.
 pub(super) fn split_stream_number(stream_number: u64) -> (u64, usize) {
     let lane_index = stream_number % LANE_NUMBER_STRIDE;
@@ -40,7 +49,7 @@ pub(super) fn get_excluded_stream(chunk: &Chunk) -> Option<StreamId> {
 /// Returns the replicas of `stage_index` that the lane of `first_chunk` prefers.
 pub(super) fn list_lane_replicas(ledger: &Ledger, stage_index: usize, first_chunk: &Chunk) -> Vec<MemberId> {
     let (lane_index, replicas) =
-        (split_stream_number(first_chunk.stream.number).1, ledger.get_available_replicas(stage_index));
+        (split_stream_number(first_chunk.stream.number).1, get_serving_replicas(ledger, stage_index));
     let get_penalty = |member_id| first_chunk.get_penalty(member_id);
     let Some(disputants) = first_chunk.disputants.filter(|ids| ledger.get_member_stage(ids[0]) == Some(stage_index))
     else {

@@ -8,7 +8,9 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::lanes::{REQUIRED_OPERATOR_COUNT, divide_replicas, list_lane_replicas, verifies_answers};
+use super::lanes::{
+    REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas, verifies_answers,
+};
 use super::send_message;
 use crate::context::Context;
 use crate::inference::Failure;
@@ -268,7 +270,7 @@ fn list_candidates(context: &Context, stage_index: usize) -> Vec<MemberId> {
     let own_rank = own_replicas.range(..context.member_id).count();
     let lane_count = if verifies_answers(context.ledger) { REQUIRED_OPERATOR_COUNT } else { 1 };
     let mut lanes =
-        divide_replicas(context.ledger, context.ledger.get_available_replicas(stage_index), lane_count, |_| 0);
+        divide_replicas(context.ledger, get_serving_replicas(context.ledger, stage_index), lane_count, |_| 0);
     for candidates in &mut lanes {
         let start_index = own_rank * candidates.len() / own_replicas.len().max(1);
         candidates.rotate_left(start_index);

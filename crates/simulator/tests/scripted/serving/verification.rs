@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use shapeshift_protocol::ledger::{Command, QuarantineCause};
+
 use super::*;
 
 impl Cluster {
@@ -99,4 +101,31 @@ fn route_around_silent_or_non_finite_replica_in_every_stage() {
             cluster.verify_answer(request_id);
         }
     }
+}
+
+#[test]
+fn use_quarantined_replicas_if_stage_has_one_available_operator() {
+    let start_request = |quarantine| {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        // The coordinator would make the healthy replicas available again.
+        cluster.entry_filter = Box::new(|ledger, bytes| {
+            let mut commands = ledger.decode_entry(&bytes).unwrap();
+            commands.retain(|command| !matches!(command, Command::SetAvailability { .. }));
+            ledger.encode_entry(&commands).into()
+        });
+        cluster.forge_ledger(|ledger| {
+            for member_id in ledger.replicas[1].iter().skip(1) {
+                let member = ledger.members.get_mut(member_id).unwrap();
+                (member.is_available, member.quarantine) = (false, quarantine);
+            }
+        });
+        let request_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
+        (cluster, request_id)
+    };
+    let (mut cluster, request_id) = start_request(None);
+    let error = ServingError::UnverifiableStage { stage_index: 1 };
+    assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(error));
+    let (mut cluster, request_id) = start_request(Some(QuarantineCause::Straggler));
+    cluster.verify_answer(request_id);
 }
