@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import threading
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -227,6 +228,7 @@ def test_stop_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalClus
     body = {"prompt": "The", "stream": True, "max_tokens": previous_overview["context_length"] - 3}
     headers = {"Authorization": f"Bearer {cluster.read_api_key()}", "Content-Type": "application/json"}
     last_events: list[str] = []
+    stream_opened = threading.Event()
 
     def read_streams_until_refused() -> None:
         request = urllib.request.Request(f"{cluster.url}/v1/completions", json.dumps(body).encode(), headers)
@@ -235,13 +237,16 @@ def test_stop_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalClus
                 response = urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
             except OSError:
                 return
+            if last_events:
+                stream_opened.set()
             with response:
                 last_events.append(response.read().decode().strip().split("\n")[-1])
 
     with ThreadPoolExecutor(8) as executor:
         clients = [executor.submit(read_streams_until_refused) for _ in range(8)]
         try:
-            cluster.wait_until("a complete stream", lambda: last_events)
+            # The clients run in lockstep, so at an arbitrary time all of them may be waiting for a first token.
+            assert stream_opened.wait(TIMEOUT_SECONDS), "no stream was opened after a complete one"
         finally:
             for signal_number in signal_numbers:
                 os.kill(gateway_pid, signal_number)
