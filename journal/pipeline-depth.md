@@ -28,19 +28,20 @@ settings were a temporary patch.
 ## The first guess was wrong
 
 Runs with 8,192 tokens a step had put depth 8 at 1.7% over 8,000 steps, so the first default was `sqrt(steps / 125)`. With four times
-the batch it costs three times as much. Less gradient noise leaves curvature as the limit, and a delay lowers the stable step.
+the batch it costs over three times as much. Less gradient noise leaves curvature as the limit, and a delay lowers the stable step.
 
-| Half, 8,000 steps | Loss | Against 0.9786 |
+| Half, 8,000 steps | Loss | Against 0.9738 |
 | --- | --- | --- |
-| Synchronous, Muon rate 0.03; 0.018; 0.011 | **0.9786**; 0.9794; 0.9858 | |
-| Depth 8, rate 0.014, 8-bit codecs, no extrapolation | 1.0473 | +7.0% |
-| The same with a gain of 0.6 | 1.0320 | +5.5% |
-| A gain of 0.9, and weight 1 | 1.0333 | +5.6% |
-| Depth 6, rate 0.02, gain 0.7 | 1.0151 | +3.7% |
-| Depth 4, gain 0.7 | 1.0059 | +2.8% |
-| Depth rising from 3 to 11 | 1.0224 | +4.5% |
-| **Depth 6, tuned**: momentum 0.96, Adam's first decay rate 0.5, embedding rate 0.02, decay 95% | **0.9908** | **+1.2%** |
-| Depth 3, tuned, weight 6 | 0.9839 | +0.5% |
+| Synchronous, Muon rate 0.03; 0.018; 0.011 | 0.9786; 0.9794; 0.9858 | |
+| Synchronous, with the tuned settings below | **0.9738** | |
+| Depth 8, rate 0.014, 8-bit codecs, no extrapolation | 1.0473 | +7.5% |
+| The same with a gain of 0.6 | 1.0320 | +6.0% |
+| A gain of 0.9, and weight 1 | 1.0333 | +6.1% |
+| Depth 6, rate 0.02, gain 0.7 | 1.0151 | +4.2% |
+| Depth 4, gain 0.7 | 1.0059 | +3.3% |
+| Depth rising from 3 to 11 | 1.0224 | +5.0% |
+| **Depth 6, tuned**: momentum 0.96, Adam's first decay rate 0.5, embedding rate 0.02, decay 95% | **0.9908** | **+1.7%** |
+| Depth 3, tuned, weight 6 | 0.9839 | +1.0% |
 
 Extrapolation by itself gains 1.5% at depth 8. Depth 12 was 22% behind at step 2,400, where depth 8 was 11% behind, and was stopped.
 
@@ -84,9 +85,11 @@ These runs used real processes with churn, unshaped links and a depth pinned by 
 | Run | Loss | Synchronous | Difference |
 | --- | --- | --- | --- |
 | `peer`'s shape, 4,000 steps, depth 3, weight 6, 96 machines | 0.8606 | 0.8476 (rates 0.03 and 0.013: 0.8484, 0.8563) | +1.5% |
-| Half, 8,000 steps, depth 6, weight 6, 48 machines | 1.0003 | 0.9786 | **+2.2%** |
+| Half, 8,000 steps, depth 6, weight 6, 48 machines | 1.0003 | 0.9738 | +2.7% |
+| **Half, 8,000 steps, depth 6, the defaults**, 48 machines | **0.9917** | 0.9738 | **+1.8%** |
 
-The weight of 6 was interpolated between two sweeps and had never run at depth 6. After the second row it became 4.
+The weight of 6 was interpolated between two sweeps and had never run at depth 6. After the second row it became 4. The defaults were chosen on
+the same model, corpus and seed as the third row, so its margin of 0.2% is optimistic.
 
 Not measured: `peer`'s shape at depth 6 over 8,000 steps, any depth above 6 with the tuned settings, batches of 131,072 tokens, a second
 seed, and loss at equal time. With the base settings, `peer`'s shape lost 2.6% at depth 4 over 4,000 steps. A first attempt at the
