@@ -24,7 +24,7 @@ from completion_client import Answer, create_session, request_answer, request_wh
 from promise_faults import FaultInjector, Recorder
 from promise_outages import OutageInjector
 from promise_profiles import PROFILES, Profile
-from promise_verdicts import DEPOSITOR, INITIAL_DEPOSIT, QUOTA_TOKENS, Verdicts
+from promise_verdicts import DEPOSITOR, INITIAL_DEPOSIT, QUOTA_TOKENS, USAGE_NOTICES, Verdicts
 from running_cluster import BINARY, Record, RunningCluster, create_parser, query_status, run_command, try_command
 from safetensors import safe_open
 
@@ -34,8 +34,6 @@ PROMPTS = ["The ", "One morning, ", "She said that", "a"]
 MEMBERS = {"retry-a": 2, "retry-b": 2, "single-a": 1, "single-b": 1, "single-c": 1, "quota": 3, "quota-reuse": 1}
 TIMEOUT_MEMBER = "timeout"
 PROBE_TIMEOUT_SECONDS = 30
-# How `usage` marks an unconfirmed ledger and a stopped run.
-USAGE_NOTICES = ["is not final", "this is the last stored state"]
 
 
 def create_request() -> Record:
@@ -89,7 +87,7 @@ class Clients:
         # Exporting a stopped node locks its directory, which would make a concurrent start fail.
         if not node.is_running() or not query_status(node.directory).get("is_running"):
             return
-        path = self.output_directory / "exports" / f"stage-{stage_index}"
+        path = self.output_directory / "exports" / f"thread-{threading.get_ident()}"
         if try_command("export-stage", "--data-dir", node.directory, "--output", path).returncode == 0:
             with safe_open(path, "numpy") as stage:
                 fields = {name: int(stage.metadata()[name]) for name in ("step", "epoch", "stage_index")}
@@ -162,10 +160,10 @@ class Clients:
     def run_completions(self, member: str, client_index: int) -> None:
         asyncio.run(self.record_answers(member, client_index))
 
-    def list_tasks(self) -> list[Callable[[], None]]:
+    def list_tasks(self, exporter_count: int) -> list[Callable[[], None]]:
         observers: list[Callable[[], object]] = [partial(self.record_status, flag) for flag in (True, False)]
         observers += [partial(self.record_probe, flag) for flag in (True, False, False)]
-        observers += [partial(self.record_export, index) for index in range(self.injector.stage_count)]
+        observers += [partial(self.record_export, index) for index in range(self.injector.stage_count)] * exporter_count
         observers += [self.record_accounts, self.record_deposit, self.record_timeouts]
         tasks: list[Callable[[], None]] = [partial(self.repeat_call, observer) for observer in observers]
         return tasks + [partial(self.run_completions, m, i) for m, count in MEMBERS.items() for i in range(count)]
@@ -233,7 +231,7 @@ def record_run(
         injector = OutageInjector(cluster, options, recorder, seed)
         injector.restart_gateways()
         clients = Clients(injector)
-        tasks = clients.list_tasks()
+        tasks = clients.list_tasks(profile.exporter_count)
         with ThreadPoolExecutor(len(tasks)) as executor:
             futures = [executor.submit(task) for task in tasks]
             try:

@@ -39,6 +39,8 @@ class Profile:
     # The limit on the difference from the loss of `reference`, if training is inexact by design. It bounds only the
     # drift, and the gradients show a wrong microbatch. Such a run has no control cluster.
     inexact_loss_tolerance: float | None = None
+    # The clients that export each stage.
+    exporter_count: int = 1
 
     def write_config(self, path: Path, eviction_timeout: str) -> None:
         tables = tomllib.loads(CONFIG_PATH.read_text()) | {"membership": {"eviction_timeout": eviction_timeout}}
@@ -98,8 +100,17 @@ PROFILES = {
         },
         inexact_loss_tolerance=0.004,
     ),
+    # The recomputed losses need a fixed depth.
     "overlapped": Profile(
-        describe_links(SLOW_ROUND_TRIP, ["100mbit"]), {"training": STRIPES | OVERLAP}, inexact_loss_tolerance=0.03
+        describe_links(SLOW_ROUND_TRIP, ["100mbit"]),
+        {"training": STRIPES | OVERLAP | {"max_steps_in_flight": 2}},
+        inexact_loss_tolerance=0.03,
+    ),
+    "extrapolated": Profile(
+        describe_links("400ms", ["100mbit"]),
+        {"training": STRIPES | OVERLAP | {"min_steps_in_flight": 4, "max_steps_in_flight": 4}},
+        inexact_loss_tolerance=0.03,
+        exporter_count=4,
     ),
     # The defaults of a long run with many stages: overlapped steps, momentum and 8-bit codecs.
     "long": Profile(

@@ -28,6 +28,7 @@ defaults 209 --eviction-timeout 1h
 uniform 210
 compressed 213
 overlapped 216
+extrapolated 231
 long 219
 whitened 223
 narrow 227 --eviction-timeout 4s

@@ -3,7 +3,6 @@
 import json
 import math
 import struct
-from functools import reduce
 from pathlib import Path
 
 import torch
@@ -18,6 +17,7 @@ from torch.nn import functional
 SHARD_HEADER_BYTES = 12
 FEISTEL_ROUND_COUNT = 6
 BLOCK_MATRICES = ["query", "key", "value", "attention_output", "gate", "up", "down"]
+INPUT_MATRICES = ("query", "key", "value", "gate", "up")
 # The built-in corpus is ASCII, so only folds change the embedding's rows from this one on.
 FIRST_UNUSED_TOKEN = 128
 
@@ -58,16 +58,19 @@ def read_epoch(path: Path) -> int:
         return int(stage.metadata()["epoch"])
 
 
-def join_versions(older: list[Weights], newer: list[Weights], stale_stage_count: int) -> list[Weights]:
-    """Return the leading stages of `older` and the others of `newer`, which may belong to different epochs.
+def align_stages(stages: list[Weights], target_rows: Tensor) -> list[Weights]:
+    """Return `stages` with every boundary in the basis in which the unused embedding rows are `target_rows`.
 
-    The frozen exits of full-width boundaries map the embedding's basis to each boundary's.
+    The frozen exits of full-width boundaries map those rows to each boundary.
     """
-    older_rows, newer_rows = (stages[0]["embedding"][FIRST_UNUSED_TOKEN:] for stages in (older, newer))
-    older_rows = reduce(torch.matmul, [stage["exit"] for stage in older[: stale_stage_count - 1]], older_rows)
-    newer_rows = reduce(torch.matmul, [stage["exit"] for stage in newer[:stale_stage_count]], newer_rows)
-    last_stale_stage = older[stale_stage_count - 1] | {"exit": torch.linalg.lstsq(older_rows, newer_rows).solution}
-    return [*older[: stale_stage_count - 1], last_stale_stage, *newer[stale_stage_count:]]
+    rows, results = stages[0]["embedding"][FIRST_UNUSED_TOKEN:], []
+    for stage in stages:
+        left, _, right = torch.linalg.svd(rows.T @ target_rows)
+        basis = left @ right
+        matrices = {name: stage[name] for name in list_trained_matrices(stage)}
+        results.append({name: basis.T @ m if name.endswith(INPUT_MATRICES) else m @ basis for name, m in matrices.items()})
+        rows = rows @ stage["exit"] if "exit" in stage else rows
+    return results
 
 
 class TrainingRun:
@@ -97,13 +100,33 @@ class TrainingRun:
         paths = self.export_paths[step]
         return [load_stage(path) for path in paths], load_file(paths[0])["data_seed"]
 
-    def compute_planned_losses(self, step: int) -> tuple[float, float]:
-        """Return the loss of `step` with stale stages, and without them as after an abort."""
-        (older, data_seed), (newer, _) = self.load_version(step - 2), self.load_version(step - 1)
-        overlapped = join_versions(older, newer, math.ceil(self.training["stale_stage_fraction"] * len(newer)))
+    def list_source_steps(self, step: int) -> range:
+        """Return the steps of the versions on which the passes of `step` may depend."""
+        return range(step - self.training["max_steps_in_flight"] - (self.optimizer["extrapolation_gain"] > 0), step)
+
+    def compute_planned_losses(self, step: int) -> list[float]:
+        """Return the loss of `step` with a full pipeline, and then after a restart at each of its source steps.
+
+        The last is the synchronous loss. The depth must be fixed.
+        """
+        depth, gain = self.training["max_steps_in_flight"], self.optimizer["extrapolation_gain"]
+        (parent, data_seed), source_steps = self.load_version(step - 1), self.list_source_steps(step)
+        rows = parent[0]["embedding"][FIRST_UNUSED_TOKEN:]
+        versions = {source: align_stages(self.load_version(source)[0], rows) for source in source_steps}
+        stale_stage_count = math.ceil(self.training["stale_stage_fraction"] * len(parent))
+
+        def get_weights(stage_index: int, restart_step: int) -> Weights:
+            lag = min(max(0, depth - 1 - depth * stage_index // (2 * stale_stage_count)), step - 1 - restart_step)
+            weights = versions[step - 1 - lag][stage_index]
+            if not gain or step - 1 - lag == restart_step:
+                return weights
+            previous = versions[step - 2 - lag][stage_index]
+            return {name: matrix + gain * lag * (matrix - previous[name]) for name, matrix in weights.items()}
+
+        restart_steps = range(source_steps.start - 1, step)
+        pipelines = ([get_weights(index, restart) for index in range(len(parent))] for restart in restart_steps)
         with torch.no_grad():
-            losses = [sum(self.compute_sequence_losses(step, stages, data_seed)) for stages in (overlapped, newer)]
-        return float(losses[0]), float(losses[1])
+            return [float(sum(self.compute_sequence_losses(step, stages, data_seed))) for stages in pipelines]
 
     def has_gradients(self, step: int) -> bool:
         """With momentum, the gradient follows only from a step and its parent in the same epoch."""

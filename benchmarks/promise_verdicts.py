@@ -25,6 +25,8 @@ QUOTA_TOKENS = 600
 INITIAL_DEPOSIT = 10**9
 DEPOSITOR = "single-a"
 STATUS_NOTICES = ["too few replicas have confirmed", "this is the last stored state"]
+# How `usage` marks an unconfirmed ledger and a stopped run.
+USAGE_NOTICES = ["is not final", "this is the last stored state"]
 PROBE_PROMISE = "P1: a probe is at least as new as every earlier report"
 CONFIRMED_STATUS_PROMISE = "P1: the cluster's status is at least as new as every confirmed report"
 MONOTONIC_STATUS_PROMISE = "P1: the cluster's status goes back only when old disks are restored"
@@ -186,7 +188,7 @@ class Verdicts:
         models: dict[int, list[Weights]] = {}
         tokens = list(b"The stages of two epochs")
         for (step, epoch), exports in versions.items():
-            if len(exports) < self.model["stage_count"]:
+            if sum(export.get("is_kept", True) for export in exports.values()) < self.model["stage_count"]:
                 continue
             paths = [self.directory / "exports" / exports[index]["digest"] for index in sorted(exports)]
             self.export_paths.setdefault(step, paths)
@@ -216,15 +218,15 @@ class Verdicts:
             self.require_evidence(promise)
 
     def check_staleness(self, run: TrainingRun) -> None:
-        """An uncompressed overlapped step has the loss of its stale versions, or after an abort that of its parent."""
+        """An uncompressed overlapped step has the loss of its stale versions, none of which precedes a restart."""
         if not run.training["overlap_steps"] or run.codec["activation_bits"] < 32:
             return
         for step in read_lines(self.directory / "cluster/steps.jsonl"):
-            if {step["step"] - 2, step["step"] - 1} <= self.export_paths.keys() and step["loss"] is not None:
+            if set(run.list_source_steps(step["step"])) <= self.export_paths.keys() and step["loss"] is not None:
                 errors = np.abs(np.subtract(run.compute_planned_losses(step["step"]), step["loss"]))
-                promise = "P2: a step has the loss of " + ["its stale versions", "its parent"][errors.argmin()]
+                promise = "P2: a step has the loss of " + ("a restarted" if errors.argmin() else "a full") + " pipeline"
                 self.require_close(promise, errors.min(), PLANNED_LOSS_TOLERANCE, (errors, step))
-        counts = [self.counts[f"P2: a step has the loss of its {kind}"] for kind in ("stale versions", "parent")]
+        counts = [self.counts[f"P2: a step has the loss of a {kind} pipeline"] for kind in ("full", "restarted")]
         self.require_condition("most steps are overlapped", counts[0] > counts[1], counts)
 
     def check_answers(self, models: dict[int, list[Weights]]) -> None:
@@ -346,6 +348,9 @@ class Verdicts:
         for record in self.records["expectation"]:
             self.require_condition(record["expectation"], record["is_met"], record)
             self.max_errors[record["expectation"]] = max(self.max_errors[record["expectation"]], record["seconds"])
+        return self.print_verdicts()
+
+    def print_verdicts(self) -> bool:
         print("records:", {kind: len(records) for kind, records in self.records.items()})
         print("faults:", dict(Counter(record["name"] for record in self.records["fault"])))
         outcomes = (answer["finish_reason"] or answer["status"] for answer in self.records["answer"])

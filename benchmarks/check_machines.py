@@ -1,0 +1,146 @@
+"""Check the records of record_machine.py against the promises of docs/guarantees.md.
+
+--output-directory has one subdirectory for each machine. `check-history` on it checks the nodes' own events.
+"""
+
+import itertools
+import json
+import shutil
+from bisect import bisect_left
+from collections import Counter
+from http import HTTPStatus
+from pathlib import Path
+
+import numpy as np
+from promise_training import TrainingRun
+from promise_verdicts import INITIAL_DEPOSIT, PROBE_PROMISE, TOLERANCE, USAGE_NOTICES, Verdicts
+from record_machine import DEPOSIT_AMOUNT
+from running_cluster import Record, create_parser, read_lines
+
+# The checks add this to a step for each rollback before its epoch, so that steps never decrease.
+ROLLBACK_STEP_OFFSET = 10**7
+# A record precedes one from another machine only if it ends this much earlier.
+MAX_CLOCK_DIFFERENCE_SECONDS = 0.05
+
+
+def convert_record(record: Record, source: str) -> Record:
+    """Return `record` in the format of check_promises.py."""
+    output = record.pop("output", {})
+    record |= {"source": source, "identity": source}
+    if "start_time" in record:
+        record["start_time"] -= MAX_CLOCK_DIFFERENCE_SECONDS
+    if record["kind"] == "status":
+        stages = {member["identity"]: stage["stage_index"] for stage in output["stages"] for member in stage["members"]}
+        is_confirmed = 0 < output["ledger_index"] <= output["confirmed_ledger_index"]
+        record |= output | {"step": output["saved_step"], "stages": stages, "is_confirmed": is_confirmed}
+    elif record["kind"] == "probe":
+        record |= {"step": output["step"], "epoch": output["epoch"], "values": output["log_probabilities"]}
+    elif record["kind"] == "accounts":
+        record |= {"usage": output, "is_final": not any(notice in record["notice"] for notice in USAGE_NOTICES)}
+    return record
+
+
+def merge_records(output_directory: Path, model: Record) -> None:
+    """Write all machines' records to one record.jsonl, with a `rollback` record for each superseded version."""
+    paths = output_directory.glob("*/record.jsonl")
+    records = [convert_record(record, path.parent.name) for path in paths for record in read_lines(path)]
+    checkpoints = (checkpoint for record in records for checkpoint in record.get("checkpoints", []))
+    epochs = sorted({checkpoint["epoch"] for checkpoint in checkpoints if checkpoint["kind"] == "superseded"})
+
+    def offset_step(step: int, epoch: int) -> int:
+        return step + ROLLBACK_STEP_OFFSET * bisect_left(epochs, epoch)
+
+    for directory in output_directory.glob("*/exports"):
+        shutil.copytree(directory, output_directory / "exports", dirs_exist_ok=True)
+    for record in records:
+        if record["kind"] == "export":
+            record["is_kept"] = (output_directory / "exports" / record["digest"]).exists()
+        for name in ("step", "confirmed_step"):
+            if record.get(name) is not None:
+                record[name] = offset_step(record[name], record["epoch"])
+        if "versions" in record:
+            record["versions"] = [(offset_step(step, epoch), epoch) for step, epoch in record["versions"]]
+    # The clients start before their account exists.
+    account_time = min(record["time"] for record in records if record.get("is_committed"))
+    records = [r for r in records if r.get("status") != HTTPStatus.UNAUTHORIZED or r["start_time"] > account_time]
+    records.sort(key=lambda record: record["time"])
+    records += [{"kind": "config", "model": model}, *({"kind": "rollback", "epoch": epoch} for epoch in epochs)]
+    (output_directory / "record.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
+
+
+class MachineVerdicts(Verdicts):
+    """The checks that need no cluster-wide status, and whose clients may lose power too."""
+
+    def check_rollbacks(self) -> None:
+        """A paused run resumes from a listed checkpoint, whose probe is unchanged."""
+        for index, rollback in enumerate(self.records["rollback"], 1):
+            before = [record for record in self.records["probe"] if record["epoch"] <= rollback["epoch"]]
+            first = min((r for r in self.records["probe"] if r["epoch"] > rollback["epoch"]), key=lambda r: r["step"])
+            step = first["step"] - index * ROLLBACK_STEP_OFFSET
+            print(f"rollback after epoch {rollback['epoch']}: the first probe has step {step}")
+            statuses = (status for status in self.records["status"] if status["step"] == first["step"])
+            if any(status["is_paused"] for status in statuses):
+                expected = next(record for record in before if record["step"] % ROLLBACK_STEP_OFFSET == step)
+                difference = np.subtract(expected["values"], first["values"])
+                self.require_close("a rollback restores its checkpoint's probe", difference, TOLERANCE, rollback)
+
+    def check_balances(self) -> None:
+        """Each final `usage` has all deposits that were reported before it, and no more than were attempted."""
+        for record in self.records["accounts"]:
+            for account in record["usage"]["members"] if record["is_final"] else []:
+                deposits = (r for r in self.records["deposit"] if r["is_committed"] and r["time"] < record["start_time"])
+                attempts = (r for r in self.records["deposit_start"] if r["time"] < record["time"])
+                bounds = [DEPOSIT_AMOUNT * len({r["index"] for r in records}) for records in (deposits, attempts)]
+                amount = account["balance"] + account["charged_amount"] - INITIAL_DEPOSIT
+                self.require_condition("every deposit counts once", bounds[0] <= amount <= bounds[1], (bounds, amount))
+        requested_count = sum(record["request"]["max_tokens"] for record in self.records["request"])
+        answers = self.records["answer"]
+        refusals = [answer for answer in answers if answer["error"] and answer["error"]["code"] != "connection"]
+        max_count = requested_count - sum(answer["request"]["max_tokens"] for answer in refusals)
+        max_count -= sum(a["request"]["max_tokens"] for a in answers if "ConnectionRefused" in str(a["error"]))
+        received_count = sum(len(answer["tokens"]) for answer in answers if answer["finish_reason"])
+        charged_count = self.records["accounts"][-1]["usage"]["members"][0]["completion_tokens"]
+        print(f"completion tokens: {received_count} received, {charged_count} charged, at most {max_count} written")
+        self.require_condition("a refused request is free", charged_count <= max_count, charged_count)
+
+    def print_stalls(self) -> None:
+        """Print each interval of more than 5 s without a rotation. P5 follows from these and the times of the faults."""
+        first_times: dict[int, float] = {}
+        for status in self.records["status"]:
+            first_times.setdefault(status["epoch"], status["time"])
+        times = [*sorted(first_times.values()), self.records["status"][-1]["time"]]
+        for start_time, end_time in itertools.pairwise(times):
+            if end_time - start_time > 5:
+                print(f"no rotation from {start_time:.1f} for {end_time - start_time:.1f} s")
+
+    def check_machines(self, run_directory: Path) -> bool:
+        self.check_durability()
+        self.check_probes()
+        self.check_confinement()
+        self.check_answers(self.check_exports())
+        self.export_paths = {step % ROLLBACK_STEP_OFFSET: paths for step, paths in self.export_paths.items()}
+        self.check_gradients(TrainingRun(run_directory, self.model, self.export_paths))
+        self.check_accounts()
+        self.check_balances()
+        self.check_rollbacks()
+        for status in self.records["status"]:
+            wrong_replicas = (status.get("serving") or {}).get("wrong_replicas")
+            self.require_condition("no honest replica is reported as wrong", not wrong_replicas, wrong_replicas)
+        for promise in (PROBE_PROMISE, "P4: an answer equals PyTorch on the exported step", "every deposit counts once"):
+            self.require_evidence(promise)
+        self.print_stalls()
+        print("answers' errors:", Counter(a["error"]["code"] for a in self.records["answer"] if a["error"]))
+        return self.print_verdicts()
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--run-directory", type=Path, required=True, help="from found-run.sh")
+    arguments = parser.parse_args()
+    model = json.loads((arguments.run_directory / "genesis.json").read_text())["config"]["model"]
+    merge_records(arguments.output_directory, model)
+    raise SystemExit(0 if MachineVerdicts(arguments.output_directory).check_machines(arguments.run_directory) else 1)
+
+
+if __name__ == "__main__":
+    main()
