@@ -21,6 +21,7 @@ from running_cluster import Record, create_parser, read_lines
 ROLLBACK_STEP_OFFSET = 10**7
 # A record precedes one from another machine only if it ends this much earlier.
 MAX_CLOCK_DIFFERENCE_SECONDS = 0.05
+ROLLBACK_PROMISE = "a rollback restores its checkpoint's probe"
 
 
 def convert_record(record: Record, source: str) -> Record:
@@ -41,11 +42,11 @@ def convert_record(record: Record, source: str) -> Record:
 
 
 def merge_records(output_directory: Path, model: Record) -> None:
-    """Write all machines' records to one record.jsonl, with a `rollback` record for each superseded version."""
+    """Write all machines' records to one record.jsonl, with the pinned and superseded checkpoints."""
     paths = output_directory.glob("*/record.jsonl")
     records = [convert_record(record, path.parent.name) for path in paths for record in read_lines(path)]
-    checkpoints = (checkpoint for record in records for checkpoint in record.get("checkpoints", []))
-    epochs = sorted({checkpoint["epoch"] for checkpoint in checkpoints if checkpoint["kind"] == "superseded"})
+    checkpoints = {(c["kind"], c["step"], c["epoch"]) for record in records for c in record.get("checkpoints", [])}
+    epochs = sorted(epoch for kind, _, epoch in checkpoints if kind == "superseded")
 
     def offset_step(step: int, epoch: int) -> int:
         return step + ROLLBACK_STEP_OFFSET * bisect_left(epochs, epoch)
@@ -64,7 +65,8 @@ def merge_records(output_directory: Path, model: Record) -> None:
     account_time = min(record["time"] for record in records if record.get("is_committed"))
     records = [r for r in records if r.get("status") != HTTPStatus.UNAUTHORIZED or r["start_time"] > account_time]
     records.sort(key=lambda record: record["time"])
-    records += [{"kind": "config", "model": model}, *({"kind": "rollback", "epoch": epoch} for epoch in epochs)]
+    steps = {offset_step(step, epoch) for kind, step, epoch in checkpoints if kind != "periodic"}
+    records += [{"kind": "config", "model": model}, *({"kind": "checkpoint", "step": step} for step in steps)]
     (output_directory / "record.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
 
 
@@ -72,17 +74,14 @@ class MachineVerdicts(Verdicts):
     """The checks that need no cluster-wide status, and whose clients may lose power too."""
 
     def check_rollbacks(self) -> None:
-        """A paused run resumes from a listed checkpoint, whose probe is unchanged."""
-        for index, rollback in enumerate(self.records["rollback"], 1):
-            before = [record for record in self.records["probe"] if record["epoch"] <= rollback["epoch"]]
-            first = min((r for r in self.records["probe"] if r["epoch"] > rollback["epoch"]), key=lambda r: r["step"])
-            step = first["step"] - index * ROLLBACK_STEP_OFFSET
-            print(f"rollback after epoch {rollback['epoch']}: the first probe has step {step}")
-            statuses = (status for status in self.records["status"] if status["step"] == first["step"])
-            if any(status["is_paused"] for status in statuses):
-                expected = next(record for record in before if record["step"] % ROLLBACK_STEP_OFFSET == step)
-                difference = np.subtract(expected["values"], first["values"])
-                self.require_close("a rollback restores its checkpoint's probe", difference, TOLERANCE, rollback)
+        """A paused run that has returned to a pinned or superseded checkpoint gives that checkpoint's probe."""
+        probes = {probe["step"]: probe for probe in self.records["probe"]}
+        for step, status in {status["step"]: status for status in self.records["status"] if status["is_paused"]}.items():
+            earlier_steps = (checkpoint["step"] for checkpoint in self.records["checkpoint"] if checkpoint["step"] < step)
+            for earlier_step in earlier_steps:
+                if earlier_step % ROLLBACK_STEP_OFFSET == status["saved_step"]:
+                    difference = np.subtract(probes[earlier_step]["values"], probes[step]["values"])
+                    self.require_close(ROLLBACK_PROMISE, difference, TOLERANCE, step)
 
     def check_balances(self) -> None:
         """Each final `usage` has all deposits that were reported before it, and no more than were attempted."""
@@ -126,7 +125,7 @@ class MachineVerdicts(Verdicts):
         for status in self.records["status"]:
             wrong_replicas = (status.get("serving") or {}).get("wrong_replicas")
             self.require_condition("no honest replica is reported as wrong", not wrong_replicas, wrong_replicas)
-        for promise in (PROBE_PROMISE, "P4: an answer equals PyTorch on the exported step", "every deposit counts once"):
+        for promise in (PROBE_PROMISE, "P4: an answer equals PyTorch on the exported step", ROLLBACK_PROMISE):
             self.require_evidence(promise)
         self.print_stalls()
         print("answers' errors:", Counter(a["error"]["code"] for a in self.records["answer"] if a["error"]))

@@ -21,7 +21,7 @@ from running_cluster import Record, create_parser, read_lines, try_command
 ACCOUNT = "single-a"
 DEPOSIT_AMOUNT = 1000
 # Exports are kept in the first seconds of each period, and while the step does not advance. All are hashed.
-EXPORT_PERIOD_SECONDS, EXPORT_WINDOW_SECONDS = 30, 0.8
+EXPORT_PERIOD_SECONDS, EXPORT_WINDOW_SECONDS = 45, 0.7
 MAX_KEPT_EPOCH_COUNT = 2
 
 
