@@ -76,8 +76,12 @@ class MachineVerdicts(Verdicts):
     def check_rollbacks(self) -> None:
         """A paused run that has returned to a pinned or superseded checkpoint gives that checkpoint's probe."""
         probes = {probe["step"]: probe for probe in self.records["probe"]}
-        for step, status in {status["step"]: status for status in self.records["status"] if status["is_paused"]}.items():
-            earlier_steps = (checkpoint["step"] for checkpoint in self.records["checkpoint"] if checkpoint["step"] < step)
+        for step, status in {
+            status["step"]: status for status in self.records["status"] if status["is_paused"]
+        }.items():
+            earlier_steps = (
+                checkpoint["step"] for checkpoint in self.records["checkpoint"] if checkpoint["step"] < step
+            )
             for earlier_step in earlier_steps:
                 if earlier_step % ROLLBACK_STEP_OFFSET == status["saved_step"]:
                     difference = np.subtract(probes[earlier_step]["values"], probes[step]["values"])
@@ -87,7 +91,9 @@ class MachineVerdicts(Verdicts):
         """Each final `usage` has all deposits that were reported before it, and no more than were attempted."""
         for record in self.records["accounts"]:
             for account in record["usage"]["members"] if record["is_final"] else []:
-                deposits = (r for r in self.records["deposit"] if r["is_committed"] and r["time"] < record["start_time"])
+                deposits = (
+                    r for r in self.records["deposit"] if r["is_committed"] and r["time"] < record["start_time"]
+                )
                 attempts = (r for r in self.records["deposit_start"] if r["time"] < record["time"])
                 bounds = [DEPOSIT_AMOUNT * len({r["index"] for r in records}) for records in (deposits, attempts)]
                 amount = account["balance"] + account["charged_amount"] - INITIAL_DEPOSIT

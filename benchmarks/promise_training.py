@@ -68,7 +68,9 @@ def align_stages(stages: list[Weights], target_rows: Tensor) -> list[Weights]:
         left, _, right = torch.linalg.svd(rows.T @ target_rows)
         basis = left @ right
         matrices = {name: stage[name] for name in list_trained_matrices(stage)}
-        results.append({name: basis.T @ m if name.endswith(INPUT_MATRICES) else m @ basis for name, m in matrices.items()})
+        results.append(
+            {name: basis.T @ m if name.endswith(INPUT_MATRICES) else m @ basis for name, m in matrices.items()}
+        )
         rows = rows @ stage["exit"] if "exit" in stage else rows
     return results
 

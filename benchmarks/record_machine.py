@@ -43,7 +43,9 @@ class MachineClients:
     def record_output(self, kind: str, *arguments: object) -> None:
         start_time, result = time.time(), self.run_node_command(*arguments, "--json")
         if result.returncode == 0:
-            self.recorder.add_record(kind, start_time=start_time, output=json.loads(result.stdout), notice=result.stderr)
+            self.recorder.add_record(
+                kind, start_time=start_time, output=json.loads(result.stdout), notice=result.stderr
+            )
         else:
             self.recorder.add_record(f"{kind}_failure", start_time=start_time, error=result.stderr)
 
