@@ -391,10 +391,82 @@ and the former check would have passed too.
 | Usage is within the clients' bounds, and deposits count once | 0 of 88 |
 | Runs that forked | 1, as documented, and continued by a recovery |
 
+## Round nine
+
+A sixth model, which wrote none of the product, checked 0.3.0, for the first time also on separate machines.
+
+### New promises
+
+| Promise | Check |
+| --- | --- |
+| A recovery, whichever voters it names, loses no confirmed save; an unconfirmed history is set aside without the founders | Every report bounds all later probes, and every final `usage` all later ones, across recoveries |
+| Only a rollback lowers the saved step. It takes a new epoch, restores its checkpoint, can be undone, and leaves accounts alone | The same bounds, with steps offset after each `superseded` checkpoint's epoch; a paused rollback gives the checkpoint's probe |
+| Two operators verify an answer | Answers are recomputed, and no honest replica is reported. No replica was made wrong |
+| An operator's further machine gets the same stage | One serves as a fourth gateway of stage 0 |
+| With several steps in flight, each stage uses the planned version and applies each microbatch once | The gradient fit; on one machine, the recomputed loss |
+| A boundary fold keeps the function, and stages of two epochs do not fit | As before, because an export has its bases multiplied in |
+| Saves and rotations continue when a voter is cut off from a stage | The intervals without a rotation, compared by hand with the times of the faults |
+
+### Changes to the tool
+
+`overlapped` failed at first: 11 of 11 recomputed losses were off, by up to 8.5e-4. The check was outdated, because a run of that
+length now has four steps in flight and extrapolates its stale weights. The recomputation now aligns all versions to one
+basis and follows each stage's lag, with the same tolerance. `overlapped` pins its former depth of 2, and the new
+profile `extrapolated` has 4. Its first trial had no five consecutive exports and failed for lack of evidence, so it has four
+exporting clients a stage.
+
+### Separate machines
+
+Thirteen one-core VMs ran 4 x 3 nodes and one further machine of a voter, with round trips of about 50 ms and 0.2% loss.
+Each recorded status, probes and exports, and one also ran 16 streaming clients, deposits and `usage`. A power loss
+kills all processes, the clients included, and drops unsynced writes.
+
+| Schedule | Faults |
+| --- | --- |
+| A, 400 s | Power loss of each voter, of a minority of every stage, of a whole stage, and six times of all: while paused, with an old disk in each stage, with the newest holders returning last, just after proposing a rollback or a recovery, and after two voters had run alone and one got an old disk. Two partial, two one-way and two complete partitions. Three rollbacks and two recoveries proposed |
+| B, 280 s | Default optimizer, a planned depth of 2 to 4, eviction after 8 s. Power loss of six single nodes and five times of all. Four partial partitions in a row, one of them one-way. Then 2% loss with reordering and duplicates. Two rollbacks proposed, and a recovery from one voter |
+
+### Results
+
+Each schedule ran once on each build. `promise_round.sh` ran once on d181cc7, concurrently on 17 shared cores, and **all 12 runs
+passed**, with 152 faults. `check-history` found no violation on the separate machines.
+
+| Violations of comparisons | A, d6f5d3d | B, bee365c (dev profile) | A, d181cc7 | One machine, d181cc7 |
+| --- | --- | --- | --- | --- |
+| P1: a probe is at least as new as every earlier report | 0 of 3,216 | 0 of 1,611 | 0 of 3,063 | 0 of 6,559 |
+| P1: replicas export the same bytes | 0 of 12,585 | 0 of 9,994 | 0 of 13,816 | 0 of 28,623 |
+| A paused rollback gives its checkpoint's probe | 0 of 2 | 0 of 1 | 0 of 2 | |
+| P2: a stage applies each microbatch once | 0 of 128 | See below | 0 of 136 | 0 of 4,488 |
+| P2: a step has its recomputed loss, within 4.6e-7 | | | | 0 of 286 |
+| P3: an identity has one stage | 0 of 165,346 | 0 of 111,230 | 0 of 166,613 | 0 of 606,133 |
+| P4: an answer equals its recomputation, within 1.4e-6 | 0 of 614 | 0 of 232 | 0 of 476 | 0 of 4,012 |
+| P5: the longest wait with majorities reachable | 7.1 s | 7.2 s | 9.7 s | 8.8 s for two rotations |
+| Charges, deposits and revenue never go back | 0 of 381 | 0 of 204 | 0 of 373 | 0 of 3,715 |
+
+In both runs of A, one history was set aside without the founders, and the recovery that named the late voter first lost
+nothing. The rollback just before a power loss took effect in the first run and not in the second; neither had reported a commit.
+
+Finally, d181cc7 trained the default 32 x 3 nodes on GCIDE, on 12 of the VMs without added delay. All lost power after step 47 was
+confirmed, and resumed from it. At step 203 of 300, when it was last examined, the run answered a prompt, its latest validation loss was 1.18,
+and its 96 histories had no violation.
+
+Two later changes of the nodes, 62b6b1b and 83050bc, were in no round.
+
+Findings:
+
+- **Quarantines stop verified answers.** In B, successive partitions quarantined two of a stage's three operators. All
+  gateways then returned 503 for about 50 s, of which 28 s followed the end of the partitions, while saves and rotations
+  continued. No answer was wrong, and the refusal is documented, but those replicas were reachable and held the version.
+  83050bc lets them serve; B was not repeated.
+- The gradient fit reported 13 of B's 16 gradients, by up to 0.41. It takes the weights after a step for those of its
+  passes, which needs the tiny learning rate of A. I expected that, but did not confirm it as the cause, so B is no evidence for P2's microbatches.
+- The first evaluation of A reported 164 answers with status 401. All preceded the account's creation, and the tool now
+  omits those that start before the first deposit has committed.
+
 ## Not checked
 
-Real power loss (the page cache survives SIGKILL), full disks, wrong clocks, NAT and relays, separate machines, lying
-members, upgrades, chat requests, the division of revenue among volunteers, and the founders' recovery under load. Gradients are checked only in
+Full disks, wrong clocks, NAT and relays, lying members or wrong replicas, corrupt datasets, divergence, a vote that passes to an
+operator's other machine, upgrades, chat requests, and the division of revenue among volunteers. On separate machines, charges have only an upper bound. Gradients are checked only in
 steps that the clients exported whole, and not for a lost rounding residual. The choice of stale versions is checked only
 without compression. P3 is checked
 only through `status` and exports, not on the wire. Probes are compared with each other, not with NumPy. The number of
@@ -497,6 +569,27 @@ This review read the differences of all tests, harnesses and checkers, and ran n
 | The 0.5% rotation test covers the skip boundary | Yes, with the same bound and seed. It passes partly by chance: on other seeds, full width reaches 0.61%. |
 | The dashboard test waits until `nodes.json` lists the restarted gateway | Yes. It adds a condition to the setup and changes no assertion. |
 | The configuration, storage, capacity, gateway and dashboard tests follow new signatures, and the curve test moved | Yes. No assertion is weaker. |
+
+### From 0.2.0 to 0.3.0
+
+This review compared every Rust test function by name, and read the changes to the checkers and the Python tests. It ran none of them.
+
+| Change | As strict? |
+| --- | --- |
+| A quarter of the simulator's seeds have coarse codecs, and 40% of its minorities are cut off instead of dead | Not with 1,250 seeds, of which about 600 instead of 1,000 had dead minorities. There are now 2,100. |
+| After a diverged repair, the gradient tolerance of coarse seeds is 0.5 instead of 0.05 | No. A repair is where a microbatch would be lost. These seeds also compare a recomputed update, never the saved weights. The other seeds keep their limits. |
+| The shard check masks values that equal bytes do not determine | Yes. The check is new, and a value that every shard masks counts as 0, which increases the error. |
+| The overlap simulation has 450 seeds instead of 300 | Yes. Its floors are the same totals, and more seeds must pass. |
+| The planted bare majority always gets the conditions of a rollback, on 60 seeds instead of 120 | Yes for the checker, but it no longer shows that ordinary seeds would catch that bug. |
+| The rotated bf16 curve is the mean of three seeds | No: one seed may now exceed 0.5%. The f32 test, with 0.1%, covers ten shapes instead of one. |
+| The long replay forbids downloads of a later snapshot, instead of offers | Yes. An offer is not the joiner's decision. |
+| An overlapped plan's period is below 1.05 times the synchronous plan's, instead of 0.95 | No at depths 2 and 4, although the period is now simulated instead of predicted. Depth 8 requires 0.7. |
+| The whitened cluster test compares its mean training loss with an emulation of the same codec | No: it compared the final validation loss with uncompressed training. A new test bounds the default codec in one process. |
+| The secrets test examines segments and bases, not checkpoints | Intended, but the promise is weaker: checkpoints keep earlier epochs on disk. |
+| Three scripted serving tests and the non-finite replica test set `verify_answers = false` | Intended, but by default a stage with one healthy replica no longer answers. New tests cover one faulty replica a stage. |
+| The history checker accepts several saves in one entry | Intended. Views that contradict each other are still caught. |
+| Its rotation timeout adds the median step time for up to 16 awaited steps | Nearly, with short steps. It does not limit their number to the run's depth. |
+| Two congestion tests warm up with 5 MB | Slightly weaker: they no longer cover a cold estimator. Their bounds are the same. |
 
 ## The evidence for 0.2.0
 
