@@ -450,7 +450,10 @@ Finally, d181cc7 trained the default 32 x 3 nodes on GCIDE, on 12 of the VMs wit
 confirmed, and resumed from it. At step 203 of 300, when it was last examined, the run answered a prompt, its latest validation loss was 1.18,
 and its 96 histories had no violation.
 
-Two later changes of the nodes, 62b6b1b and 83050bc, were in no round.
+Two later changes of the nodes, 62b6b1b and 83050bc, did not run on separate machines.
+A repeat of `promise_round.sh` on 5fabea4 (dev profile, loaded machine) passed 10 of 12 runs.
+`long` failed because it sampled no gradient, and passed when rerun.
+`narrow` was stopped unfinished.
 
 Findings:
 
