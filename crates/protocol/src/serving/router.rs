@@ -254,8 +254,8 @@ impl Router {
                 delay,
             )
         };
-        let replicas = &context.ledger.replicas[self.get_target_stage(context)];
-        let Some(peer) = replicas.difference(&failed_peers).copied().min_by_key(get_cost) else {
+        let replicas = context.ledger.replicas[self.get_target_stage(context)].difference(&failed_peers).copied();
+        let Some(peer) = replicas.filter(|peer| context.ledger.admission.is_active(*peer)).min_by_key(get_cost) else {
             return report_failure(context, stream, failure);
         };
         self.peers.entry(peer).or_default().load += STREAM_LOAD;

@@ -10,7 +10,7 @@ use super::attestation::{ATTESTATION_BYTES, AttestationKeys, Transcript};
 use super::lanes::{REQUIRED_OPERATOR_COUNT, get_vouching_operator};
 use crate::context::Context;
 use crate::inference::{Failure, SampledToken};
-use crate::ledger::MemberId;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
 
 /// A result that may reach the client.
@@ -25,6 +25,18 @@ pub(super) struct AcceptedResult {
 struct AttestedHop {
     member_id: MemberId,
     output: Transcript,
+}
+
+/// Rejects `results` if a member that has lost access to its stage computed a part of them. A removed member stays in
+/// its replica set until the stage can evict it, and the later stages may not know of the removal yet.
+pub(super) fn check_route_members(ledger: &Ledger, results: &[ChunkResult]) -> Result<(), Failure> {
+    for ChunkResult { route, .. } in results {
+        if let Some(stage_index) = route.iter().position(|member_id| !ledger.admission.is_active(*member_id)) {
+            let suspects = [route[stage_index], route[stage_index.saturating_sub(1)]];
+            return Err(Failure::InvalidResult { stage_index, suspects });
+        }
+    }
+    Ok(())
 }
 
 #[derive(Default)]

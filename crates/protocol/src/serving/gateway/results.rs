@@ -11,7 +11,7 @@ use crate::serving::lanes::split_stream_number;
 use crate::serving::request::Phase;
 use crate::serving::send_response;
 use crate::serving::task::InvalidResult;
-use crate::serving::verification::AcceptedResult;
+use crate::serving::verification::{AcceptedResult, check_route_members};
 use crate::version::Position;
 
 /// A request that has returned nothing yet takes a new version after this many consecutive failures of a stream.
@@ -46,6 +46,9 @@ impl Gateway {
         let byte_count =
             chunk.token_range.len() * crate::ledger::serving::get_row_bytes(&context.ledger.get_config().model);
         self.prompt_window.record_traversal(byte_count, context.now - chunk.send_time);
+        if let Err(failure) = check_route_members(context.ledger, &results) {
+            return self.handle_failure(context, stream_number, failure);
+        }
         let mut wrong_replicas = Vec::new();
         let verdict = if results.len() > 1 {
             self.verifier.verify_results(context, chunk.transcript, results, &mut wrong_replicas)

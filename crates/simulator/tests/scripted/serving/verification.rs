@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, QuarantineCause};
 
 use super::*;
@@ -128,4 +129,26 @@ fn use_quarantined_replicas_if_stage_has_one_available_operator() {
     assert_eq!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(error));
     let (mut cluster, request_id) = start_request(Some(QuarantineCause::Straggler));
     cluster.verify_answer(request_id);
+}
+
+/// A removed member stays in its replica set while its stage cannot evict it, and later stages carry its attestations.
+#[test]
+fn discard_results_in_flight_from_removed_members() {
+    for config in [ServingConfig::default(), create_unverified_config()] {
+        let mut cluster = Cluster::new(config);
+        let request_id = cluster.submit_request(0, ServingRequest::Generate(create_generation(60)));
+        cluster.stopped_nodes.extend(3 * REPLICA_COUNT..4 * REPLICA_COUNT);
+        let identities: [_; REPLICA_COUNT] =
+            std::array::from_fn(|index| cluster.scale_outputs(REPLICA_COUNT + index, -1.0));
+        let lane_count = 1 + usize::from(cluster.ledger.get_config().serving.verify_answers);
+        cluster.run_until(|cluster| cluster.find_busy_nodes(2).len() == lane_count);
+        let removals =
+            identities.map(|identity| cluster.run.create_proposal(FounderAction::RemoveIdentity(identity), 2));
+        cluster.forge_ledger(|ledger| removals.iter().for_each(|removal| ledger.execute_proposal(removal, 0).unwrap()));
+        cluster.stopped_nodes.clear();
+        cluster.wait_for_last_response(request_id);
+        assert_eq!(cluster.ledger.replicas[1].len(), REPLICA_COUNT);
+        let responses = &cluster.responses[&request_id];
+        assert!(matches!(responses[..], [ServingResponse::Failed(_)]), "lane_count={lane_count}: {responses:?}");
+    }
 }
