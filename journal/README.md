@@ -21,6 +21,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Dividing a step among replicas](planning.md)
 - [Planning for several steps in flight](planning-overlap.md)
 - [Where routing and repair are decided](local-repair.md)
+- [Tensors of a version that a repair has replaced](replaced-versions.md)
 - [Overlapping weight gradients, reduction and update](pipelined-update.md)
 - [Optimizer defaults and the cost of orthogonalization](optimizer.md)
 - [Data preparation](data-preparation.md)

@@ -62,6 +62,8 @@ pub enum Feature {
     Amendments,
     /// A rotation may begin while earlier ones are unsaved.
     QueuedRotations,
+    /// The record of an update has a checksum of the versions on which its passes ran.
+    VersionChecksums,
 }
 
 impl Feature {

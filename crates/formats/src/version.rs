@@ -69,6 +69,9 @@ pub struct VersionRecord {
     pub seed_commitments: Vec<Digest>,
     /// The step's mean loss in nats per token. Only an update of the last stage has one.
     pub training_loss: Option<f32>,
+    /// The checksum of the versions, of all stages, on which the passes of an update ran.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<u32>,
 }
 
 /// A prepare vote: the signer keeps `record.version` on disk until the ledger aborts it or saves a later one.

@@ -42,7 +42,7 @@ impl Ledger {
             Feature::MachineClaims | Feature::TakeoverWeights => {}
             Feature::VerifiedAnswers | Feature::DetailedAnswers | Feature::Operators => {}
             Feature::OperationCredit => self.metering.weight_credit_by_operations(&self.genesis.config.model),
-            Feature::Reachability => {}
+            Feature::Reachability | Feature::VersionChecksums => {}
             Feature::Amendments => {}
             Feature::Checkpoints => self.add_periodic_checkpoint(),
             Feature::VettedQuorums => self.record_provisional_members(),

@@ -43,6 +43,7 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
         attempt: ledger.attempt,
         seed_commitments,
         training_loss,
+        checksum: None,
     };
     let (record, state, offer, chunk) = match (transition, forgery) {
         (Transition::Fold(_), Forgery::Seeds) => {

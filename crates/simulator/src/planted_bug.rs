@@ -92,7 +92,7 @@ impl World {
                 Some(bug @ (PlantedBug::AcceptOldEpoch | PlantedBug::DuplicateMicrobatch)),
                 Message::Step(StepMessage {
                     tag,
-                    body: StepBody::Tensor { kind: TensorKind::Activation, microbatch_index, bytes },
+                    body: StepBody::Tensor { kind: TensorKind::Activation, microbatch_index, bytes, .. },
                     ..
                 }),
             ) => {

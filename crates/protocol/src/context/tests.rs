@@ -57,7 +57,12 @@ fn send_a_secret_only_to_its_audience() {
     assert!(is_sent(&ledger, create_initial_seed()));
     for kind in [TensorKind::Activation, TensorKind::Gradient, TensorKind::Targets] {
         let tag = StepTag { position: Position { step: 1, epoch: 0 }, attempt: 0 };
-        let body = StepBody::Tensor { kind, microbatch_index: 0, bytes: Bytes::from_static(&[1]) };
+        let body = StepBody::Tensor {
+            kind,
+            microbatch_index: 0,
+            checksums: Default::default(),
+            bytes: Bytes::from_static(&[1]),
+        };
         assert!(!is_sent(&ledger, Message::Step(StepMessage { tag, ledger_index: 0, body })), "{kind:?}");
     }
 }

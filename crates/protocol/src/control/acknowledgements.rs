@@ -38,7 +38,14 @@ mod tests {
         let get_version = |step| Version { position: Position { step, epoch: 0 }, digest: Digest([0; 32]) };
         let votes = steps.map(|step| {
             let (version, parent) = (get_version(step), Some(get_version(step - 1)));
-            let record = VersionRecord { version, parent, attempt, seed_commitments: Vec::new(), training_loss: None };
+            let record = VersionRecord {
+                version,
+                parent,
+                attempt,
+                seed_commitments: Vec::new(),
+                training_loss: None,
+                checksum: None,
+            };
             record.acknowledge(&SecretKey::from_bytes([1; 32]), 0)
         });
         MemberReport { acknowledgements: votes.collect(), ..MemberReport::default() }

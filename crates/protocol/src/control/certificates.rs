@@ -28,6 +28,9 @@ impl Votes {
 #[derive(Default)]
 pub(super) struct CertificatePool {
     stages: BTreeMap<usize, Vec<Votes>>,
+    /// The last step whose stages used different versions, and the attempt that repeats it. That attempt runs it on saved
+    /// versions only, so its checksums are ignored, and a member that forges them cannot stop the run.
+    repeated_step: Option<(u64, u64)>,
 }
 
 impl CertificatePool {
@@ -67,29 +70,64 @@ impl CertificatePool {
         })
     }
 
+    /// Returns whether the attempt must be aborted, because a pass of the next step ran on a version that a repair has
+    /// replaced.
+    pub fn detect_replaced_version(&mut self, ledger: &Ledger) -> bool {
+        let step = ledger.get_saved_step() + 1;
+        let quorums = (0..ledger.get_stage_count()).filter_map(|index| self.find_successor(ledger, None, index));
+        let has_conflict = self.has_checksum_conflict(ledger, step, quorums.map(|(record, _)| record));
+        if has_conflict {
+            self.repeated_step = Some((step, ledger.attempt + 1));
+        }
+        has_conflict
+    }
+
+    fn has_checksum_conflict<'a>(
+        &self,
+        ledger: &Ledger,
+        step: u64,
+        records: impl Iterator<Item = &'a VersionRecord>,
+    ) -> bool {
+        let mut checksums = records.filter_map(|record| record.checksum);
+        self.repeated_step != Some((step, ledger.attempt))
+            && checksums.next().is_some_and(|first| checksums.any(|checksum| checksum != first))
+    }
+
     /// Builds the commit record that follows `previous`, or else the saved version.
     fn build_save(&self, ledger: &Ledger, previous: Option<&Save>) -> Option<Save> {
+        let quorums = (0..ledger.get_stage_count()).map(|index| self.find_successor(ledger, previous, index));
+        let quorums: Vec<_> = quorums.collect::<Option<_>>()?;
+        let VersionRecord { version: Version { position, .. }, training_loss, .. } = *quorums.last()?.0;
+        if self.has_checksum_conflict(ledger, position.step, quorums.iter().map(|(record, _)| *record)) {
+            return None;
+        }
+        let stages = Vec::from_iter(quorums.into_iter().map(|(record, holders)| StageSave {
+            parent_digest: record.parent.map(|parent| parent.digest),
+            digest: record.version.digest,
+            holders,
+        }));
+        Some(Save { position, attempt: ledger.attempt, ledger_index: ledger.index, stages, training_loss })
+    }
+
+    /// Returns the record of `stage_index` that follows `previous`, or else the saved version, with its quorum.
+    fn find_successor(
+        &self,
+        ledger: &Ledger,
+        previous: Option<&Save>,
+        stage_index: usize,
+    ) -> Option<(&VersionRecord, BTreeSet<MemberId>)> {
         let transition = ledger.get_transition(previous.map(|save| save.position).or(ledger.get_saved_position()))?;
         let position = transition.get_position();
-        let (mut stages, mut training_loss) = (Vec::new(), None);
-        for stage_index in 0..ledger.get_stage_count() {
-            let parent =
-                previous.map(|save| Version { position: save.position, digest: save.stages[stage_index].digest });
-            let parent = parent.or(ledger.get_saved_version(stage_index));
-            let seed_commitments = match transition {
-                Transition::Update(_) => Vec::new(),
-                Transition::Fold(_) => ledger.get_seed_commitments(position.epoch, stage_index)?,
-            };
-            let mut candidates = self.stages.get(&stage_index)?.iter().filter(|Votes { record, .. }| {
-                (record.attempt, record.version.position, record.parent) == (ledger.attempt, position, parent)
-                    && record.seed_commitments == seed_commitments
-            });
-            let (record, holders) =
-                candidates.find_map(|votes| Some((&votes.record, votes.find_quorum(ledger, stage_index)?)))?;
-            training_loss = record.training_loss;
-            let parent_digest = parent.map(|parent| parent.digest);
-            stages.push(StageSave { parent_digest, digest: record.version.digest, holders });
-        }
-        Some(Save { position, attempt: ledger.attempt, ledger_index: ledger.index, stages, training_loss })
+        let parent = previous.map(|save| Version { position: save.position, digest: save.stages[stage_index].digest });
+        let parent = parent.or(ledger.get_saved_version(stage_index));
+        let seed_commitments = match transition {
+            Transition::Update(_) => Vec::new(),
+            Transition::Fold(_) => ledger.get_seed_commitments(position.epoch, stage_index)?,
+        };
+        let mut candidates = self.stages.get(&stage_index)?.iter().filter(|Votes { record, .. }| {
+            (record.attempt, record.version.position, record.parent) == (ledger.attempt, position, parent)
+                && record.seed_commitments == seed_commitments
+        });
+        candidates.find_map(|votes| Some((&votes.record, votes.find_quorum(ledger, stage_index)?)))
     }
 }

@@ -213,7 +213,9 @@ impl Coordinator {
             report.stalled_attempt == Some(ledger.attempt) && report.saved_position == ledger.get_saved_position()
         });
         let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
-        self.schedule.is_stalled(ledger, now, members) || is_reported
+        self.schedule.is_stalled(ledger, now, members)
+            || is_reported
+            || self.certificates.detect_replaced_version(ledger)
     }
 
     /// Records a boundary's commitment once a quorum on each side holds its seed, so that the seed survives any

@@ -40,7 +40,7 @@ pub(crate) fn describe_broken_links(status: &mut Status, ledger: &Ledger, own_id
     }
 }
 
-/// Tells a node that has published `addresses` why it gets no work.
+/// Tells a node that has published `addresses` why it gets no training work.
 pub(crate) fn describe_quarantine(cause: QuarantineCause, addresses: &[String]) -> String {
     let reason = match cause {
         QuarantineCause::Straggler => "it computes or answers much more slowly than its peers".to_owned(),
@@ -50,5 +50,5 @@ pub(crate) fn describe_quarantine(cause: QuarantineCause, addresses: &[String]) 
             format!("{failure}; check the firewall, and that its addresses {addresses:?} accept UDP (--advertise)")
         }
     };
-    format!("this node is quarantined and gets no work, because {reason}")
+    format!("this node is quarantined and gets no training work, because {reason}")
 }

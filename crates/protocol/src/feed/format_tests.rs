@@ -135,8 +135,14 @@ fn transient_statements_keep_their_signatures() {
     let (ledger, key) = (read_fixture_ledger("finished", 4).ledger, SecretKey::from_bytes([1; 32]));
     let version = ledger.get_saved_version(1).unwrap();
     let seed_commitments = vec![version.digest];
-    let record =
-        VersionRecord { version, parent: Some(version), attempt: 2, seed_commitments, training_loss: Some(0.5) };
+    let record = VersionRecord {
+        version,
+        parent: Some(version),
+        attempt: 2,
+        seed_commitments,
+        training_loss: Some(0.5),
+        checksum: None,
+    };
     let statements = (
         record.acknowledge(&key, 3).signature,
         Registration::new(&ledger, MemberId(1), 4, &["host:1".to_owned()], &key),

@@ -8,6 +8,7 @@ mod seed;
 mod serving;
 mod step;
 mod transfer;
+mod version_checksum;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -24,6 +25,7 @@ pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, S
 pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
 pub use self::transfer::{CheckpointMessage, OperationOffer, TransferMessage};
 pub(crate) use self::transfer::{MAX_OFFER_COUNT, PUSH_CREDIT_BYTES};
+pub use self::version_checksum::VersionChecksums;
 use crate::compression::{compress_record, decompress_record};
 use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, decode_known_fields, encode_versioned, split_header};
 pub use crate::feature::PROTOCOL_VERSION;
@@ -213,7 +215,8 @@ mod tests {
     fn refuse_oversized_lists() {
         let version = Version { position: Position { step: 0, epoch: 0 }, digest: Digest([0; 32]) };
         let seed_commitments = vec![version.digest; 1 << 18];
-        let record = VersionRecord { version, parent: None, attempt: 0, seed_commitments, training_loss: None };
+        let record =
+            VersionRecord { version, parent: None, attempt: 0, seed_commitments, training_loss: None, checksum: None };
         let fold = OperationOffer::Fold { seeds: Vec::new(), is_frozen: false, is_boundary_only: true };
         for message in [
             Message::Control(ControlMessage::Proposals(vec![Command::Abort { attempt: u64::MAX }; 200_000])),

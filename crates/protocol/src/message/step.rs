@@ -4,6 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use shapeshift_model::compute::TensorKind;
 
+use super::VersionChecksums;
+use crate::encoding::is_default;
 use crate::ledger::Ledger;
 use crate::version::{Digest, Position};
 
@@ -33,6 +35,10 @@ pub struct GradientPart {
     pub shard_index: usize,
     /// The summed loss of the microbatches in this part; zero before the last stage.
     pub loss: f64,
+    /// The wrapping sum of those microbatches' `VersionChecksums::total`. A shard's sum has none before
+    /// `Feature::VersionChecksums`, because older replicas would sign a record without it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<u32>,
     /// The shard's encoded blocks, or a shorter Zstandard frame of them.
     pub bytes: Bytes,
 }
@@ -42,23 +48,18 @@ pub enum StepBody {
     Tensor {
         kind: TensorKind,
         microbatch_index: u32,
+        #[serde(default, skip_serializing_if = "is_default")]
+        checksums: VersionChecksums,
         bytes: Bytes,
     },
     /// Asks for tensors that have not arrived.
-    TensorRequest {
-        kind: TensorKind,
-        microbatch_indices: Vec<u32>,
-    },
+    TensorRequest { kind: TensorKind, microbatch_indices: Vec<u32> },
     /// One replica's sum, sent to the shard's owner.
     Contribution(GradientPart),
     /// The stage's sum, broadcast by the shard's owner.
     Shard(GradientPart),
     /// Asks for parts that have not arrived, and for the whole update once the recipient has one.
-    ReductionRequest {
-        revision: u64,
-        contribution_indices: Vec<usize>,
-        shard_indices: Vec<usize>,
-    },
+    ReductionRequest { revision: u64, contribution_indices: Vec<usize>, shard_indices: Vec<usize> },
 }
 
 impl StepMessage {

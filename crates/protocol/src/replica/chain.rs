@@ -66,6 +66,7 @@ pub(super) struct Derivation {
     pub attempt: u64,
     pub seed_commitments: Vec<Digest>,
     pub training_loss: Option<f32>,
+    pub checksum: Option<u32>,
     /// What a peer claims the result to be.
     pub expected_digest: Option<Digest>,
 }
@@ -224,7 +225,8 @@ impl Chain {
             _ => (None, None),
         };
         self.start_job(context, derivation.position, job, move |DerivedState { state, digest, bases, gradient }| {
-            let Derivation { position, attempt, seed_commitments, training_loss, expected_digest } = derivation;
+            let Derivation { position, attempt, seed_commitments, training_loss, checksum, expected_digest } =
+                derivation;
             let version = Version { position, digest: Digest(digest) };
             let create_update =
                 |learning_rate_scale| Operation::Update { learning_rate_scale, gradient: Blob::new(version, gradient) };
@@ -232,7 +234,7 @@ impl Chain {
             if let Some(expected) = expected_digest.filter(|expected| *expected != version.digest) {
                 return Err(format!("a fetched operation gives {version:?}, not the digest {expected:?}"));
             }
-            let record = VersionRecord { version, parent, attempt, seed_commitments, training_loss };
+            let record = VersionRecord { version, parent, attempt, seed_commitments, training_loss, checksum };
             Ok(HeldVersion { version, state, bases, record: Some(record), operation, acknowledgement: None })
         });
     }

@@ -225,7 +225,14 @@ impl SeedExchange {
         } else if !chain.is_anchored(context) {
             return;
         }
-        let derivation = Derivation { position, attempt, seed_commitments, training_loss: None, expected_digest: None };
+        let derivation = Derivation {
+            position,
+            attempt,
+            seed_commitments,
+            training_loss: None,
+            checksum: None,
+            expected_digest: None,
+        };
         if !is_initial {
             return chain.apply_fold(context, derivation, &seeds, kind);
         }

@@ -23,9 +23,6 @@ const UPDATE_TOLERANCE: f64 = 0.02;
 const QUANTIZED_UPDATE_TOLERANCE: f64 = 0.8;
 /// The largest relative distance from the exact gradient, with any codec (`journal/simulator.md`).
 const GRADIENT_TOLERANCE: f64 = 0.05;
-/// The same if passes may have run on a version that a repair has replaced with another coarse rounding of the same
-/// gradient (`journal/simulator.md`).
-const REPLACED_VERSION_GRADIENT_TOLERANCE: f64 = 0.5;
 /// The probe tolerance across epochs.
 pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 
@@ -70,15 +67,21 @@ impl FoldSeeds {
 pub(super) struct ComputedVersions {
     /// By parent and attempt.
     successors: BTreeMap<(Option<Version>, u64), Version>,
-    /// The steps that replicas have finished under different revisions of one attempt.
-    diverged_steps: BTreeSet<u64>,
+    /// The attempts in which replicas have finished a step under different revisions.
+    diverged_attempts: BTreeSet<u64>,
+    /// By position and attempt.
+    checksums: BTreeMap<(Position, u64), u32>,
 }
 
 impl ComputedVersions {
-    pub fn add_record(&mut self, record: &VersionRecord) {
+    /// Returns false if the checksum of `record` would abort an attempt in which no version was replaced.
+    pub fn add_record(&mut self, record: &VersionRecord) -> bool {
         if *self.successors.entry((record.parent, record.attempt)).or_insert(record.version) != record.version {
-            self.diverged_steps.insert(record.version.position.step);
+            self.diverged_attempts.insert(record.attempt);
         }
+        let expected = self.checksums.entry((record.version.position, record.attempt));
+        record.checksum.is_none_or(|checksum| checksum == *expected.or_insert(checksum))
+            || self.diverged_attempts.contains(&record.attempt)
     }
 }
 
@@ -174,13 +177,6 @@ impl World {
         reference.train_step(&batch.inputs, &batch.targets).map_err(|error| error.to_string())?;
         let tolerance =
             if config.codec == CodecConfig::UNCOMPRESSED { UPDATE_TOLERANCE } else { QUANTIZED_UPDATE_TOLERANCE };
-        let source_steps = step.saturating_sub(config.get_max_depth() + 1)..step;
-        let may_use_replaced_version =
-            self.checkers.computed_versions.diverged_steps.range(source_steps).next().is_some();
-        let gradient_tolerance = match may_use_replaced_version && self.scenario.has_coarse_reduction() {
-            true => REPLACED_VERSION_GRADIENT_TOLERANCE,
-            false => GRADIENT_TOLERANCE,
-        };
         for (stage_index, expected) in reference.get_stages().iter().enumerate() {
             let (parent, mut actual) = (&parents[stage_index], stages[stage_index].clone());
             if self.scenario.has_coarse_reduction() {
@@ -189,7 +185,7 @@ impl World {
             }
             let error = compute_gradient_error(&config.optimizer, [parent, expected, &actual]);
             self.trace(0, format_args!("the gradient of step {step} at stage {stage_index} has error {error:.4}"));
-            if error.is_nan() || error > gradient_tolerance {
+            if error.is_nan() || error > GRADIENT_TOLERANCE {
                 return Err(format!("the gradient of stage {stage_index} has a relative error of {error}"));
             }
             let error = compute_distance(expected, &actual);

@@ -136,7 +136,9 @@ impl World {
     pub(crate) fn check_event(&mut self, index: MachineIndex, event: &Event) {
         self.trace(index, format_args!("{event:?}"));
         match event {
-            Event::VersionComputed { record } => self.checkers.computed_versions.add_record(record),
+            Event::VersionComputed { record } if !self.checkers.computed_versions.add_record(record) => {
+                self.report_violation(Promise::Progress, format!("{record:?} has an unexpected checksum"));
+            }
             Event::CaughtUp { .. } => self.statistics.catch_up_count += 1,
             Event::WrongResult { member } => self.check_wrong_result(*member),
             Event::CorruptionDetected { .. } => self.statistics.corruption_count += 1,

@@ -22,6 +22,7 @@ mod placement;
 mod reachability;
 mod recovery;
 mod relaying;
+mod replaced_versions;
 mod resources;
 mod serving;
 mod slow_steps;

@@ -30,6 +30,7 @@ fn build_history(node_index: usize) -> History {
             attempt: 0,
             seed_commitments: boundaries.map(|boundary_index| Digest([boundary_index as u8; 32])).collect(),
             training_loss: None,
+            checksum: None,
         };
         let saved = Event::Saved {
             ledger_index: 10 * (save_index as u64 + 1),

@@ -14,13 +14,14 @@ use shapeshift_model::compute::{
 
 use super::accumulation::{AccumulationBatch, AccumulationLimits};
 use super::corpus::TrainingCorpus;
+use super::reduction::SumMetadata;
 use super::step::{StepJobOutput, StepScope};
 use super::turnaround::{Turnaround, TurnaroundLink};
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::MemberId;
-use crate::message::{StepBody, TensorKind};
+use crate::message::{StepBody, TensorKind, VersionChecksums};
 
 /// Bounds the size of one request.
 const MAX_REQUESTED_TENSOR_COUNT: usize = 1024;
@@ -48,6 +49,8 @@ struct Microbatch {
     /// By `TensorKind`, with the sender.
     received: [Option<(MemberId, Bytes)>; 3],
     produced: [Option<ProducedTensor>; 3],
+    /// Those of the tensors in `received`.
+    checksums: [Option<VersionChecksums>; 3],
     progress: Progress,
     loss: f64,
 }
@@ -55,6 +58,17 @@ struct Microbatch {
 impl Microbatch {
     fn get_received(&self, kind: TensorKind) -> Option<Bytes> {
         self.received[kind as usize].as_ref().map(|(_, bytes)| bytes.clone())
+    }
+
+    /// Returns the checksums of this stage's output of `kind`, whose pass has finished.
+    fn derive_checksums(&self, scope: &StepScope, kind: TensorKind) -> VersionChecksums {
+        let input = self.checksums[TensorKind::Activation as usize].unwrap_or_default();
+        let output_gradient = self.checksums[TensorKind::Gradient as usize];
+        match (kind, scope.pass_digest) {
+            (TensorKind::Activation, Some(digest)) => input.derive_activation(digest),
+            (TensorKind::Gradient, Some(digest)) => input.derive_gradient(digest, output_gradient),
+            _ => VersionChecksums::default(),
+        }
     }
 
     fn is_in_sum(&self) -> bool {
@@ -134,13 +148,15 @@ impl Pipeline {
         self.sum = None;
     }
 
-    /// The sum and its loss, once it contains exactly the microbatches that this node owns.
-    pub fn get_finished_sum(&self, scope: &StepScope) -> Option<(GradientSumId, f64)> {
-        let mut loss = 0.0;
+    /// The sum and its metadata, once it contains exactly the microbatches that this node owns.
+    pub fn get_finished_sum(&self, scope: &StepScope) -> Option<(GradientSumId, SumMetadata)> {
+        let (mut loss, mut checksum) = (0.0, 0_u32);
         for index in scope.routes.owned_indices.iter().rev() {
-            loss += self.microbatches.get(index).filter(|batch| matches!(batch.progress, Progress::Summed))?.loss;
+            let batch = self.microbatches.get(index).filter(|batch| matches!(batch.progress, Progress::Summed))?;
+            loss += batch.loss;
+            checksum = checksum.wrapping_add(batch.derive_checksums(scope, TensorKind::Gradient).total);
         }
-        Some((self.sum.clone()?, loss))
+        Some((self.sum.clone()?, SumMetadata { loss, checksum: Some(checksum) }))
     }
 
     fn reset_sum(&mut self, create_progress: fn() -> Progress) {
@@ -177,7 +193,7 @@ impl Pipeline {
         sender: MemberId,
         kind: TensorKind,
         index: u32,
-        bytes: Bytes,
+        (bytes, checksums): (Bytes, VersionChecksums),
     ) {
         let config = context.ledger.get_config();
         if index >= config.get_microbatch_count() || bytes.len() > config.get_max_tensor_bytes() {
@@ -187,11 +203,12 @@ impl Pipeline {
                 format_args!("microbatch {index} of {byte_count} bytes is out of range"),
             );
         }
-        let slot = &mut self.microbatches.entry(index).or_default().received[kind as usize];
+        let batch = self.microbatches.entry(index).or_default();
+        let slot = &mut batch.received[kind as usize];
         if slot.is_some() {
             return;
         }
-        *slot = Some((sender, bytes));
+        (*slot, batch.checksums[kind as usize]) = (Some((sender, bytes)), Some(checksums));
         match kind {
             TensorKind::Activation => {
                 self.turnaround.record_arrival(context.now);
@@ -241,7 +258,8 @@ impl Pipeline {
         let is_last_stage = context.stage_index + 1 == context.ledger.get_stage_count();
         let may_send = !is_last_stage || self.turnaround.is_released();
         let batch = self.microbatches.entry(index).or_default();
-        for (kind, tensor) in TensorKind::ALL.into_iter().zip(&mut batch.produced).filter(|_| may_send) {
+        for kind in TensorKind::ALL.into_iter().filter(|_| may_send) {
+            let (checksums, tensor) = (batch.derive_checksums(scope, kind), &mut batch.produced[kind as usize]);
             if let Some((tensor, destination)) = tensor.as_mut().zip(scope.routes.get_destination(context, kind, index))
                 && tensor.delivery.is_none_or(|(recipient, _)| recipient != destination)
             {
@@ -249,7 +267,7 @@ impl Pipeline {
                 scope.send(
                     context,
                     destination,
-                    StepBody::Tensor { kind, microbatch_index: index, bytes: tensor.bytes.clone() },
+                    StepBody::Tensor { kind, microbatch_index: index, checksums, bytes: tensor.bytes.clone() },
                 );
             }
         }

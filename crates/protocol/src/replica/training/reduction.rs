@@ -22,6 +22,7 @@ use super::step::{StepJobOutput, StepScope};
 use crate::config::RunConfig;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
+use crate::feature::Feature;
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::{MemberId, StagePlan};
 use crate::message::{GradientPart, StepBody};
@@ -30,11 +31,23 @@ use crate::version::{Digest, Version};
 /// Larger shards are split, so that the two rounds overlap and no message is large.
 const MAX_SHARD_BYTES: usize = 512 << 10;
 
+/// The fields of a `GradientPart` that are summed over its microbatches.
+#[derive(Clone, Copy)]
+pub(crate) struct SumMetadata {
+    pub loss: f64,
+    pub checksum: Option<u32>,
+}
+
 pub(crate) enum ReductionJobOutput {
     /// This node's contributions to one stripe.
-    Encoded { stripe_index: usize, sum: GradientSumId, loss: f64, result: Result<Vec<EncodedShard>, JobError> },
+    Encoded {
+        stripe_index: usize,
+        sum: GradientSumId,
+        metadata: SumMetadata,
+        result: Result<Vec<EncodedShard>, JobError>,
+    },
     /// The sum of a shard that this node owns.
-    Reduced { shard_index: usize, loss: f64, result: Result<EncodedShard, JobError> },
+    Reduced { shard_index: usize, metadata: SumMetadata, result: Result<EncodedShard, JobError> },
 }
 
 /// A shard's sum from its owner. `result` has the decompressed bytes, or the reason why they are invalid.
@@ -164,7 +177,7 @@ impl Reduction {
         !self.pending_stripes.is_empty() && self.contributors.contains(&context.member_id)
     }
 
-    pub fn contribute(&mut self, context: &mut Context, scope: &StepScope, sum: GradientSumId, loss: f64) {
+    pub fn contribute(&mut self, context: &mut Context, scope: &StepScope, sum: GradientSumId, metadata: SumMetadata) {
         let Some((_, parent)) = &scope.parent else { return };
         for stripe_index in std::mem::take(&mut self.pending_stripes) {
             let shards = self.shards[self.stripes[stripe_index].clone()].iter().map(|shard| ShardFormat {
@@ -177,7 +190,7 @@ impl Reduction {
                 sum.clone(),
             );
             scope.submit_job(context, JobLane::Pipeline, JobPriority::CriticalPath, job, move |result| {
-                StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { stripe_index, sum, loss, result })
+                StepJobOutput::Reduction(revision, ReductionJobOutput::Encoded { stripe_index, sum, metadata, result })
             });
         }
     }
@@ -185,12 +198,19 @@ impl Reduction {
     pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: ReductionJobOutput) {
         let Some(parent_digest) = scope.get_parent_digest() else { return };
         let revision = self.revision;
-        let build_part = |shard_index, loss, bytes| GradientPart { revision, parent_digest, shard_index, loss, bytes };
+        let build_part = |shard_index, SumMetadata { loss, checksum }, bytes| GradientPart {
+            revision,
+            parent_digest,
+            shard_index,
+            loss,
+            checksum,
+            bytes,
+        };
         match output {
             ReductionJobOutput::Encoded { stripe_index, result: Err(_), .. } => {
                 self.pending_stripes.insert(stripe_index);
             }
-            ReductionJobOutput::Encoded { stripe_index, loss, result: Ok(parts), .. } => {
+            ReductionJobOutput::Encoded { stripe_index, metadata, result: Ok(parts), .. } => {
                 let first_shard_index = self.stripes[stripe_index].start;
                 self.has_started = true;
                 if first_shard_index == 0 {
@@ -201,17 +221,17 @@ impl Reduction {
                     self.shards.iter_mut().enumerate().skip(first_shard_index).zip(parts)
                 {
                     self.residual.add_residual(residual);
-                    let part = build_part(shard_index, loss, bytes);
+                    let part = build_part(shard_index, metadata, bytes);
                     scope.send(context, shard.owner, StepBody::Contribution(part.clone()));
                     shard.own_contribution = Some((part, context.now));
                 }
             }
-            ReductionJobOutput::Reduced { shard_index, loss, result: Ok(EncodedShard { bytes, residual }) } => {
+            ReductionJobOutput::Reduced { shard_index, metadata, result: Ok(EncodedShard { bytes, residual }) } => {
                 self.residual.add_residual(residual);
                 self.shards[shard_index].contributions.clear();
                 let mut recipients = self.get_participants();
                 recipients.extend(context.ledger.get_update_recipients(context.stage_index));
-                let part = build_part(shard_index, loss, bytes);
+                let part = build_part(shard_index, metadata, bytes);
                 for recipient in recipients {
                     scope.send(context, recipient, StepBody::Shard(part.clone()));
                 }
@@ -284,8 +304,11 @@ impl Reduction {
             shard: ShardFormat { blocks: shard.blocks.clone(), is_compressed: self.is_compressed },
         };
         let (revision, loss) = (self.revision, shard.contributions.values().map(|part| part.loss).sum());
+        let checksum = shard.contributions.values().try_fold(0_u32, |sum, part| Some(sum.wrapping_add(part.checksum?)));
+        let checksum = checksum.filter(|_| context.ledger.is_active(Feature::VersionChecksums));
+        let metadata = SumMetadata { loss, checksum };
         scope.submit_job(context, JobLane::State, JobPriority::CriticalPath, job, move |result| {
-            StepJobOutput::Reduction(revision, ReductionJobOutput::Reduced { shard_index, loss, result })
+            StepJobOutput::Reduction(revision, ReductionJobOutput::Reduced { shard_index, metadata, result })
         });
     }
 
@@ -359,11 +382,12 @@ impl Reduction {
         scope.submit_job(context, JobLane::State, JobPriority::Deferred, job, |_| StepJobOutput::Prepared);
     }
 
-    /// The shards of the update and the step's summed loss, once all were computed at `parent_digest`.
-    pub fn get_update(&self, parent_digest: Digest) -> Option<(Vec<Bytes>, f64)> {
+    /// The shards of the update and their metadata, once all were computed at `parent_digest`.
+    pub fn get_update(&self, parent_digest: Digest) -> Option<(Vec<Bytes>, SumMetadata)> {
         let parts: Vec<_> =
             self.shards.iter().map(|shard| shard.get_sum(Some(parent_digest))).collect::<Option<_>>()?;
-        Some((parts.iter().map(|part| part.bytes.clone()).collect(), parts.first()?.loss))
+        let GradientPart { loss, checksum, .. } = **parts.first()?;
+        Some((parts.iter().map(|part| part.bytes.clone()).collect(), SumMetadata { loss, checksum }))
     }
 
     /// Asks for the parts that are due. A member that contributes nothing also subscribes to one participant.

@@ -9,7 +9,7 @@ use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
 use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
-use super::reduction::{Reduction, ReductionJobOutput, VerifiedShard};
+use super::reduction::{Reduction, ReductionJobOutput, SumMetadata, VerifiedShard};
 use super::routes::Routes;
 use super::stale_weights::StaleWeights;
 use super::step_progress::{StepProgress, WorkItem};
@@ -51,6 +51,8 @@ pub(in crate::replica) struct StepScope {
     pub parent: Option<(Version, StateId)>,
     /// The parent, or the stale weights. Tensors that arrive before it wait.
     pass_state: Option<StateId>,
+    /// The digest of the parent, or of the source of the stale weights.
+    pub pass_digest: Option<Digest>,
     pub dataset: Option<Arc<Dataset>>,
     pub routes: Routes,
 }
@@ -123,7 +125,15 @@ pub(in crate::replica) struct StepWork {
 impl StepWork {
     pub fn new(work_id: u64, tag: StepTag, context: &Context) -> Self {
         Self {
-            scope: StepScope { work_id, tag, parent: None, pass_state: None, dataset: None, routes: Routes::default() },
+            scope: StepScope {
+                work_id,
+                tag,
+                parent: None,
+                pass_state: None,
+                pass_digest: None,
+                dataset: None,
+                routes: Routes::default(),
+            },
             pipeline: Pipeline::new(context),
             reduction: None,
             is_update_known: false,
@@ -189,6 +199,8 @@ impl StepWork {
 
     fn set_pass_state(&mut self, context: &mut Context, state: StateId) {
         let StepTag { position, attempt } = self.scope.tag;
+        let stale_source = self.stale_weights.as_ref().and_then(|weights| weights.acquired_version);
+        self.scope.pass_digest = stale_source.map(|version| version.digest).or(self.scope.get_parent_digest());
         if self.scope.pass_state.replace(state).is_none() && context.stage_index == 0 {
             context.emit_event(Event::StepStarted { position, attempt });
         }
@@ -216,9 +228,9 @@ impl StepWork {
         let scope = &self.scope;
         let (sender, body) = message.into_parts();
         match (body, &mut self.reduction) {
-            (StepBody::Tensor { kind, microbatch_index, bytes }, _) => {
+            (StepBody::Tensor { kind, microbatch_index, checksums, bytes }, _) => {
                 self.progress_time = context.now;
-                self.pipeline.receive_tensor(context, scope, sender, kind, microbatch_index, bytes);
+                self.pipeline.receive_tensor(context, scope, sender, kind, microbatch_index, (bytes, checksums));
             }
             (StepBody::TensorRequest { kind, microbatch_indices }, _) => {
                 self.pipeline.resend_tensors(context, scope, sender, kind, &microbatch_indices);
@@ -289,9 +301,9 @@ impl StepWork {
     fn contribute_finished_sum(&mut self, context: &mut Context) {
         if let Some(reduction) = self.reduction.as_mut().filter(|reduction| reduction.awaits_contribution(context))
             && self.scope.parent.is_some()
-            && let Some((sum, loss)) = self.pipeline.get_finished_sum(&self.scope)
+            && let Some((sum, metadata)) = self.pipeline.get_finished_sum(&self.scope)
         {
-            reduction.contribute(context, &self.scope, sum, loss);
+            reduction.contribute(context, &self.scope, sum, metadata);
         }
     }
 
@@ -303,15 +315,23 @@ impl StepWork {
         if self.is_update_known || chain.is_deriving() || !context.has_memory_for_update(position.step) {
             return;
         }
-        let Some((shards, loss)) = reduction.get_update(parent.version.digest) else { return };
+        let Some((shards, SumMetadata { loss, checksum })) = reduction.get_update(parent.version.digest) else {
+            return;
+        };
         let (inputs, progress) = reduction.resume_update(context, &self.scope, (parent.version, &parent.state), shards);
         self.mark_update_known();
         context.emit_event(Event::StepPhase { position, phase: StepPhase::Gathered });
         let config = context.ledger.get_config();
         let is_last_stage = context.stage_index + 1 == config.model.stage_count;
         let training_loss = is_last_stage.then(|| (loss / config.training.batch_tokens as f64) as f32);
-        let derivation =
-            Derivation { position, attempt, seed_commitments: Vec::new(), training_loss, expected_digest: None };
+        let derivation = Derivation {
+            position,
+            attempt,
+            seed_commitments: Vec::new(),
+            training_loss,
+            checksum,
+            expected_digest: None,
+        };
         chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress });
     }
 

@@ -1,0 +1,100 @@
+//! No saved step contains a tensor of an unsaved version that a repair has replaced.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shapeshift_model::CodecConfig;
+use shapeshift_protocol::Message;
+use shapeshift_protocol::ledger::Command;
+use shapeshift_protocol::message::{StepBody, StepMessage};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+/// A step and an attempt.
+type StepKey = (u64, u64);
+
+#[derive(Default)]
+struct Observations {
+    /// The only replica that receives its own shard.
+    failing_index: Option<usize>,
+    /// The first tensor for each step, kind and microbatch.
+    tensors: BTreeMap<(StepKey, usize, u32), Bytes>,
+    /// The steps in which one microbatch had two different tensors.
+    conflicting_steps: BTreeSet<StepKey>,
+    saved_steps: BTreeSet<StepKey>,
+}
+
+fn form_cluster(overlaps_steps: bool) -> TestCluster {
+    let mut config = create_config(2, 4);
+    config.codec.reduction_bits = CodecConfig::default().reduction_bits;
+    (config.training.overlap_steps, config.training.stale_stage_fraction) = (overlaps_steps, 0.5);
+    (config.training.max_unsaved_steps, config.training.microbatch_sequences) = (4, 1);
+    TestCluster::form(config)
+}
+
+#[test]
+fn repeat_the_steps_that_used_a_replaced_version() {
+    for (stage_index, overlaps_steps) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut cluster = form_cluster(overlaps_steps);
+        let (replicas, failure_step) = (cluster.list_replicas(stage_index), cluster.ledger.get_saved_step() + 8);
+        let observations = Rc::new(RefCell::new(Observations::default()));
+        let (message_observations, entry_observations) = (observations.clone(), observations.clone());
+        cluster.interceptor = Box::new(move |sender, recipient, message| {
+            let observations = &mut *message_observations.borrow_mut();
+            match message {
+                Message::Step(StepMessage {
+                    tag,
+                    body: StepBody::Tensor { kind, microbatch_index, bytes, .. },
+                    ..
+                }) => {
+                    let key = (tag.position.step, tag.attempt);
+                    let first = observations.tensors.entry((key, *kind as usize, *microbatch_index));
+                    observations.conflicting_steps.extend((first.or_insert(bytes.clone()) != bytes).then_some(key));
+                    true
+                }
+                Message::Step(StepMessage { tag, body: StepBody::Shard(_), .. })
+                    if tag.position.step == failure_step && replicas.contains(&sender) =>
+                {
+                    *observations.failing_index.get_or_insert(sender) != sender || recipient == sender
+                }
+                Message::Transfer(_) => observations.failing_index != Some(sender),
+                _ => true,
+            }
+        });
+        cluster.entry_filter = Box::new(move |ledger, bytes| {
+            for command in ledger.decode_entry(&bytes).unwrap() {
+                if let Command::Save(save) = command {
+                    entry_observations.borrow_mut().saved_steps.insert((save.position.step, save.attempt));
+                }
+            }
+            bytes
+        });
+        cluster.wait_until(|_| observations.borrow().failing_index.is_some());
+        cluster.run_for(Duration::from_millis(500));
+        let failing_index = observations.borrow().failing_index.unwrap();
+        cluster.stop_node(failing_index);
+        cluster.wait_until(|cluster| cluster.ledger.get_saved_step() > failure_step + 4);
+
+        let Observations { conflicting_steps, saved_steps, .. } = &*observations.borrow();
+        let description = format!("stage_index = {stage_index}, overlaps_steps = {overlaps_steps}");
+        assert!(!conflicting_steps.is_empty(), "{description}: no version was replaced");
+        assert!(conflicting_steps.is_disjoint(saved_steps), "{description}: {conflicting_steps:?} in {saved_steps:?}");
+        assert_eq!(cluster.ledger.attempt, 1, "{description}");
+    }
+}
+
+#[test]
+fn save_steps_although_a_replica_forges_checksums() {
+    let mut cluster = form_cluster(true);
+    let byzantine_index = cluster.list_replicas(1)[1];
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        if let Message::Step(StepMessage { body: StepBody::Tensor { checksums, .. }, .. }) = message {
+            checksums.total = checksums.total.wrapping_add(u32::from(sender == byzantine_index));
+        }
+        true
+    });
+    cluster.wait_for_steps(20);
+    assert!(cluster.ledger.attempt > 0, "no forged checksum was used");
+}
