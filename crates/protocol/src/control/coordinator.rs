@@ -209,8 +209,12 @@ impl Coordinator {
     }
 
     fn is_attempt_stalled(&mut self, ledger: &Ledger, now: Instant) -> bool {
-        let is_reported = self.membership.get_reports(now).any(|(_, ReceivedReport { report, .. })| {
-            report.stalled_attempt == Some(ledger.attempt) && report.saved_position == ledger.get_saved_position()
+        let is_reported = self.membership.get_reports(now).any(|(stage_index, ReceivedReport { report, .. })| {
+            // A replica that the lead has not heard may still complete the quorum, until its timeout has expired.
+            let is_heard = |member_id| report.members.iter().any(|member| member.member_id == member_id);
+            report.stalled_attempt == Some(ledger.attempt)
+                && report.saved_position == ledger.get_saved_position()
+                && ledger.get_available_replicas(stage_index).all(is_heard)
         });
         let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
         self.schedule.is_stalled(ledger, now, members)

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 /// Covers the interval between heartbeats and its jitter. The round trip is added for a retransmission.
 const BASE_TIMEOUT: Duration = Duration::from_millis(600);
-const MIN_TIMEOUT: Duration = Duration::from_millis(850);
+pub(super) const MIN_TIMEOUT: Duration = Duration::from_millis(850);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// At four heartbeats a second, the peak gap halves in about 17 s.
 const PEAK_DECAY: f64 = 0.99;

@@ -1,8 +1,10 @@
 //! The coordinator's decisions about who is available and who is a replica.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use super::grace_periods::{GracePeriods, get_grace_period};
 use super::quarantine::{Quarantines, StepTiming};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
@@ -33,6 +35,7 @@ pub(super) struct Membership {
     /// The stages that have reported since the last decision.
     undecided_stages: BTreeSet<usize>,
     pub quarantines: Quarantines,
+    grace_periods: GracePeriods,
     pub timeout_margin: Duration,
     /// Since when each silent learner has been silent.
     learner_silence_times: BTreeMap<MemberId, Instant>,
@@ -48,6 +51,7 @@ impl Membership {
             contact_times,
             undecided_stages,
             quarantines: Quarantines::from_ledger(ledger, now),
+            grace_periods: GracePeriods::default(),
             timeout_margin: Duration::ZERO,
             learner_silence_times,
             learner_check_time: now,
@@ -108,22 +112,57 @@ impl Membership {
         let Context { ledger, now, .. } = *context;
         self.expire_learners(ledger, now, commands);
         let undecided_stages = std::mem::take(&mut self.undecided_stages);
-        if undecided_stages.iter().any(|stage_index| !self.reports[stage_index].report.broken_links.is_empty()) {
-            self.quarantines.record_broken_links(ledger, now, &self.list_broken_links(ledger, now));
+        let has_broken_links = |stage_index: &usize| {
+            self.grace_periods.has_broken_links() || !self.reports[stage_index].report.broken_links.is_empty()
+        };
+        if undecided_stages.iter().any(has_broken_links) {
+            let mut links = self.list_broken_links(ledger, now);
+            let stage_index = links.first().map(|(reporter, _)| ledger.members[reporter].stage_index);
+            let grace_period = stage_index.map(|index| self.get_stage_grace_period(ledger, index, timing));
+            self.grace_periods.retain_expired_links(ledger, now, &mut links, grace_period.unwrap_or_default());
+            self.quarantines.record_broken_links(ledger, now, &links);
         }
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
             let age = now - received.map_or(self.start_time, |received| received.time.max(self.start_time));
-            if age > REPORT_TIMEOUT + self.timeout_margin {
+            let timeout = REPORT_TIMEOUT + self.timeout_margin;
+            if age > timeout && age > timeout + self.get_stage_grace_period(ledger, stage_index, timing) {
                 let live_replicas = ledger.replicas[stage_index].iter().filter(|member_id| ledger.is_live(**member_id));
                 commands.extend(live_replicas.map(|member_id| set_availability(ledger, *member_id, false, None)));
             } else if let Some(received) = received.filter(|received| self.is_recent(received, now))
                 && undecided_stages.contains(&stage_index)
             {
                 self.quarantines.record_stragglers(ledger, now, &received.report, timing);
-                self.decide_stage(context, stage_index, &received.report, timing, commands);
+                let awaited_members = self.list_awaited_members(ledger, now, stage_index, timing);
+                self.decide_stage(context, stage_index, &awaited_members, timing, commands);
             }
         }
+    }
+
+    fn get_stage_grace_period(&self, ledger: &Ledger, stage_index: usize, timing: StepTiming) -> Duration {
+        let estimate_duration = |received: &ReceivedReport| timing.estimate_step_duration(ledger, &received.report);
+        get_grace_period(ledger, self.reports.get(&stage_index).map(estimate_duration).unwrap_or_default())
+    }
+
+    /// Returns the replicas of `stage_index` that are silent or lagging, but keep their work for a grace period.
+    fn list_awaited_members(
+        &mut self,
+        ledger: &Ledger,
+        now: Instant,
+        stage_index: usize,
+        timing: StepTiming,
+    ) -> Vec<MemberId> {
+        let report = &self.reports[&stage_index].report;
+        let heard = report.members.iter().map(|MemberSummary { member_id, health, .. }| {
+            (*member_id, !health.is_current && !health.is_leaving && !health.has_storage_failed)
+        });
+        let members = heard.chain(report.silent_members.iter().map(|member_id| (*member_id, true)));
+        let outages = Vec::from_iter(members.filter_map(|(member_id, has_outage)| {
+            let has_outage = has_outage && ledger.is_available(member_id);
+            Some((member_id, self.grace_periods.measure_outages(ledger, now, member_id, has_outage)?))
+        }));
+        let grace_period = LazyCell::new(|| self.get_stage_grace_period(ledger, stage_index, timing));
+        outages.into_iter().filter(|(_, duration)| *duration < *grace_period).map(|(member_id, _)| member_id).collect()
     }
 
     /// Returns the reported links between live replicas. A peer that reaches no lead has crashed instead.
@@ -162,11 +201,12 @@ impl Membership {
         &self,
         context: &mut Context,
         stage_index: usize,
-        report: &StageReport,
+        awaited_members: &[MemberId],
         timing: StepTiming,
         commands: &mut Vec<Command>,
     ) {
         let Context { ledger, now, .. } = *context;
+        let report = &self.reports[&stage_index].report;
         // A report says nothing about a process that registered after the lead wrote it.
         let is_described = |member_id: MemberId| {
             ledger.members.get(&member_id).is_some_and(|member| member.incarnation_index <= report.ledger_index)
@@ -191,8 +231,8 @@ impl Membership {
         let live_replicas = live_members.map(|member| member.member_id).collect();
         let quarantined = self.quarantines.select_members(ledger, now, report, timing, &live_replicas);
         let silent = report.silent_members.iter().copied().filter(|member_id| is_described(*member_id));
-        for member_id in silent.chain(members.iter().map(|member| member.member_id)).filter(|id| replicas.contains(id))
-        {
+        let member_ids = silent.chain(members.iter().map(|member| member.member_id));
+        for member_id in member_ids.filter(|id| replicas.contains(id) && !awaited_members.contains(id)) {
             let (member, cause) = (&ledger.members[&member_id], quarantined.get(&member_id).copied());
             let is_available = live_replicas.contains(&member_id) && cause.is_none();
             let quarantine = cause.filter(|_| ledger.is_active(Feature::Reachability));

@@ -10,6 +10,7 @@ mod coordinator;
 mod coordinator_route;
 mod delay_monitor;
 mod failure_detector;
+mod grace_periods;
 mod handover;
 mod lead;
 mod lead_monitor;

@@ -14,6 +14,7 @@ mod equivocation;
 mod false_offers;
 mod forgery;
 mod founders;
+mod grace_periods;
 mod joining;
 mod ledger_driver;
 mod open_members;

@@ -16,7 +16,7 @@ fn create_rotating_config(stage_count: usize, replica_count: usize) -> RunConfig
 }
 
 /// Drops the messages between each pair in `links`, and shows both ends that link as broken.
-fn cut_links(cluster: &mut TestCluster, links: &[(usize, usize)]) {
+pub fn cut_links(cluster: &mut TestCluster, links: &[(usize, usize)]) {
     let links: Vec<_> = links.iter().flat_map(|&(first, second)| [(first, second), (second, first)]).collect();
     let state = LinkState { unreachable_duration: Duration::from_secs(1), ..LinkState::default() };
     for index in 0..cluster.nodes.len() {

@@ -1,4 +1,4 @@
-//! The one place that decides which live replicas get no work (`journal/quarantine.md`).
+//! The one place that decides which live replicas get no training work (`journal/quarantine.md`).
 //!
 //! A *suspect* is a straggler or one end of a broken link. It is quarantined only if that shortens the step. A
 //! quarantined replica still follows the saved version and votes.
@@ -26,6 +26,8 @@ const RECURRENCE_WINDOW: Duration = Duration::from_secs(300);
 /// Heartbeats must be late for this fraction of a step, because a quarantine makes peers recompute the member's
 /// microbatches, which takes longer than a short delay (`journal/rehearsal.md`).
 const MIN_LATE_STEP_FRACTION: f32 = 0.25;
+/// With longer steps, `MAX_DURATION`, `RECURRENCE_WINDOW` and the suspicion for a late job grow in proportion.
+const MAX_UNSCALED_STEP_DURATION: Duration = Duration::from_secs(15);
 
 struct Suspicion {
     cause: QuarantineCause,
@@ -43,6 +45,13 @@ pub(super) struct Quarantines {
     suspicions: BTreeMap<MemberId, Suspicion>,
     /// When the ends of a broken link were last found to be the only workers of their stages.
     replacement_time: Option<Instant>,
+    /// The measured time between two saved steps, or zero.
+    step_duration: Duration,
+}
+
+/// Returns for how long heartbeats must be late before a member loses its work or a role.
+fn get_confirmation_duration(step_duration: Duration) -> Duration {
+    CONFIRMATION_DURATION.max(step_duration.mul_f32(MIN_LATE_STEP_FRACTION))
 }
 
 impl Quarantines {
@@ -59,6 +68,10 @@ impl Quarantines {
         self.suspicions.get(&member_id).filter(|suspicion| now < suspicion.deadline)
     }
 
+    fn scale_duration(&self, duration: Duration) -> Duration {
+        duration.mul_f64(self.step_duration.div_duration_f64(MAX_UNSCALED_STEP_DURATION).max(1.0))
+    }
+
     /// Starts or extends a suspicion that lasts for at least `min_duration`.
     fn record_suspicion(
         &mut self,
@@ -67,7 +80,8 @@ impl Quarantines {
         cause: QuarantineCause,
         min_duration: Duration,
     ) -> &mut Suspicion {
-        self.suspicions.retain(|_, suspicion| now < suspicion.deadline + RECURRENCE_WINDOW);
+        let [max_duration, recurrence_window] = [MAX_DURATION, RECURRENCE_WINDOW].map(|it| self.scale_duration(it));
+        self.suspicions.retain(|_, suspicion| now < suspicion.deadline + recurrence_window);
         let first = Suspicion { cause, is_blocking: false, duration: Duration::ZERO, deadline: now };
         let suspicion = self.suspicions.entry(member_id).or_insert(first);
         if now >= suspicion.deadline {
@@ -76,7 +90,7 @@ impl Quarantines {
         if !suspicion.is_blocking {
             (suspicion.cause, suspicion.is_blocking) = (cause, cause != QuarantineCause::Straggler);
         }
-        suspicion.duration = suspicion.duration.clamp(min_duration, MAX_DURATION);
+        suspicion.duration = suspicion.duration.clamp(min_duration, max_duration);
         suspicion.deadline = now + suspicion.duration;
         suspicion
     }
@@ -87,7 +101,7 @@ impl Quarantines {
             return;
         }
         let late_duration = now - *self.slowness_start_times.entry(member_id).or_insert(now);
-        let is_confirmed = late_duration >= CONFIRMATION_DURATION.max(step_duration.mul_f32(MIN_LATE_STEP_FRACTION));
+        let is_confirmed = late_duration >= get_confirmation_duration(step_duration);
         if is_confirmed || self.find_suspicion(member_id, now).is_some() {
             self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION);
         }
@@ -96,19 +110,26 @@ impl Quarantines {
     /// Records the stragglers in one stage's `report`.
     pub fn record_stragglers(&mut self, ledger: &Ledger, now: Instant, report: &StageReport, timing: StepTiming) {
         let member_ids = report.members.iter().map(|member| &member.member_id).chain(&report.silent_members);
-        let step_duration = timing.step_duration.unwrap_or(timing.save_age);
+        self.step_duration = timing.step_duration.unwrap_or_default();
+        let mut step_duration = timing.step_duration.unwrap_or(timing.save_age);
+        if !report.slow_members.is_empty() {
+            step_duration = step_duration.max(timing.estimate_step_duration(ledger, report));
+        }
         for member_id in member_ids {
             self.record_late_heartbeats(now, *member_id, report.slow_members.contains(member_id), step_duration);
         }
         self.peak_delays.record_report(ledger, now, report);
         if let Some((member_id, is_hung)) = self.peak_delays.find_late_member(ledger, report, timing) {
-            let suspicion = self.record_suspicion(now, member_id, QuarantineCause::Straggler, MIN_DURATION_AFTER_STALL);
+            let min_duration = self.scale_duration(MIN_DURATION_AFTER_STALL);
+            let suspicion = self.record_suspicion(now, member_id, QuarantineCause::Straggler, min_duration);
             suspicion.is_blocking |= is_hung;
         }
     }
 
     pub fn has_late_heartbeats(&self, member_id: MemberId, now: Instant) -> bool {
-        self.slowness_start_times.get(&member_id).is_some_and(|time| now - *time >= CONFIRMATION_DURATION)
+        self.slowness_start_times
+            .get(&member_id)
+            .is_some_and(|time| now - *time >= get_confirmation_duration(self.step_duration))
     }
 
     /// Whether the member must not be given work or a role that it does not have yet.

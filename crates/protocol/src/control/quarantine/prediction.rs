@@ -16,6 +16,8 @@ const HUNG_JOB_FACTOR: u32 = 15;
 const PROMPT_PEER_FACTOR: u32 = 4;
 /// One late save may have another cause, such as a takeover, so it justifies at most this growth of a stage's busy time.
 const MAX_UNMEASURED_SLOWDOWN: u32 = 2;
+/// Bounds a prediction from the speeds that members claim.
+const MAX_STEP_DURATION: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy)]
 pub(in crate::control) struct StepTiming {
@@ -25,6 +27,18 @@ pub(in crate::control) struct StepTiming {
     pub save_age: Duration,
     /// The number of steps in flight, whose jobs share each replica's queue.
     pub running_step_count: u32,
+}
+
+impl StepTiming {
+    /// Returns `step_duration`, or the busy time of the stage of `report` until this coordinator has seen two saves.
+    pub fn estimate_step_duration(&self, ledger: &Ledger, report: &StageReport) -> Duration {
+        let predict_duration = || {
+            let stage_index = ledger.get_member_stage(report.members.first()?.member_id)?;
+            let sizes = UploadSizes::new(ledger.get_config(), stage_index);
+            Some(predict_busy_duration(ledger, report, &sizes, &ledger.get_available_replicas(stage_index).collect()))
+        };
+        self.step_duration.or_else(predict_duration).unwrap_or_default().min(MAX_STEP_DURATION)
+    }
 }
 
 /// Each member's longest job delay within the last `MIN_STRAGGLER_DELAY`, and when it was reported. Without them, the
