@@ -62,8 +62,8 @@ machine: the four sources served the 83 MB snapshot from disk, and the joiner re
 ## The resulting transfer
 
 - A lagging node asks up to four peers for the operations after its newest version, up to 64 at a time, and downloads
-  later ones while it applies earlier ones. Near the saved version, one peer pushes new operations, so that the node
-  catches up even if a step is shorter than its round trip.
+  later ones while it applies earlier ones. Each peer then offers every new operation before its save, and the node spreads
+  its requests over them. If a step is shorter than two round trips, one peer also pushes the chunks.
 - If the peers no longer have those operations, it downloads a snapshot that they pin, resumably, and replays the later
   updates and folds. Every 256 KiB chunk carries a Merkle proof.
 - A source keeps 64 MiB of pinned snapshots and updates in memory, and the rest as temporary files in `transfer/`, within
@@ -105,6 +105,26 @@ The last row is unsolved. There one chunk takes 3 to 4 s, which is near the sour
 available replica fetches an update whose broadcast is still arriving. Delaying that fetch shortened one of these six
 cases by 3 s and changed no other, so it was not kept.
 
-**The patch was reverted, so the duplicate remains.** With it, the cluster test of a join through a lost source never
+The patch was reverted. With it, the cluster test of a join through a lost source never
 caught up. The probable cause is that one source's uplink is the bottleneck there, and only requests spread the chunks
-over several sources. A fix has to let the source refuse a request for a chunk that it has already pushed.
+over several sources.
+
+## One source's uplink
+
+That cluster test then failed without the patch too. Its joiner stayed one 812 kB update behind until the timeout. All chunks
+came from one source, whose 10 Mbit/s uplink served training first: it pushed them, or its window of eight chunks took
+every request.
+
+| Option | Outcome |
+| --- | --- |
+| Each source pushes every n-th chunk | Not built: a fixed split follows the slowest source, and needs a new message |
+| Send the stage's broadcast to joiners | Not built: a replica can use it only once it holds the parent |
+| Sources offer new operations unasked, the joiner requests each chunk from its least loaded source, and a window shrinks while its chunks wait 250 ms | Chosen. No chunk crosses the link twice, except under a subscription, which is kept for steps below two round trips |
+
+Scripted joiners, over 100 steps of 1 s in simulated time:
+
+| Bottleneck | Before | After |
+| --- | --- | --- |
+| Three sources, each with half the rate of the updates | Available for 2 s of 218 (with updates and steps of 3.2 MB and 2.2 s) | Available after 6 s |
+| A downlink that is 94% full | Failed the same test | Available after 10 s, falls behind once, and stays from 48 s on |
+| The same at 210 kbit/s, where a chunk takes 4 s | Never | Never: the requests to three sources queue for longer than the longest timeout of 16 s (not confirmed) |

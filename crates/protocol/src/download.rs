@@ -8,8 +8,10 @@ use bytes::Bytes;
 use crate::blob::CHUNK_SIZE;
 use crate::status::DownloadProgress;
 
-/// A source's window starts small, so that a slow source holds few chunks at the end.
-const MIN_WINDOW_BYTES: usize = 2 * CHUNK_SIZE;
+const INITIAL_WINDOW_BYTES: usize = 2 * CHUNK_SIZE;
+/// A source's window shrinks while its chunks take this much longer than its fastest one, so that a slow source holds
+/// no chunks that another could deliver sooner.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// Twice the bandwidth-delay product of 100 Mbit/s and 80 ms.
 const MAX_WINDOW_BYTES: usize = 8 * CHUNK_SIZE;
 /// The most requests that one source has from one downloader.
@@ -22,10 +24,18 @@ const MAX_PREFETCH_BYTES: usize = 64 << 20;
 const MIN_SOURCE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_SOURCE_TIMEOUT: Duration = Duration::from_secs(16);
 
+struct Request<Id> {
+    id: Id,
+    index: usize,
+    byte_count: usize,
+    time: Instant,
+}
+
 struct Source<Id> {
-    /// The blob, index and size of each requested chunk, oldest first.
-    requests: Vec<(Id, usize, usize)>,
+    /// Oldest first.
+    requests: Vec<Request<Id>>,
     window_bytes: usize,
+    min_latency: Duration,
     /// Since when the first of `requests` is the oldest.
     progress_time: Instant,
     /// A later request was answered since then, so the oldest one is lost rather than slow.
@@ -91,7 +101,7 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
 
     /// Returns the blob's verified chunks in order.
     pub fn remove_blob(&mut self, id: Id) -> Vec<Bytes> {
-        self.sources.values_mut().for_each(|source| source.requests.retain(|(other, ..)| *other != id));
+        self.sources.values_mut().for_each(|source| source.requests.retain(|request| request.id != id));
         let removed = self.blobs.extract_if(.., |blob| blob.id == id);
         removed.flat_map(|blob| blob.chunks.into_values().flatten()).collect()
     }
@@ -100,8 +110,13 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
     pub fn add_source(&mut self, id: Id, peer: Peer, now: Instant) {
         let Some(blob) = self.find_blob_mut(id) else { return };
         blob.holders.insert(peer);
-        let source =
-            Source { requests: Vec::new(), is_overtaken: false, window_bytes: MIN_WINDOW_BYTES, progress_time: now };
+        let source = Source {
+            requests: Vec::new(),
+            is_overtaken: false,
+            window_bytes: INITIAL_WINDOW_BYTES,
+            min_latency: Duration::MAX,
+            progress_time: now,
+        };
         self.sources.entry(peer).or_insert(source);
     }
 
@@ -116,7 +131,7 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
     /// Gives the chunks that were requested from `peer` to the other sources.
     pub fn remove_source(&mut self, peer: Peer) {
         self.blobs.iter_mut().for_each(|blob| blob.holders.retain(|holder| *holder != peer));
-        for (id, index, _) in self.sources.remove(&peer).into_iter().flat_map(|source| source.requests) {
+        for Request { id, index, .. } in self.sources.remove(&peer).into_iter().flat_map(|source| source.requests) {
             if let Some(blob) = self.find_blob_mut(id).filter(|blob| !blob.chunks.contains_key(&index)) {
                 blob.unrequested_chunks.insert(index);
             }
@@ -146,10 +161,13 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
             if blob_index >= MIN_PREFETCH_COUNT && byte_count > MAX_PREFETCH_BYTES {
                 break;
             }
-            for (peer, source) in &mut self.sources {
-                while !blob.unrequested_chunks.is_empty() && blob.holders.contains(peer) && source.has_capacity() {
-                    requests.extend(source.assign_next_chunk(blob, now).map(|index| (*peer, blob.id, index)));
-                }
+            while !blob.unrequested_chunks.is_empty() {
+                let holders =
+                    self.sources.iter_mut().filter(|(peer, it)| blob.holders.contains(peer) && it.has_capacity());
+                let Some((peer, source)) = holders.min_by_key(|(_, source)| source.count_requested_bytes()) else {
+                    break;
+                };
+                requests.extend(source.assign_next_chunk(blob, now).map(|index| (*peer, blob.id, index)));
             }
         }
         requests
@@ -163,13 +181,13 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
             self.add_source(id, peer, now);
         }
         let Some(source) = self.sources.get_mut(&peer) else { return false };
-        if let Some(position) = source.requests.iter().position(|request| (request.0, request.1) == (id, index)) {
-            let (_, _, byte_count) = source.requests.remove(position);
+        if let Some(position) = source.requests.iter().position(|request| (request.id, request.index) == (id, index)) {
+            let Request { byte_count, time, .. } = source.requests.remove(position);
             source.is_overtaken = position > 0;
             if position == 0 {
                 source.progress_time = now;
             }
-            source.window_bytes = MAX_WINDOW_BYTES.min(source.window_bytes + byte_count);
+            source.adjust_window(byte_count, now - time);
         }
         let blob =
             self.find_blob_mut(id).filter(|blob| index < blob.count_chunks() && !blob.chunks.contains_key(&index));
@@ -220,9 +238,19 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
 }
 
 impl<Id: Copy + Ord> Source<Id> {
+    fn count_requested_bytes(&self) -> usize {
+        self.requests.iter().map(|request| request.byte_count).sum()
+    }
+
     fn has_capacity(&self) -> bool {
-        self.requests.len() < MAX_REQUEST_COUNT
-            && self.requests.iter().map(|(_, _, size)| size).sum::<usize>() < self.window_bytes
+        self.requests.len() < MAX_REQUEST_COUNT && self.count_requested_bytes() < self.window_bytes
+    }
+
+    fn adjust_window(&mut self, byte_count: usize, latency: Duration) {
+        self.min_latency = self.min_latency.min(latency);
+        let is_queued = latency - self.min_latency > MAX_QUEUE_DELAY;
+        let window_bytes = if is_queued { self.window_bytes - byte_count } else { self.window_bytes + byte_count };
+        self.window_bytes = window_bytes.clamp(CHUNK_SIZE, MAX_WINDOW_BYTES);
     }
 
     fn assign_next_chunk<Peer>(&mut self, blob: &mut PartialBlob<Peer, Id>, now: Instant) -> Option<usize> {
@@ -230,7 +258,8 @@ impl<Id: Copy + Ord> Source<Id> {
         if self.requests.is_empty() {
             (self.progress_time, self.is_overtaken) = (now, false);
         }
-        self.requests.push((blob.id, index, CHUNK_SIZE.min(blob.byte_count - index * CHUNK_SIZE)));
+        let byte_count = CHUNK_SIZE.min(blob.byte_count - index * CHUNK_SIZE);
+        self.requests.push(Request { id: blob.id, index, byte_count, time: now });
         Some(index)
     }
 }
@@ -283,10 +312,24 @@ mod tests {
     #[test]
     fn repeat_a_lost_request_while_later_ones_are_answered() {
         let start = Instant::now();
-        let mut downloader = create_downloader(&[1, 1], &['a', 'b'], start);
+        let mut downloader = create_downloader(&[1, 1], &['a'], start);
         assert_eq!(downloader.schedule_requests(start), [('a', 0, 0), ('a', 1, 0)]);
+        (0..2).for_each(|id| downloader.add_source(id, 'b', start));
         assert!(downloader.receive_chunk('a', 1, 0, start + MIN_SOURCE_TIMEOUT));
         assert_eq!(downloader.schedule_requests(start + 2 * MIN_SOURCE_TIMEOUT), [('b', 0, 0)]);
+    }
+
+    #[test]
+    fn request_less_from_a_source_whose_chunks_are_queued() {
+        let start = Instant::now();
+        let mut downloader = create_downloader(&[20 * CHUNK_SIZE], &['a', 'b'], start);
+        assert_eq!(downloader.schedule_requests(start), [('a', 0, 0), ('b', 0, 1), ('a', 0, 2), ('b', 0, 3)]);
+        let end = start + 2 * MAX_QUEUE_DELAY;
+        for (peer, index, time) in [('a', 0, start), ('b', 1, start), ('a', 2, start), ('b', 3, end)] {
+            assert!(downloader.receive_chunk(peer, 0, index, time));
+        }
+        let peers = String::from_iter(downloader.schedule_requests(end).into_iter().map(|(peer, ..)| peer));
+        assert_eq!(peers, "ababaa");
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! A joiner reaches a stage that moves faster than its round trip, and one that has moved far during its download.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::io::{TICK_INTERVAL, TransferSpool};
+use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{Priority, TransferMessage};
 use shapeshift_protocol::version::Digest;
@@ -61,6 +63,73 @@ fn catch_up_while_bulk_messages_overtake_control_messages() {
         cluster.is_serving(joiner)
     });
     assert!(has_joined, "{:?}", cluster.get_status(joiner).activity);
+}
+
+/// Returns a joiner's availability at each tick of 100 steps. The tensors and chunks that it receives wait in the queue
+/// that `select_link` names for their sender, and each queue carries `link_capacity` times the rate of the updates.
+fn join_over_narrow_links(
+    ffn_width: usize,
+    link_capacity: f64,
+    select_link: fn(usize, &Message) -> Option<usize>,
+) -> Vec<bool> {
+    let mut config = create_config(2, 3);
+    (config.model.width, config.model.ffn_width) = (16, ffn_width);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config.clone());
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(50)));
+    // The links have no room for activations, so the joiner gets no work.
+    cluster.entry_filter = Box::new(|ledger, bytes| {
+        let mut commands = ledger.decode_entry(&bytes).unwrap();
+        commands.retain(|command| !matches!(command, Command::SetPlan(_)));
+        ledger.encode_entry(&commands).into()
+    });
+    cluster.wait_for_steps(2);
+    let start_time = cluster.elapsed;
+    (0..20).for_each(|_| cluster.wait_for_steps(1));
+    let ticks_per_step = (cluster.elapsed - start_time).div_duration_f64(20 * TICK_INTERVAL);
+
+    let (joiner, (held_sender, held_messages)) = (cluster.invite_node(true), mpsc::channel());
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        let is_large = matches!(message.get_priority(), Priority::Tensor | Priority::Bulk);
+        let link_index = select_link(sender, message).filter(|_| recipient == joiner && is_large);
+        link_index.is_none_or(|link_index| held_sender.send((link_index, sender, message.clone())).is_err())
+    });
+    cluster.wait_until(|cluster| cluster.nodes[joiner].stage_index.is_some());
+    let codec = config.get_stage_config(cluster.nodes[joiner].stage_index.unwrap()).create_gradient_codec();
+    let bytes_per_tick = link_capacity * codec.get_max_byte_count(0..codec.get_block_count()) as f64 / ticks_per_step;
+    let mut links = vec![(VecDeque::new(), 0.0); cluster.nodes.len()];
+    let run_tick = |_| {
+        cluster.run_for(TICK_INTERVAL);
+        for (link_index, sender, message) in held_messages.try_iter() {
+            links[link_index].0.push_back((message.encode().len() as f64, sender, message));
+        }
+        for (queue, byte_credit) in &mut links {
+            *byte_credit = if queue.is_empty() { 0.0 } else { *byte_credit + bytes_per_tick };
+            while let Some((byte_count, sender, message)) = queue.pop_front_if(|queued| queued.0 <= *byte_credit) {
+                *byte_credit -= byte_count;
+                cluster.handle_input(joiner, Input::Message { peer: cluster.nodes[sender].identity, message });
+            }
+        }
+        cluster.ledger.is_available(cluster.get_member_id(joiner).unwrap())
+    };
+    (0..(100.0 * ticks_per_step) as usize).map(run_tick).collect()
+}
+
+fn assert_lasting_availability(availability: &[bool]) {
+    let periods = Vec::from_iter(availability.chunk_by(bool::eq).map(|period| (period[0], period.len())));
+    let is_lasting = !availability[availability.len() / 2..].contains(&false);
+    assert!(is_lasting, "availability and its duration in ticks: {periods:?}");
+}
+
+#[test]
+fn catch_up_from_sources_that_each_have_little_spare_uplink() {
+    let select_uplink = |sender, message: &Message| (message.get_priority() == Priority::Bulk).then_some(sender);
+    assert_lasting_availability(&join_over_narrow_links(4096, 0.5, select_uplink));
+}
+
+#[test]
+fn catch_up_on_a_downlink_that_the_updates_almost_fill() {
+    assert_lasting_availability(&join_over_narrow_links(512, 1.0 / 0.94, |_, _| Some(0)));
 }
 
 #[test]

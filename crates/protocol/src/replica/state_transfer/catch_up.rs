@@ -34,6 +34,9 @@ const DOWNLOAD_LOG_NAME: &str = "download.log";
 const MAX_SNAPSHOT_BYTES: usize = 1 << 38;
 const MAX_SOURCE_COUNT: usize = 4;
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// From this many steps in a round trip, a replica subscribes. Below it, requests are in time and share the load among
+/// the sources, whereas a subscription has only one uplink.
+const MIN_SUBSCRIPTION_STEPS_PER_ROUND_TRIP: f64 = 0.5;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// An available replica waits this long for the last shards of a broadcast before it fetches the update.
 const BROADCAST_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -77,6 +80,23 @@ struct Round {
     refusals: BTreeSet<MemberId>,
 }
 
+/// The rate at which the ledger saves steps, over the last `PIN_RENEWAL_INTERVAL`.
+#[derive(Default)]
+struct StepRate {
+    origin: Option<(Instant, u64)>,
+    steps_per_second: f64,
+}
+
+impl StepRate {
+    fn record_saved_step(&mut self, now: Instant, step: u64) {
+        let (start_time, first_step) = *self.origin.get_or_insert((now, step));
+        if now - start_time >= PIN_RENEWAL_INTERVAL {
+            self.steps_per_second = step.saturating_sub(first_step) as f64 / (now - start_time).as_secs_f64();
+            self.origin = Some((now, step));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(in crate::replica) struct CatchUp {
     sources: Vec<MemberId>,
@@ -86,6 +106,7 @@ pub(in crate::replica) struct CatchUp {
     snapshot: Option<BlobId>,
     sourceless_round_count: u32,
     renewal_time: Option<Instant>,
+    step_rate: StepRate,
     behind_since: Option<Instant>,
     fetching_since: Option<Instant>,
     snapshot_count: u32,
@@ -193,8 +214,9 @@ impl CatchUp {
         }
     }
 
-    /// Tells the sources how far this replica has come. Near the saved version, it subscribes to a vetted one.
+    /// Tells the sources how far this replica has come. If steps are short, it subscribes to a vetted one.
     fn renew_pins(&mut self, context: &mut Context, chain: &Chain) {
+        self.step_rate.record_saved_step(context.now, context.ledger.get_saved_step());
         let is_due = self.renewal_time.is_none_or(|time| context.now - time >= PIN_RENEWAL_INTERVAL);
         if let Some(Version { position, .. }) = chain.get_base_version().or(self.backlog.deriving_version)
             && is_due
@@ -204,7 +226,9 @@ impl CatchUp {
             let has_capacity = self.backlog.downloader.count_bytes() < PUSH_CREDIT_BYTES;
             let publisher = self.sources.iter().find(|source| context.ledger.is_quorum_replica(**source));
             for source in &self.sources {
-                let is_subscription = has_capacity && publisher == Some(source);
+                let step_count = self.step_rate.steps_per_second * context.get_round_trip_time(*source).as_secs_f64();
+                let is_subscription =
+                    has_capacity && publisher == Some(source) && step_count >= MIN_SUBSCRIPTION_STEPS_PER_ROUND_TRIP;
                 context.send(*source, Message::Transfer(TransferMessage::RenewPin { position, is_subscription }));
             }
         }

@@ -44,6 +44,8 @@ struct Pin {
     snapshot: Option<Version>,
     /// The newest version that the learner was offered.
     offered: Version,
+    /// No newer version existed at the last offer, so each new one is offered without a request.
+    has_reached_tip: bool,
     request_time: Instant,
     /// When the learner last subscribed, and the bytes that may still be pushed to it.
     subscription: Option<(Instant, usize)>,
@@ -51,7 +53,8 @@ struct Pin {
 
 impl Pin {
     fn new(offered: Version, request_time: Instant) -> Self {
-        Self { position: offered.position, snapshot: None, offered, request_time, subscription: None }
+        let position = offered.position;
+        Self { position, snapshot: None, offered, has_reached_tip: false, request_time, subscription: None }
     }
 }
 
@@ -93,27 +96,33 @@ impl TransferSource {
     }
 
     pub fn offer_successors(&mut self, context: &mut Context, chain: &Chain, recipient: MemberId, parent: Version) {
-        let find_next = |parent| self.store.find_successor(chain, parent);
-        let operations = successors(find_next(parent), |(record, _)| find_next(record.version));
-        let operations: Vec<_> = operations.take(MAX_OFFER_COUNT).map(create_offer).collect();
-        let Some(offered) = operations.last().map(|(record, _)| record.version) else {
+        let Some((offered, has_reached_tip)) = send_successors(context, &self.store, chain, recipient, parent) else {
             return context.send(recipient, Message::Transfer(TransferMessage::Unavailable { version: parent }));
         };
-        send_offer(context, recipient, offered, TransferMessage::Successors { operations, is_pushed: false });
         // The learner may still be downloading the operations before `parent`.
         let pin = self.pins.entry(recipient).or_insert(Pin::new(parent, context.now));
         let position = pin.position.min(parent.position);
-        *pin = Pin { position, subscription: pin.subscription, ..Pin::new(offered, context.now) };
+        *pin = Pin { position, has_reached_tip, subscription: pin.subscription, ..Pin::new(offered, context.now) };
     }
 
-    /// Sends new operations to subscribers. Requests alone would leave a learner a round trip behind, for ever if
-    /// steps are shorter than that.
+    /// Offers new operations to learners, which then request the chunks from all their sources before the save.
+    /// Subscribers get the chunks at once: requests would leave them behind if steps are shorter than a round trip.
     pub fn push_successors(&mut self, context: &mut Context, chain: &Chain) {
         let mut chunks = Vec::new();
         for (learner, pin) in &mut self.pins {
-            let Some((time, credit)) = &mut pin.subscription else { continue };
+            if !context.ledger.admission.is_active(*learner) {
+                continue;
+            }
+            let Some((time, credit)) = &mut pin.subscription else {
+                if pin.has_reached_tip
+                    && context.now - pin.request_time < SUBSCRIPTION_TIMEOUT
+                    && let Some(offer) = send_successors(context, &self.store, chain, *learner, pin.offered)
+                {
+                    (pin.offered, pin.has_reached_tip) = offer;
+                }
+                continue;
+            };
             while context.now - *time < SUBSCRIPTION_TIMEOUT
-                && context.ledger.admission.is_active(*learner)
                 && let Some((record, operation)) = self.store.find_successor(chain, pin.offered)
                 && operation.get_gradient().is_none_or(|gradient| gradient.byte_count <= *credit)
             {
@@ -216,6 +225,22 @@ impl TransferSource {
             }
         }
     }
+}
+
+/// Offers the operations after `parent`. Returns the last offered version, and whether it is the newest.
+fn send_successors(
+    context: &mut Context,
+    store: &TransferStore,
+    chain: &Chain,
+    recipient: MemberId,
+    parent: Version,
+) -> Option<(Version, bool)> {
+    let find_next = |parent| store.find_successor(chain, parent);
+    let operations = successors(find_next(parent), |(record, _)| find_next(record.version));
+    let operations: Vec<_> = operations.take(MAX_OFFER_COUNT).map(create_offer).collect();
+    let offered = operations.last()?.0.version;
+    send_offer(context, recipient, offered, TransferMessage::Successors { operations, is_pushed: false });
+    Some((offered, find_next(offered).is_none()))
 }
 
 fn create_offer((record, operation): (&VersionRecord, &Operation)) -> (VersionRecord, OperationOffer) {
