@@ -64,6 +64,8 @@ pub enum Feature {
     QueuedRotations,
     /// The record of an update has a checksum of the versions on which its passes ran.
     VersionChecksums,
+    /// With `training.verify_work`, replicas recompute samples of each other's results, and the ledger records verdicts.
+    VerifiedWork,
 }
 
 impl Feature {

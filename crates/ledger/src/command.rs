@@ -70,6 +70,7 @@ pub enum Command {
     SetEpochStart {
         unix_seconds: u64,
     },
+    Verdict(super::Verdict),
 }
 
 impl Command {
@@ -78,6 +79,7 @@ impl Command {
         match self {
             Self::Admission(command) => command.accepts_proposer(ledger, proposer, unix_time),
             Self::Checkpoint(command) => command.accepts_proposer(ledger, proposer),
+            Self::Verdict(verdict) => ledger.check_verdict(verdict).is_ok(),
             Self::Lease(command) => command.accepts_proposer(ledger, proposer),
             _ => false,
         }
@@ -200,6 +202,8 @@ pub enum Refusal {
     InvalidRotation { epoch: u64, after_step: u64 },
     #[error("boundary {boundary_index} does not await a commitment for epoch {epoch}")]
     UnexpectedCommitment { epoch: u64, boundary_index: usize },
+    #[error("the verdict on {member_id:?} is already recorded, or lacks the valid votes of {quorum_size} operators")]
+    InvalidVerdict { member_id: MemberId, quorum_size: usize },
     #[error("epoch {epoch} has a boundary without a seed commitment")]
     MissingCommitment { epoch: u64 },
     #[error("the command does not cover each of the {stage_count} stages exactly once")]

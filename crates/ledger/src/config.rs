@@ -64,6 +64,8 @@ pub struct TrainingConfig {
     /// A larger encoded gradient is reduced in stripes of at most this size, and the weight gradients and the update of
     /// one matrix overlap the transfer of others.
     pub reduction_stripe_bytes: usize,
+    /// Replicas recompute samples of each other's results, and remove those that are wrong.
+    pub verify_work: bool,
 }
 
 /// How microbatches are assigned to replicas.
@@ -91,6 +93,7 @@ impl Default for TrainingConfig {
             stale_stage_fraction: 0.53,
             routing: Routing::default(),
             reduction_stripe_bytes: 2 << 20,
+            verify_work: true,
         }
     }
 }

@@ -24,6 +24,7 @@ pub mod serving;
 pub mod size_limits;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +44,7 @@ pub use self::overlap::StaleSource;
 pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
+pub use self::verdicts::{Offense, Verdict};
 use crate::admission::AdmissionState;
 use crate::amendments::Amendments;
 use crate::checkpoints::CheckpointState;
@@ -175,6 +177,9 @@ pub struct Ledger {
     pub checkpoints: CheckpointState,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub amendments: Amendments,
+    /// The earliest confirmed offense of each member that has one.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub verdicts: BTreeMap<MemberId, Offense>,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -212,6 +217,7 @@ impl Ledger {
             metering: Metering::default(),
             checkpoints: CheckpointState::default(),
             amendments: Amendments::default(),
+            verdicts: BTreeMap::new(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

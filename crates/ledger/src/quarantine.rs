@@ -14,6 +14,8 @@ pub enum QuarantineCause {
     UnreachablePeers,
     /// Peers have reported their links to it as broken.
     UnreachableMember,
+    /// It has a verdict, and is removed once its stage has saved without it.
+    Verdict,
 }
 
 impl Ledger {
@@ -45,6 +47,12 @@ impl Ledger {
         if !self.is_replica(member_id) || self.members[&member_id].incarnation != incarnation {
             return Err(Refusal::UnknownMember(member_id));
         }
+        let has_verdict = self.verdicts.contains_key(&member_id);
+        let (is_available, quarantine) = if has_verdict && is_available {
+            (false, Some(QuarantineCause::Verdict))
+        } else {
+            (is_available, quarantine)
+        };
         let is_active = self.admission.is_active(member_id);
         self.set_availability(member_id, is_available && is_active);
         let quarantine = quarantine.filter(|_| is_active && !is_available);

@@ -64,7 +64,7 @@ impl NodeError {
     pub fn get_exit_code(&self) -> u8 {
         match self {
             Self::Exited(ExitReason::Fenced) => 10,
-            Self::Exited(ExitReason::Removed | ExitReason::AdmissionLost) => 11,
+            Self::Exited(ExitReason::Removed | ExitReason::RemovedByVerdict(_) | ExitReason::AdmissionLost) => 11,
             Self::Exited(ExitReason::Refused(_)) => 12,
             Self::Exited(ExitReason::Outdated(_)) | Self::Start(StartError::Outdated(_)) => 13,
             Self::Start(StartError::StoredLedger(

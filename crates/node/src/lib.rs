@@ -50,5 +50,6 @@ pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};
 pub use settings::{Limits, NodeSettings, Supervision};
 pub use shapeshift_backend_gpu::{DeviceSelection, GpuProfile};
+pub use shapeshift_model::compute::ArithmeticFault;
 pub use start::{StartOptions, StartedNode};
 pub use stopped::StoppedNode;

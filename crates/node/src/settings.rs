@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_backend_gpu::{DeviceSelection, GpuProfile};
+use shapeshift_model::compute::ArithmeticFault;
 use shapeshift_network::LinkConditions;
 
 use crate::breakpoint::Breakpoints;
@@ -109,6 +110,9 @@ pub struct Supervision {
     /// off because the model then learns nothing (`journal/rehearsal.md`).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub emulated_gpu: Option<GpuProfile>,
+    /// Makes the node's training results wrong, to test their detection (`journal/verified-work.md`).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub arithmetic_fault: Option<ArithmeticFault>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shapeshift_model::compute::ResultKind;
 
 use crate::identity::PublicKey;
 pub use crate::ledger::QuarantineCause;
 use crate::ledger::checkpoints::CheckpointCommand;
-use crate::ledger::{Command, Ledger};
+use crate::ledger::{Command, Ledger, Offense};
 use crate::version::{Digest, Position, Version, VersionRecord};
 
 /// The period of `Event::RotationDelayed`.
@@ -118,6 +119,18 @@ pub enum Event {
     WrongResult {
         member: PublicKey,
     },
+    /// This node has recomputed a training result of `member`, and got another.
+    WorkDisputed {
+        member: PublicKey,
+        step: u64,
+        result: ResultKind,
+    },
+    /// The ledger has recorded a verdict on a member of this node's stage.
+    VerdictRecorded {
+        member: PublicKey,
+        offense: Offense,
+        saved_step: u64,
+    },
     Rejected {
         peer: PublicKey,
         reason: String,
@@ -180,6 +193,10 @@ impl Event {
             Command::Checkpoint(CheckpointCommand::CompleteRollback { .. }) => {
                 let Version { position, digest } = ledger.get_saved_version(stage_index)?;
                 Some(Self::RolledBack { ledger_index: ledger.index, position, digest })
+            }
+            Command::Verdict(verdict) if ledger.get_member_stage(verdict.member_id) == Some(stage_index) => {
+                let (member, saved_step) = (get_key(&verdict.member_id)?, ledger.get_saved_step());
+                Some(Self::VerdictRecorded { member, offense: verdict.offense, saved_step })
             }
             &Command::Abort { attempt } => Some(Self::Aborted { attempt }),
             Command::SetAvailability { member_id, is_available, .. }

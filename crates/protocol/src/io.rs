@@ -224,6 +224,8 @@ pub enum ExitReason {
     Fenced,
     #[error("the identity was removed from the run")]
     Removed,
+    #[error("the identity was removed from the run, because it {0}; check its hardware")]
+    RemovedByVerdict(crate::ledger::Offense),
     #[error("the run has continued a history that lacks this admission; join with a new key and invitation")]
     AdmissionLost,
     #[error("the run refused this node: {0}")]
@@ -267,6 +269,8 @@ pub enum JobPriority {
         is_deferred: bool,
     },
     Deferred,
+    /// No step waits for the job, so its age is no sign of a straggler.
+    Idle,
 }
 
 pub(crate) type Task = Box<dyn FnOnce(&dyn Backend) -> JobOutput + Send>;

@@ -13,6 +13,8 @@ pub struct MemoryLimits {
     pub unsaved_update_count: usize,
     /// The superseded versions that are kept for the requests that have pinned them.
     pub pinned_version_count: usize,
+    /// The closed steps whose weights and tensors are kept for verification.
+    pub closed_step_count: usize,
     /// The key-value caches of all requests.
     pub cache_byte_count: usize,
     /// The buffers that all compute threads keep for reuse. The driver applies this bound.
@@ -27,6 +29,7 @@ impl MemoryLimits {
         deferred_byte_count: usize::MAX,
         unsaved_update_count: usize::MAX,
         pinned_version_count: usize::MAX,
+        closed_step_count: usize::MAX,
         cache_byte_count: usize::MAX,
         pool_byte_count: usize::MAX,
     };

@@ -268,6 +268,7 @@ impl Participant {
             Message::Feed(message) => self.handle_feed_message(environment, peer, sender, message),
             Message::Step(message) => self.replica.handle_step_message(context, sender, message),
             Message::Serving(message) => self.serving.handle_message(context, sender, message),
+            Message::Verification(message) => self.replica.handle_verification_message(context, sender, message),
             Message::Seed(message) => self.replica.handle_seed_message(context, sender, message),
             Message::Transfer(message) => self.replica.handle_transfer_message(context, sender, message),
             Message::Admission(_) => {}

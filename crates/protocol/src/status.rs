@@ -1,6 +1,7 @@
 //! A node's account of the run and of itself, for `status`, the dashboard and metrics. It contains no secrets.
 
 mod checkpoints;
+mod verification;
 
 use std::collections::BTreeMap;
 
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::checkpoints::CheckpointStatus;
 use self::checkpoints::{describe_failed_rollback, describe_rollback_wait, list_checkpoints};
+pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::QuarantineCause;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
@@ -66,6 +68,8 @@ pub struct Status {
     /// Why the run has paused itself.
     #[serde(default)]
     pub divergence: Option<String>,
+    #[serde(default)]
+    pub verification: VerificationStatus,
     pub serving: ServingStatus,
     pub stages: Vec<StageStatus>,
     /// Whether no coordinator is reachable to record failures, so that `stages` may count failed replicas as available.
@@ -136,7 +140,7 @@ impl Status {
         let stages: Vec<_> = stages.map(|(index, members)| get_stage_status(ledger, index, members)).collect();
         let divergence = ledger.checkpoints.divergence.as_ref().map(ToString::to_string);
         let reasons = describe_rollback_wait(ledger).into_iter().chain(divergence.clone());
-        Self {
+        let mut status = Self {
             ledger_index: ledger.index,
             protocol_version: ledger.get_protocol_version(),
             is_initialized: ledger.saved.is_some(),
@@ -156,8 +160,11 @@ impl Status {
             divergence,
             warnings: ledger.get_admission_warnings().into_iter().chain(describe_failed_rollback(ledger)).collect(),
             stages,
+            verification: VerificationStatus::from_ledger(ledger),
             ..Self::default()
-        }
+        };
+        status.warnings.extend(status.verification.list_warnings(saved_step));
+        status
     }
 }
 

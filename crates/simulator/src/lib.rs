@@ -88,6 +88,8 @@ pub struct Statistics {
     pub answer_count: u64,
     /// Wrong replicas that a gateway identified.
     pub wrong_result_count: u64,
+    /// Training results that the processes at the end of a run had recomputed.
+    pub check_count: u64,
     pub message_count: u64,
     pub invalid_message_count: u64,
     /// Outages of a stage's vetted replicas in which open members were the majority of that stage.
@@ -120,6 +122,7 @@ impl Statistics {
         self.witnessed_restart_count += other.witnessed_restart_count;
         self.rejected_message_count += other.rejected_message_count;
         self.wrong_result_count += other.wrong_result_count;
+        self.check_count += other.check_count;
         self.answer_count += other.answer_count;
         self.message_count += other.message_count;
         self.invalid_message_count += other.invalid_message_count;

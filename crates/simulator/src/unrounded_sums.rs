@@ -147,6 +147,8 @@ impl Backend for RecordingBackend<'_> {
         run_backward(BackwardJob);
         run_loss(LossJob);
         accumulate_gradients(AccumulateJob);
+        sketch_gradient(SketchJob);
+        check_work(CheckJob);
         run_inference(InferenceJob);
     }
 }

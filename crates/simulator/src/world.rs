@@ -126,6 +126,8 @@ impl World {
         {
             self.handle_next_timer();
         }
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        self.statistics.check_count = processes.map(|process| process.node.get_status().verification.check_count).sum();
         self.checkers.violation.map_or(Ok(self.statistics), Err)
     }
 

@@ -36,5 +36,6 @@ mod test_peer;
 mod training;
 mod upgrades;
 mod user_files;
+mod verdicts;
 mod volunteer;
 mod whitening;

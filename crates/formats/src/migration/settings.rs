@@ -12,7 +12,11 @@ fn get_later_settings() -> Value {
             "codec": {
                 "row_coding": "fixed", "whitening_threshold": null, "whitening_step": 1.0, "whitening_feedback": 0.0,
             },
-            "training": { "stale_stage_fraction": 0.5, "min_steps_in_flight": 2, "max_steps_in_flight": 2 },
+            "training": {
+                "stale_stage_fraction": 0.5, "min_steps_in_flight": 2, "max_steps_in_flight": 2,
+                // Verification starts only once `Feature::VerifiedWork` is active.
+                "verify_work": true,
+            },
             "rotation": {},
             "membership": {},
             // The limit applies only once `Feature::VettedQuorums` is active.

@@ -74,7 +74,10 @@ impl Ledger {
                 return Err(InvitationError::OperatorMismatch { identity, operator });
             }
         }
-        if admission.revoked_invitations.contains(&operator) || self.is_operator_removed(operator) {
+        if admission.revoked_invitations.contains(&operator)
+            || self.is_operator_removed(operator)
+            || self.has_reached_verdict_limit(operator)
+        {
             return Err(InvitationError::OperatorRemoved(operator));
         }
         let is_revoked = |keys: &BTreeSet<PublicKey>| keys.contains(&terms.key) || keys.contains(&identity);

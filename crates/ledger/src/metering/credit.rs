@@ -80,6 +80,14 @@ impl Metering {
         }
     }
 
+    /// Ends the share of `operator` in later revenue, as far as its past work has earned it. Its token counts stay.
+    pub(crate) fn cancel_work(&mut self, operator: PublicKey) {
+        let Some(credit) = self.credits.0.get_mut(&operator) else { return };
+        let work = credit.get_work();
+        credit.weighted_work = Some(0);
+        self.revenue_pool.iter_mut().for_each(|pool| pool.remove_work(&mut credit.revenue_offset, work));
+    }
+
     /// Divides the charges since the previous call in proportion to the present work.
     pub fn allocate_revenue(&mut self) {
         let mut pool = self.revenue_pool.unwrap_or_else(|| RevenuePool::new(self.sum_work()));

@@ -49,6 +49,12 @@ impl RevenuePool {
         offset.0.0 = offset.0.0.wrapping_add(self.revenue_per_work.0.wrapping_mul(work.into()));
     }
 
+    /// Ends the share of `work` in later revenue. What it has earned stays.
+    pub fn remove_work(&mut self, offset: &mut RevenueOffset, work: u64) {
+        self.total_work = self.total_work.saturating_sub(work);
+        offset.0.0 = offset.0.0.wrapping_sub(self.revenue_per_work.0.wrapping_mul(work.into()));
+    }
+
     /// Allocates the part of `total_revenue` that is new. Rounding up keeps a share that is a whole number whole, and
     /// the excess is deducted from the next allocation.
     pub fn allocate_revenue(&mut self, total_revenue: u64) {

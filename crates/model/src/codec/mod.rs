@@ -4,6 +4,7 @@ mod gradient;
 mod quantize;
 mod reduction;
 mod rows;
+mod shard_values;
 pub(crate) mod whitened;
 mod whitened_rows;
 

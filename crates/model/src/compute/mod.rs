@@ -9,10 +9,12 @@ mod cpu;
 mod device;
 mod error;
 mod executor;
+mod fault_injection;
 mod handle;
 mod inference_jobs;
 mod state_jobs;
 mod training_jobs;
+mod verification_jobs;
 
 use std::sync::Arc;
 
@@ -24,11 +26,13 @@ pub use self::cpu::{CpuBackend, CpuDevice};
 pub use self::device::Device;
 pub use self::error::JobError;
 pub use self::executor::{Executor, verify_shard};
+pub use self::fault_injection::{ArithmeticFault, FaultKind};
 pub use self::handle::{CacheId, GradientSumId, Handle, StateId, TapeId, UpdateId, WeakHandle, WeightTapeId};
 pub use self::inference_jobs::*;
 pub use self::state_jobs::*;
 pub use self::training_jobs::*;
-use crate::{CodecConfig, ModelConfig, OptimizerConfig, ReductionCodec, StageState};
+pub use self::verification_jobs::*;
+use crate::{CodecConfig, ModelConfig, OptimizerConfig, ReductionCodec, Sketch, StageState};
 
 /// The settings under which a stage's jobs run.
 #[derive(Clone, Copy)]
@@ -107,5 +111,7 @@ define_backend! {
     accumulate_gradients(AccumulateJob) -> ();
     encode_shards(EncodeJob) -> Vec<EncodedShard>;
     reduce_shard(ReduceJob) -> EncodedShard;
+    sketch_gradient(SketchJob) -> Sketch;
+    check_work(CheckJob) -> Check;
     run_inference(InferenceJob) -> Vec<InferenceOutput>;
 }

@@ -18,6 +18,9 @@ const DEFAULT_TAPE_BYTES: usize = 1 << 30;
 const MAX_DEFERRED_BYTES: usize = 512 << 20;
 /// Answers and scoring each pin up to two versions.
 const MAX_PINNED_VERSION_COUNT: usize = 4;
+/// Verification keeps at least one closed step, and further ones up to these limits.
+const MAX_CLOSED_STEP_COUNT: usize = 16;
+const MAX_CLOSED_STEP_BYTES: usize = 24 << 20;
 const MIN_CACHE_BYTES: usize = 16 << 20;
 /// The resolution of the limits between the minimal and the preferred ones.
 const LEVEL_COUNT: usize = 256;
@@ -159,6 +162,7 @@ impl<'a> MemoryModel<'a> {
                 config.training.max_unsaved_steps as usize,
             ),
             pinned_version_count: interpolate(1, MAX_PINNED_VERSION_COUNT),
+            closed_step_count: (MAX_CLOSED_STEP_BYTES / self.count_closed_step_bytes()).clamp(1, MAX_CLOSED_STEP_COUNT),
             cache_byte_count: interpolate(required_cache_bytes.max(MIN_CACHE_BYTES).min(cache_bytes), cache_bytes),
             pool_byte_count: interpolate(
                 self.get_scratch_bytes() / 2,
@@ -182,7 +186,8 @@ impl<'a> MemoryModel<'a> {
             self.count_version_bytes(limits),
             self.count_pass_bytes(limits),
             self.count_transition_bytes(),
-            self.count_retained_bytes(limits),
+            self.count_open_steps(limits) * self.count_tensor_bytes(),
+            self.count_verification_bytes(limits),
             limits.cache_byte_count,
             // The file and the state of a checkpoint that is being transferred.
             2 * SNAPSHOT_BYTES_PER_PARAMETER as usize * self.sizes.parameter_count,
@@ -231,13 +236,25 @@ impl<'a> MemoryModel<'a> {
 
     /// A replica keeps the activations and gradients of both its boundaries until their step is saved. The count is for
     /// an equal share in a stage of the formation size.
-    fn count_retained_bytes(&self, limits: &MemoryLimits) -> usize {
+    fn count_tensor_bytes(&self) -> usize {
         let Self { config, stage_index, .. } = *self;
         let boundary_count = usize::from(stage_index > 0) + usize::from(stage_index + 1 < config.model.stage_count);
         let row_count = config.training.batch_tokens.div_ceil(config.placement.get_formation_size(stage_index));
         let count_bytes = |bits| get_encoded_byte_count(row_count, config.model.get_activation_width(), bits);
         let boundary_bytes = count_bytes(config.codec.activation_bits) + count_bytes(config.codec.gradient_bits);
-        self.count_open_steps(limits) * boundary_count * boundary_bytes
+        boundary_count * boundary_bytes
+    }
+
+    /// The weights of a closed step, its tensors, and the parts that the replica has sent and summed.
+    fn count_closed_step_bytes(&self) -> usize {
+        self.version_bytes + self.count_tensor_bytes() + 2 * self.encoded_gradient_bytes
+    }
+
+    /// The proof of a contribution holds a further step and a gradient sum.
+    fn count_verification_bytes(&self, limits: &MemoryLimits) -> usize {
+        let byte_count =
+            (limits.closed_step_count + 1) * self.count_closed_step_bytes() + 4 * self.sizes.trainable_count;
+        if self.config.training.verify_work { byte_count } else { 0 }
     }
 }
 

@@ -259,7 +259,7 @@ impl Context<'_> {
     fn schedule_task(&mut self, lane: JobLane, priority: JobPriority, is_independent: bool, task: Task) {
         let environment = &mut *self.environment;
         let id = environment.job_submission_times.last_key_value().map_or(0, |(id, _)| id + 1);
-        let id = matches!(lane, JobLane::Pipeline | JobLane::State).then_some(id);
+        let id = (matches!(lane, JobLane::Pipeline | JobLane::State) && priority != JobPriority::Idle).then_some(id);
         environment.job_submission_times.extend(id.map(|id| (id, self.now)));
         environment.outbox.outputs.push_back(Output::RunJob(ScheduledJob { lane, priority, is_independent, id, task }));
     }

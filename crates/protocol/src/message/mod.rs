@@ -8,6 +8,7 @@ mod seed;
 mod serving;
 mod step;
 mod transfer;
+mod verification;
 mod version_checksum;
 
 use bytes::Bytes;
@@ -25,6 +26,7 @@ pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, S
 pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};
 pub use self::transfer::{CheckpointMessage, OperationOffer, TransferMessage};
 pub(crate) use self::transfer::{MAX_OFFER_COUNT, PUSH_CREDIT_BYTES};
+pub use self::verification::{Challenge, ResultId, ResultItem, VerificationMessage};
 pub use self::version_checksum::VersionChecksums;
 use crate::compression::{compress_record, decompress_record};
 use crate::encoding::{DecodeError, TAGGED_FORMAT, append_tagged, decode_known_fields, encode_versioned, split_header};
@@ -46,6 +48,7 @@ pub enum Message {
     Transfer(TransferMessage),
     Admission(AdmissionMessage),
     Serving(ServingMessage),
+    Verification(VerificationMessage),
 }
 
 /// A message that cannot contain weights, tensors or seeds. Only these may go to a peer that is not a certified member.
@@ -107,6 +110,7 @@ impl Message {
             Self::Admission(content) => compress_variant(5, content),
             Self::Serving(content @ ServingMessage::Batch(_)) => encode_variant(6, content),
             Self::Serving(content) => compress_variant(6, content),
+            Self::Verification(content) => encode_variant(7, content),
         }
     }
 
@@ -125,6 +129,7 @@ impl Message {
             4 => decode_variant(content, MAX_TRANSFER_MESSAGE_BYTES).map(Self::Transfer),
             5 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Admission),
             6 => decode_variant(content, MAX_MESSAGE_BYTES).map(Self::Serving),
+            7 => decode_variant(content, MAX_CONTROL_MESSAGE_BYTES).map(Self::Verification),
             _ => Err(DecodeError::UnsupportedVersion(variant_index)),
         }
     }
@@ -153,6 +158,7 @@ impl Message {
             Self::Transfer(TransferMessage::Successors { is_pushed: true, .. }) => Priority::Bulk,
             Self::Feed(FeedMessage::Snapshot(_)) => Priority::Serving,
             Self::Admission(message) => message.get_priority(),
+            Self::Verification(message) => message.get_priority(),
             Self::Serving(ServingMessage::Receipt { .. }) => Priority::Control,
             Self::Serving(_) => Priority::Serving,
             _ => Priority::Control,
@@ -179,6 +185,7 @@ impl Message {
             Self::Seed(SeedMessage::Seed { .. }) if ledger.saved.is_none() => Some(Audience::OwnStage),
             Self::Seed(SeedMessage::Seed { boundary_index, .. }) => Some(Audience::Boundary(*boundary_index)),
             Self::Transfer(_) => Some(Audience::OwnStage),
+            Self::Verification(message) => message.is_derived_from_weights().then_some(Audience::OwnStage),
             Self::Serving(ServingMessage::Batch(_)) => Some(Audience::NextStage),
             Self::Serving(ServingMessage::TokenBatch(_)) => Some(Audience::OwnStage),
             Self::Serving(ServingMessage::Targets { .. }) => Some(Audience::LastStage),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use shapeshift_model::compute::TensorKind;
 
-use super::VersionChecksums;
+use super::{ResultItem, VersionChecksums};
 use crate::encoding::is_default;
 use crate::ledger::Ledger;
 use crate::version::{Digest, Position};
@@ -62,6 +62,24 @@ pub enum StepBody {
     ReductionRequest { revision: u64, contribution_indices: Vec<usize>, shard_indices: Vec<usize> },
 }
 
+impl StepBody {
+    /// The result in the message, with its bytes. A request has none.
+    pub fn get_result(&self) -> Option<(ResultItem, &Bytes)> {
+        match *self {
+            Self::Tensor { kind, microbatch_index, ref bytes, .. } => {
+                Some((ResultItem::Tensor { kind, microbatch_index }, bytes))
+            }
+            Self::Contribution(GradientPart { revision, shard_index, ref bytes, .. }) => {
+                Some((ResultItem::Contribution { revision, shard_index }, bytes))
+            }
+            Self::Shard(GradientPart { revision, shard_index, ref bytes, .. }) => {
+                Some((ResultItem::Sum { revision, shard_index }, bytes))
+            }
+            Self::TensorRequest { .. } | Self::ReductionRequest { .. } => None,
+        }
+    }
+}
+
 impl StepMessage {
     /// Whether no recipient can use this message from `stage_index` once it has `ledger`.
     pub(crate) fn is_obsolete(&self, ledger: &Ledger, stage_index: usize) -> bool {
@@ -79,10 +97,6 @@ impl StepMessage {
 
     /// The activations, gradients or targets in the message. A request has none.
     pub fn get_payload(&self) -> Option<&Bytes> {
-        match &self.body {
-            StepBody::Tensor { bytes, .. } => Some(bytes),
-            StepBody::Contribution(part) | StepBody::Shard(part) => Some(&part.bytes),
-            StepBody::TensorRequest { .. } | StepBody::ReductionRequest { .. } => None,
-        }
+        self.body.get_result().map(|(_, bytes)| bytes)
     }
 }

@@ -172,6 +172,9 @@ impl Participant {
         if !ledger.members.contains_key(&context.member_id) || ledger.admission.is_removed(context.member_id) {
             return self.request_exit(environment, ExitReason::Removed);
         }
+        if let Some(offense) = ledger.find_executed_verdict(context.member_id) {
+            return self.request_exit(environment, ExitReason::RemovedByVerdict(offense));
+        }
         match (self.is_registered, context.is_registered()) {
             (true, false) => return self.request_exit(environment, ExitReason::Fenced),
             (false, true) => {

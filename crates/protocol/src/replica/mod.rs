@@ -36,16 +36,20 @@ use self::state_transfer::unadopted_update::UnadoptedUpdate;
 use self::training::partners::ReductionPartners;
 use self::training::step::StepJobResult;
 use self::training::trainer::Trainer;
+use self::training::verification::VerificationJobResult;
 use crate::context::Context;
 use crate::io::{InitialWeights, RoleOutput, StoredContents, TransferSpool};
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{Health, MemberReport, Message, Performance, SeedMessage, StepMessage, TransferMessage};
+use crate::message::{
+    Health, MemberReport, Message, Performance, SeedMessage, StepMessage, TransferMessage, VerificationMessage,
+};
 use crate::planning::LinkSurvey;
 use crate::status::Status;
 use crate::version::{Digest, Position, Version};
 
 pub(crate) enum ReplicaJobResult {
     Step(StepJobResult),
+    Verification(VerificationJobResult),
     Derived(Box<Derived>),
     Encoded(EncodedVersion),
     Archive(ArchiveJobResult),
@@ -161,6 +165,17 @@ impl Replica {
         }
     }
 
+    pub fn handle_verification_message(
+        &mut self,
+        context: &mut Context,
+        sender: MemberId,
+        message: VerificationMessage,
+    ) {
+        if context.is_registered() {
+            self.trainer.handle_verification_message(context, sender, message);
+        }
+    }
+
     pub fn handle_seed_message(&mut self, context: &mut Context, sender: MemberId, message: SeedMessage) {
         self.has_urgent_change |= self.seeds.handle_message(context, sender, message);
         self.reconcile_with_ledger(context);
@@ -202,6 +217,7 @@ impl Replica {
             ReplicaJobResult::Step(result) => {
                 return self.trainer.handle_job_result(context, &mut self.chain, result, duration);
             }
+            ReplicaJobResult::Verification(result) => return self.trainer.verifier.handle_job_result(context, result),
             ReplicaJobResult::Derived(derived) => {
                 let is_valid = self.chain.finish_derivation(context, *derived);
                 if self.persistence.is_restoring() {
@@ -310,6 +326,7 @@ impl Replica {
     /// Fills in what this replica is doing. `status` already has the fields that follow from the ledger.
     pub fn describe_activity(&self, ledger: &Ledger, now: Instant, status: &mut Status) {
         status.held_position = self.get_held_position();
+        self.trainer.verifier.describe_checks(status);
         status.download = self.catch_up.get_progress(now);
         if let Some(reason) = self.persistence.get_failure() {
             status.wait_reasons.push(format!("this node cannot write to its disk: {reason}"));

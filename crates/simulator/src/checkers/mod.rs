@@ -115,6 +115,9 @@ impl World {
             self.trace(0, format_args!("COMMIT {} {command:?}: {result:?}", self.consensus.ledger.index));
             match command {
                 Command::Abort { .. } if result.is_ok() => self.statistics.abort_count += 1,
+                Command::Verdict(verdict) if result.is_ok() => {
+                    self.report_violation(Promise::Consistency, format!("an honest member has {verdict:?}"))
+                }
                 Command::CommitSeed { epoch, boundary_index, commitment } if result.is_ok() => {
                     self.checkers.fold_seeds.commitments.insert((*epoch, *boundary_index), commitment.0);
                 }
@@ -141,6 +144,10 @@ impl World {
             }
             Event::CaughtUp { .. } => self.statistics.catch_up_count += 1,
             Event::WrongResult { member } => self.check_wrong_result(*member),
+            Event::WorkDisputed { member, step, result } => {
+                let description = format!("machine {index} disputes the correct {result} of {member:?} in step {step}");
+                self.report_violation(Promise::Consistency, description)
+            }
             Event::CorruptionDetected { .. } => self.statistics.corruption_count += 1,
             Event::Rejected { .. } => self.statistics.rejected_message_count += 1,
             Event::Saved { position, digest, .. } => self.check_reported_save(index, *position, *digest),

@@ -31,3 +31,4 @@ mod stragglers;
 mod striping;
 mod surge;
 mod upgrades;
+mod verdicts;

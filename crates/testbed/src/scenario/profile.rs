@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use shapeshift_network::LinkConditions;
-use shapeshift_node::{GpuProfile, Limits, NodeSettings, Supervision};
+use shapeshift_node::{ArithmeticFault, GpuProfile, Limits, NodeSettings, Supervision};
 
 use super::{Action, Scenario};
 use crate::units::{BitRate, ByteCount};
@@ -117,6 +117,7 @@ pub(super) struct ComputeClass {
     threads: Option<NonZeroUsize>,
     gigaflops: Option<f64>,
     gpu: Option<GpuClass>,
+    fault: Option<ArithmeticFault>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -145,6 +146,7 @@ pub struct NodeProfile {
     /// What `estimate` assumes for one thread.
     pub gigaflops: f64,
     pub gpu: Option<GpuProfile>,
+    pub arithmetic_fault: Option<ArithmeticFault>,
     pub disk_bytes_per_second: Option<NonZeroU64>,
     pub disk_sync_latency: Duration,
 }
@@ -160,6 +162,7 @@ impl NodeProfile {
                 requested_stage,
                 link: self.link.clone(),
                 emulated_gpu: self.gpu,
+                arithmetic_fault: self.arithmetic_fault,
                 compute_slowdown: self.compute_slowdown,
                 disk_bytes_per_second: self.disk_bytes_per_second,
                 disk_sync_latency: self.disk_sync_latency,
@@ -242,6 +245,7 @@ impl Scenario {
             link: self.has_emulated_links().then(|| self.build_link(&links[index], regions[index])),
             compute_slowdown: compute[index].slowdown.unwrap_or(1.0),
             thread_count: compute[index].threads,
+            arithmetic_fault: compute[index].fault,
             gigaflops: compute[index].gigaflops.unwrap_or(DEFAULT_GIGAFLOPS),
             gpu: compute[index]
                 .gpu

@@ -7,10 +7,10 @@
 mod frame;
 mod quantizer;
 mod residual;
+mod shard_values;
 mod subspace;
 mod units;
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -88,8 +88,7 @@ impl WhitenedCodec {
         let precision = parent.get_weights().get_training_precision();
         for tile in list_tiles(&self.matrices, blocks) {
             let (matrix, unit_count) = (tile.matrix, tile.units.len());
-            let subspace = parent.optimizer.subspaces.get(tile.matrix_index);
-            let subspace = subspace.map_or_else(|| Cow::Owned(Subspace::new(matrix)), Cow::Borrowed);
+            let subspace = Subspace::find_in_state(parent, &tile);
             let mut values = matrix.read_units(&gradient.as_slice()[matrix.layout.get_range()], tile.units.clone());
             add_residual_to_nonzero_units(
                 residual,

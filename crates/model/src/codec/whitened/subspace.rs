@@ -3,12 +3,14 @@
 //! They are the leading eigenvectors of a moving average of the gradients' Gram matrices, each scaled to trace 1. Every
 //! update makes one subspace iteration, without forming a Gram matrix.
 
+use std::borrow::Cow;
+
 use shapeshift_kernels::{MatrixView, compute_dot_product};
 
-use super::units::UnitMatrix;
-use crate::Layout;
+use super::units::{Tile, UnitMatrix};
 use crate::fold::StageTransforms;
 use crate::numeric::{add_multiple, compute_squared_norm, scale_values};
+use crate::{Layout, StageState};
 
 /// The weight of the earlier gradients in the moving average.
 const DECAY_RATE: f32 = 0.7;
@@ -34,6 +36,12 @@ impl Subspace {
         let mut directions = vec![0.0; matrix.direction_count * matrix.width];
         directions.iter_mut().step_by(matrix.width + 1).for_each(|value| *value = 1.0);
         Self { directions, eigenvalues: vec![0.0; matrix.direction_count], clipping_factor: 1.0 }
+    }
+
+    /// Returns the directions that whiten `tile` in an update of `parent`.
+    pub(super) fn find_in_state<'a>(parent: &'a StageState, tile: &Tile) -> Cow<'a, Self> {
+        let subspace = parent.optimizer.subspaces.get(tile.matrix_index);
+        subspace.map_or_else(|| Cow::Owned(Self::new(tile.matrix)), Cow::Borrowed)
     }
 
     fn get_width(&self) -> usize {

@@ -5,6 +5,7 @@ mod passes;
 mod reduction;
 mod resources;
 mod states;
+mod verification;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 
 pub use self::reduction::verify_shard;
 use self::resources::Resources;
+use super::fault_injection::FaultInjector;
 use super::*;
 
 /// A [`Backend`] that computes on `D`. Jobs that name the same transient resource must not run at the same time.
@@ -19,11 +21,17 @@ use super::*;
 pub struct Executor<D> {
     device: D,
     resources: Resources,
+    fault_injector: FaultInjector,
 }
 
 impl<D: Device> Executor<D> {
     pub fn new(device: D) -> Self {
-        Self { device, resources: Resources::default() }
+        Self { device, resources: Resources::default(), fault_injector: FaultInjector::default() }
+    }
+
+    /// For tests: makes later training results or checks wrong.
+    pub fn inject_fault(&self, fault: Option<ArithmeticFault>) {
+        self.fault_injector.set_fault(fault);
     }
 
     pub fn get_device(&self) -> &D {
@@ -89,7 +97,15 @@ impl<D: Device> Backend for Executor<D> {
     }
 
     fn reduce_shard(&self, config: StageConfig, job: ReduceJob) -> Result<EncodedShard, JobError> {
-        reduction::reduce_contributions(config, job)
+        reduction::reduce_contributions(config, self.fault_injector.alter_reduction(job))
+    }
+
+    fn sketch_gradient(&self, config: StageConfig, job: SketchJob) -> Result<Sketch, JobError> {
+        self.handle_device_loss(self.execute_sketch(config, &job))
+    }
+
+    fn check_work(&self, config: StageConfig, job: CheckJob) -> Result<Check, JobError> {
+        self.handle_device_loss(self.execute_check(config, job)).map(|check| self.fault_injector.alter_check(check))
     }
 
     fn run_inference(&self, config: StageConfig, job: InferenceJob) -> Result<Vec<InferenceOutput>, JobError> {

@@ -12,13 +12,13 @@ use crate::compute::{
 use crate::{Buffer, RowCodec, StageInput, compute_squared_norm};
 
 /// Encodes, decodes and checks the tensors of one microbatch.
-struct TensorCodec<'a> {
+pub(super) struct TensorCodec<'a> {
     config: StageConfig<'a>,
     token_count: usize,
 }
 
 impl<'a> TensorCodec<'a> {
-    fn new(config: StageConfig<'a>, sequences: &Range<u64>) -> Self {
+    pub fn new(config: StageConfig<'a>, sequences: &Range<u64>) -> Self {
         Self { config, token_count: (sequences.end - sequences.start) as usize * config.model.sequence_length }
     }
 
@@ -28,11 +28,11 @@ impl<'a> TensorCodec<'a> {
         create_codec(self.config.model, self.config.codec)
     }
 
-    fn encode(&self, kind: TensorKind, values: &[f32]) -> Bytes {
+    pub fn encode(&self, kind: TensorKind, values: &[f32]) -> Bytes {
         self.get_row_codec(kind).encode(values).into()
     }
 
-    fn decode(&self, kind: TensorKind, bytes: &[u8]) -> Result<Buffer, JobError> {
+    pub fn decode(&self, kind: TensorKind, bytes: &[u8]) -> Result<Buffer, JobError> {
         let config = self.config;
         let values = self
             .get_row_codec(kind)
@@ -49,7 +49,7 @@ impl<'a> TensorCodec<'a> {
         verdict.map(|()| values).map_err(|error| JobError::InvalidTensor(kind, error.to_string()))
     }
 
-    fn decode_targets(&self, bytes: &[u8]) -> Result<Vec<u32>, JobError> {
+    pub fn decode_targets(&self, bytes: &[u8]) -> Result<Vec<u32>, JobError> {
         let (token_count, vocabulary_size) = (self.token_count, self.config.model.vocabulary_size);
         let is_valid = |targets: &Vec<u32>| {
             targets.len() == token_count && targets.iter().all(|token| (*token as usize) < vocabulary_size)
@@ -61,26 +61,39 @@ impl<'a> TensorCodec<'a> {
     }
 }
 
-struct ForwardValues<Tape> {
-    output: Buffer,
-    tape: Tape,
-    targets: Option<Vec<u32>>,
+pub(super) struct ForwardValues<Tape> {
+    pub output: Buffer,
+    pub tape: Tape,
+    pub targets: Option<Vec<u32>>,
 }
 
 impl<D: Device> Executor<D> {
-    fn compute_forward(&self, codec: &TensorCodec, job: &ForwardJob) -> Result<ForwardValues<D::Tape>, JobError> {
-        let state = self.get_state(&job.state)?;
-        let ((output, tape), targets) = match &job.input {
+    /// Encodes the result of a pass over `sequences`.
+    fn encode_result(&self, config: StageConfig, sequences: &Range<u64>, kind: TensorKind, mut rows: Buffer) -> Bytes {
+        let first_token_index = sequences.start * config.model.sequence_length as u64;
+        self.fault_injector.record_step(first_token_index / config.batch_tokens as u64 + 1);
+        self.fault_injector.alter_values(kind.into(), &mut rows);
+        TensorCodec::new(config, sequences).encode(kind, &rows)
+    }
+
+    pub(super) fn compute_forward(
+        &self,
+        codec: &TensorCodec,
+        state: &D::State,
+        sequences: &Range<u64>,
+        input: &PassInput,
+    ) -> Result<ForwardValues<D::Tape>, JobError> {
+        let ((output, tape), targets) = match input {
             PassInput::Corpus(corpus) => {
                 let (data_seed, length) =
-                    (D::get_host_state(&state).get_data_seed(), codec.config.model.sequence_length);
+                    (D::get_host_state(state).get_data_seed(), codec.config.model.sequence_length);
                 let (inputs, targets) =
-                    corpus.read_sequences(&data_seed, job.sequences.clone(), length).map_err(JobError::Corpus)?;
-                (self.device.run_forward(&state, StageInput::Tokens(&inputs))?, Some(targets))
+                    corpus.read_sequences(&data_seed, sequences.clone(), length).map_err(JobError::Corpus)?;
+                (self.device.run_forward(state, StageInput::Tokens(&inputs))?, Some(targets))
             }
             PassInput::Activation(bytes) => {
                 let input = codec.decode(TensorKind::Activation, bytes)?;
-                (self.device.run_forward(&state, StageInput::Activations(&input))?, None)
+                (self.device.run_forward(state, StageInput::Activations(&input))?, None)
             }
         };
         Ok(ForwardValues { output, tape, targets })
@@ -88,9 +101,10 @@ impl<D: Device> Executor<D> {
 
     pub(super) fn execute_forward(&self, config: StageConfig, job: &ForwardJob) -> Result<ForwardOutput, JobError> {
         let codec = TensorCodec::new(config, &job.sequences);
-        let ForwardValues { output, tape, targets } = self.compute_forward(&codec, job)?;
+        let ForwardValues { output, tape, targets } =
+            self.compute_forward(&codec, &self.get_state(&job.state)?, &job.sequences, &job.input)?;
         Ok(ForwardOutput {
-            activation: codec.encode(TensorKind::Activation, &output),
+            activation: self.encode_result(config, &job.sequences, TensorKind::Activation, output),
             targets: targets.map(|targets| postcard::to_stdvec(&targets).expect("integers are serializable").into()),
             tape_byte_count: D::get_tape_byte_count(&tape),
             tape: self.resources.insert_transient(tape),
@@ -102,10 +116,11 @@ impl<D: Device> Executor<D> {
         let output_gradient = codec.decode(TensorKind::Gradient, &job.output_gradient)?;
         let tape = match job.tape.as_ref().and_then(|tape| self.resources.take_transient(tape).ok()) {
             Some(tape) => tape,
-            None => self.compute_forward(&codec, &job.forward)?.tape,
+            None => self.compute_forward(&codec, &state, &job.forward.sequences, &job.forward.input)?.tape,
         };
         let (gradient, weight_tape) = self.device.run_backward(&state, tape, &output_gradient)?;
-        let gradient = (config.stage_index > 0).then(|| codec.encode(TensorKind::Gradient, &gradient));
+        let gradient = (config.stage_index > 0)
+            .then(|| self.encode_result(config, &job.forward.sequences, TensorKind::Gradient, gradient));
         Ok(BackwardOutput { gradient, weight_tape: self.resources.insert_transient(weight_tape), loss: 0.0 })
     }
 
@@ -115,7 +130,7 @@ impl<D: Device> Executor<D> {
         let (targets, token_weight) = (codec.decode_targets(&job.targets)?, 1.0 / config.batch_tokens as f32);
         let (loss, gradient, weight_tape) =
             self.device.compute_loss(&state, StageInput::Activations(&input), &targets, token_weight)?;
-        let gradient = Some(codec.encode(TensorKind::Gradient, &gradient));
+        let gradient = Some(self.encode_result(config, &job.sequences, TensorKind::Gradient, gradient));
         Ok(BackwardOutput { gradient, weight_tape: self.resources.insert_transient(weight_tape), loss })
     }
 }

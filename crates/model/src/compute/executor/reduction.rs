@@ -20,7 +20,7 @@ impl ShardFormat {
 }
 
 /// Inverts the entropy coding of [`ShardFormat::finish_encoding`].
-fn decompress_shard(codec: &ReductionCodec, shard: Bytes, blocks: &Range<usize>) -> Result<Bytes, String> {
+pub(super) fn decompress_shard(codec: &ReductionCodec, shard: Bytes, blocks: &Range<usize>) -> Result<Bytes, String> {
     match codec {
         ReductionCodec::FixedWidth(codec) => decompress_part(shard, codec.get_byte_count(blocks.clone())),
         ReductionCodec::Whitened(_) => Ok(shard),
@@ -56,6 +56,8 @@ impl<D: Device> Executor<D> {
         let mut sum = self.resources.take_transient(&job.sum)?;
         let encode_shard = |shard: &ShardFormat| {
             let gradient = self.device.complete_values(&mut sum, codec.get_value_indices(shard.blocks.clone()))?;
+            let altered_gradient = self.fault_injector.alter_gradient(gradient);
+            let gradient = altered_gradient.as_ref().unwrap_or(gradient);
             Ok(shard.finish_encoding(&codec, codec.encode(&parent, gradient, residual, shard.blocks.clone())))
         };
         let parts = job.shards.iter().map(encode_shard).collect::<Result<_, JobError>>()?;

@@ -155,7 +155,9 @@ impl Quarantines {
         });
         let mut suspects: Vec<_> = suspects.collect();
         suspects.sort_by_key(|(member_id, _, is_blocking)| (!is_blocking, ledger.is_available(*member_id)));
-        let mut selected = BTreeMap::new();
+        let with_verdict = live_replicas.iter().filter(|member_id| ledger.verdicts.contains_key(member_id));
+        let mut selected = BTreeMap::from_iter(with_verdict.map(|member_id| (*member_id, QuarantineCause::Verdict)));
+        suspects.retain(|(member_id, ..)| !selected.contains_key(member_id));
         for (member_id, cause, is_blocking) in suspects {
             let others = live_replicas.iter().copied().filter(|id| *id != member_id && !selected.contains_key(id));
             let others: BTreeSet<_> = others.collect();

@@ -21,6 +21,10 @@ impl CheckedMessage {
         self.tag
     }
 
+    pub fn get_parts(&self) -> (MemberId, &StepBody) {
+        (self.sender, &self.body)
+    }
+
     pub fn into_parts(self) -> (MemberId, StepBody) {
         (self.sender, self.body)
     }

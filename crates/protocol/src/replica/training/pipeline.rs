@@ -14,6 +14,7 @@ use shapeshift_model::compute::{
 
 use super::accumulation::{AccumulationBatch, AccumulationLimits};
 use super::corpus::TrainingCorpus;
+use super::record::Payloads;
 use super::reduction::SumMetadata;
 use super::step::{StepJobOutput, StepScope};
 use super::turnaround::{Turnaround, TurnaroundLink};
@@ -21,7 +22,7 @@ use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::MemberId;
-use crate::message::{StepBody, TensorKind, VersionChecksums};
+use crate::message::{ResultItem, StepBody, TensorKind, VersionChecksums};
 
 /// Bounds the size of one request.
 const MAX_REQUESTED_TENSOR_COUNT: usize = 1024;
@@ -118,6 +119,8 @@ pub(super) struct Pipeline {
     turnaround: Turnaround,
     /// How many microbatches have passed each phase, by the phase's first event.
     phase_counts: BTreeMap<StepPhase, usize>,
+    /// A received tensor was dropped, possibly after a result had been computed from it.
+    has_dropped_input: bool,
 }
 
 fn has_credit(
@@ -142,6 +145,21 @@ impl Pipeline {
             let job = PrepareJob(self.limits.create_target(state, sum));
             scope.submit_job(context, JobLane::Pipeline, JobPriority::Deferred, job, |_| StepJobOutput::Prepared);
         }
+    }
+
+    /// Returns the received and the produced tensors, if the former are the inputs of the latter.
+    pub fn list_tensors(&self, own_id: MemberId) -> Option<Payloads> {
+        let mut tensors = Vec::new();
+        for (&microbatch_index, batch) in &self.microbatches {
+            for kind in TensorKind::ALL {
+                let item = ResultItem::Tensor { kind, microbatch_index };
+                tensors.extend(batch.received[kind as usize].clone().map(|(sender, bytes)| ((sender, item), bytes)));
+                tensors.extend(
+                    batch.produced[kind as usize].as_ref().map(|tensor| ((own_id, item), tensor.bytes.clone())),
+                );
+            }
+        }
+        (!self.has_dropped_input).then(|| Payloads::from_iter(tensors))
     }
 
     pub fn release_sum(&mut self) {
@@ -433,7 +451,10 @@ impl Pipeline {
     fn handle_pass_error(&mut self, context: &mut Context, index: u32, error: &JobError) {
         let batch = self.microbatches.entry(index).or_default();
         let invalid_tensor = match error {
-            JobError::InvalidTensor(kind, _) => batch.received[*kind as usize].take(),
+            JobError::InvalidTensor(kind, _) => {
+                self.has_dropped_input = true;
+                batch.received[*kind as usize].take()
+            }
             _ => None,
         };
         batch.progress = if invalid_tensor.is_some() { Progress::Waiting } else { Progress::Failed };

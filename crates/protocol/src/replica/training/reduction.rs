@@ -18,6 +18,7 @@ use shapeshift_model::compute::{
 };
 use shapeshift_model::{Layout, ReductionCodec, Residual};
 
+use super::record::ReductionRecord;
 use super::step::{StepJobOutput, StepScope};
 use crate::config::RunConfig;
 use crate::context::Context;
@@ -95,6 +96,7 @@ impl Shard {
 
 pub(super) struct Reduction {
     pub revision: u64,
+    pub record: ReductionRecord,
     codec: ReductionCodec,
     /// What this node's encodings left out of this revision. It takes effect only with the revision's update, so a
     /// repeated or aborted step starts from the parent's residual again.
@@ -135,6 +137,8 @@ impl Reduction {
         if stripes.len() > 1 {
             matrix_ends = codec.list_matrix_ends(&Layout::new(&config.model, context.stage_index));
         }
+        let microbatch_owners = scope.routes.get_owners(context.stage_index).to_vec();
+        let record = ReductionRecord::new(plan.revision, ranges.clone(), microbatch_owners);
         let shards = ranges.into_iter().map(|(owner, blocks)| Shard {
             owner,
             blocks,
@@ -151,6 +155,7 @@ impl Reduction {
             is_compressed,
             pending_stripes: (0..stripes.len()).collect(),
             revision: plan.revision,
+            record,
             codec,
             residual: Residual::default(),
             contributors: scope.routes.get_owners(context.stage_index).iter().copied().collect(),
@@ -221,6 +226,7 @@ impl Reduction {
                     self.shards.iter_mut().enumerate().skip(first_shard_index).zip(parts)
                 {
                     self.residual.add_residual(residual);
+                    self.record.add_contribution(context.member_id, shard_index, bytes.clone());
                     let part = build_part(shard_index, metadata, bytes);
                     scope.send(context, shard.owner, StepBody::Contribution(part.clone()));
                     shard.own_contribution = Some((part, context.now));
@@ -228,7 +234,10 @@ impl Reduction {
             }
             ReductionJobOutput::Reduced { shard_index, metadata, result: Ok(EncodedShard { bytes, residual }) } => {
                 self.residual.add_residual(residual);
-                self.shards[shard_index].contributions.clear();
+                for (contributor, part) in std::mem::take(&mut self.shards[shard_index].contributions) {
+                    self.record.add_contribution(contributor, shard_index, part.bytes);
+                }
+                self.record.add_sum(context.member_id, shard_index, bytes.clone());
                 let mut recipients = self.get_participants();
                 recipients.extend(context.ledger.get_update_recipients(context.stage_index));
                 let part = build_part(shard_index, metadata, bytes);

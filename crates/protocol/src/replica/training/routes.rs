@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::ledger::{MemberId, Plan};
 use crate::message::TensorKind;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(in crate::replica) struct Routes {
     /// For each relevant stage, the plan revision and the owner of each microbatch.
     stages: BTreeMap<usize, (u64, Vec<MemberId>)>,

@@ -7,20 +7,23 @@ use shapeshift_model::compute::{DeriveJob, StaleVersion, StateId};
 
 use super::step::{StepJobOutput, StepScope};
 use crate::context::Context;
+use crate::identity::compute_digest;
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::StaleSource;
 use crate::replica::chain::Chain;
-use crate::version::Version;
+use crate::version::{Digest, Version};
 
 pub(in crate::replica) struct StaleWeights {
     source: StaleSource,
     /// The version of `source`, once the weights or the job that computes them have been taken from it.
     pub acquired_version: Option<Version>,
+    /// Determines the weights, once they are acquired.
+    pub digest: Option<Digest>,
 }
 
 impl StaleWeights {
     pub fn new(source: StaleSource) -> Self {
-        Self { source, acquired_version: None }
+        Self { source, acquired_version: None, digest: None }
     }
 
     /// Whether the chain has dropped the source because the ledger contradicts it.
@@ -48,10 +51,15 @@ impl StaleWeights {
             Some((version, StaleVersion { state, folds, fold_kind: context.ledger.get_fold_kind(false) }))
         };
         let (version, source) = find_input(self.source.step)?;
-        let extrapolation = match self.source.extrapolation_factor {
-            Some(factor) => Some((find_input(self.source.step - 1)?.1, factor)),
-            None => None,
+        let (previous_version, extrapolation) = match self.source.extrapolation_factor {
+            Some(factor) => {
+                find_input(self.source.step - 1).map(|(version, input)| (Some(version), Some((input, factor))))?
+            }
+            None => (None, None),
         };
+        let commitments = Vec::from_iter(source.folds.iter().flatten().map(|seed| seed.get_commitment()));
+        let inputs = (version, previous_version, self.source.extrapolation_factor, commitments);
+        self.digest = Some(Digest(compute_digest("shapeshift stale weights v1", &inputs)));
         self.acquired_version = Some(version);
         if source.folds.is_empty() && extrapolation.is_none() {
             return Some(source.state);

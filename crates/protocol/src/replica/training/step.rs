@@ -9,6 +9,7 @@ use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
 use super::checked_message::CheckedMessage;
 use super::pipeline::{Pipeline, PipelineJobOutput};
+use super::record::{ReductionRecord, StepRecord, compute_settings_digest};
 use super::reduction::{Reduction, ReductionJobOutput, SumMetadata, VerifiedShard};
 use super::routes::Routes;
 use super::stale_weights::StaleWeights;
@@ -120,6 +121,10 @@ pub(in crate::replica) struct StepWork {
     pub last_shard_time: Option<Instant>,
     /// Present if this stage is stale in the step.
     pub stale_weights: Option<StaleWeights>,
+    settings_digest: Digest,
+    /// Determines the weights of the passes. `None` if they are missing, or have been replaced by others.
+    weights_digest: Option<Digest>,
+    finished_reduction: ReductionRecord,
 }
 
 impl StepWork {
@@ -142,7 +147,29 @@ impl StepWork {
             progress: StepProgress::new(context.now),
             last_shard_time: None,
             stale_weights: None,
+            settings_digest: compute_settings_digest(context.ledger, tag.position.step),
+            weights_digest: None,
+            finished_reduction: ReductionRecord::default(),
         }
+    }
+
+    pub(super) fn get_reduction_record(&self) -> &ReductionRecord {
+        self.reduction.as_ref().map_or(&self.finished_reduction, |reduction| &reduction.record)
+    }
+
+    /// Returns `None` unless the run verifies work, and all results follow from the present weights and inputs.
+    pub(super) fn create_record(&self, context: &Context) -> Option<StepRecord> {
+        let StepScope { tag, parent, pass_state, dataset, routes, .. } = &self.scope;
+        Some(StepRecord {
+            weights: self.weights_digest.zip(pass_state.clone()).filter(|_| context.ledger.verifies_work())?,
+            tensors: self.pipeline.list_tensors(context.member_id)?,
+            tag: *tag,
+            parent: parent.clone(),
+            settings_digest: self.settings_digest,
+            dataset: dataset.clone(),
+            routes: routes.clone(),
+            reduction: self.get_reduction_record().clone(),
+        })
     }
 
     /// Follows the plan of an unsaved step, and starts work when weights or `dataset` arrive.
@@ -201,6 +228,8 @@ impl StepWork {
         let StepTag { position, attempt } = self.scope.tag;
         let stale_source = self.stale_weights.as_ref().and_then(|weights| weights.acquired_version);
         self.scope.pass_digest = stale_source.map(|version| version.digest).or(self.scope.get_parent_digest());
+        let digest = self.stale_weights.as_ref().map_or(self.scope.get_parent_digest(), |weights| weights.digest);
+        self.weights_digest = digest.filter(|_| self.scope.pass_state.is_none() || digest == self.weights_digest);
         if self.scope.pass_state.replace(state).is_none() && context.stage_index == 0 {
             context.emit_event(Event::StepStarted { position, attempt });
         }
@@ -221,7 +250,10 @@ impl StepWork {
     /// Called once the chain has the step's version, from which peers can fetch the whole update.
     pub fn release_reduction(&mut self, context: &mut Context) {
         self.mark_update_known();
-        self.reduction.take().into_iter().for_each(|reduction| context.free_buffers(reduction));
+        if let Some(mut reduction) = self.reduction.take() {
+            self.finished_reduction = std::mem::take(&mut reduction.record);
+            context.free_buffers(reduction);
+        }
     }
 
     pub fn handle_message(&mut self, context: &mut Context, message: CheckedMessage) {

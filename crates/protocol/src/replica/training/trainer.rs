@@ -11,9 +11,10 @@ use super::checked_message::{Verdict, check_message};
 use super::pipeline::PipelineJobOutput;
 use super::stale_weights::StaleWeights;
 use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
+use super::verification::Verifier;
 use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{StepMessage, StepTag};
+use crate::message::{StepMessage, StepTag, VerificationMessage};
 use crate::planning::{PassKind, SpeedEstimate};
 use crate::replica::chain::Chain;
 use crate::version::{Digest, Position, Version};
@@ -34,6 +35,7 @@ pub(in crate::replica) struct Trainer {
     deferred_byte_count: usize,
     successor_waiters: Vec<(MemberId, Version)>,
     pub speed: SpeedEstimate,
+    pub verifier: Verifier,
 }
 
 impl Trainer {
@@ -72,7 +74,9 @@ impl Trainer {
                 && attempt == ledger.attempt
                 && ledger.get_step_epoch(*step) == Some(position.epoch)
         };
-        self.steps.extract_if(.., |step, work| !is_open(step, work)).for_each(|closed| context.free_buffers(closed));
+        self.steps
+            .extract_if(.., |step, work| !is_open(step, work))
+            .for_each(|(_, work)| self.verifier.close_step(context, work));
         if let Some(tip) = chain.get_tip_version().filter(|_| chain.is_anchored(context)) {
             for step in ledger.get_open_steps() {
                 let source_step = ledger.get_stale_source(context.stage_index, step).map_or(step - 1, |it| it.step);
@@ -135,6 +139,15 @@ impl Trainer {
         self.handle_message_since(context, chain, context.now, sender, message);
     }
 
+    pub fn handle_verification_message(
+        &mut self,
+        context: &mut Context,
+        sender: MemberId,
+        message: VerificationMessage,
+    ) {
+        self.verifier.handle_message(context, &self.steps, sender, message);
+    }
+
     /// Checks the deferred messages against a newer ledger.
     pub fn retry_deferred_messages(&mut self, context: &mut Context, chain: &mut Chain) {
         self.deferred_byte_count = 0;
@@ -160,6 +173,7 @@ impl Trainer {
                     self.advance_step(context, chain, step);
                 }
                 if let Some(work) = self.steps.get_mut(&step).filter(|work| work.scope.tag == message.get_tag()) {
+                    self.verifier.sample_message(context, work, message.get_parts());
                     work.handle_message(context, message);
                     work.apply_finished_update(context, chain);
                 }
@@ -214,6 +228,7 @@ impl Trainer {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
+        self.verifier.handle_tick(context);
         let now = context.now;
         while let Some((_, sender, message)) = self
             .deferred_messages

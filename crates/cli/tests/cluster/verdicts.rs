@@ -1,0 +1,51 @@
+//! Replicas with wrong results or false accusations are removed without the founders.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+use shapeshift_node::{NodeDirectory, NodeSettings};
+
+use crate::harness::{Workspace, wait_for};
+
+/// Wherever the two faulty nodes are placed, every stage keeps an honest majority.
+const SCENARIO: &str = r#"
+replicas = 5
+compute = [
+    { weight = 13 },
+    { fault = { kind = "sign_flip", result = "weight_gradient", first_step = 5 } },
+    { fault = { kind = "false_accusation" } },
+]
+"#;
+
+#[test]
+fn remove_exactly_the_faulty_nodes_and_cancel_their_credit() {
+    let workspace = Workspace::new();
+    workspace.write_file("scenario.toml", SCENARIO);
+    let mut local = workspace.spawn_local("--scenario scenario.toml --steps 100000 --rotation-interval 1s");
+    let status = workspace.wait_for_status("cluster", |status| {
+        let verdicts = status["verification"]["verdicts"].as_array().into_iter().flatten();
+        verdicts.filter(|verdict| verdict["is_removed"] == true).count() >= 2
+    });
+    local.wait_for_step(status["saved_step"].as_u64().unwrap() + 5);
+    let index_by_identity = |rows: &Value| -> BTreeMap<String, Value> {
+        rows.as_array().unwrap().iter().map(|row| (row["identity"].as_str().unwrap().into(), row.clone())).collect()
+    };
+    let verdicts = index_by_identity(&status["verification"]["verdicts"]);
+    let usage = wait_for("the usage report", || workspace.query_json("usage", "cluster"));
+    let volunteers = index_by_identity(&usage["volunteers"]);
+    assert_eq!(verdicts.len(), 2, "{verdicts:?}");
+    let directories = std::fs::read_dir(workspace.get_path("cluster")).unwrap();
+    let faulty_nodes = directories
+        .map(|entry| NodeDirectory(entry.unwrap().path()))
+        .filter_map(|directory| Some((NodeSettings::read(&directory).ok()?.supervision?.arithmetic_fault?, directory)));
+    let faulty_nodes = Vec::from_iter(faulty_nodes);
+    assert_eq!(faulty_nodes.len(), 2);
+    for (fault, directory) in faulty_nodes {
+        let identity = workspace.run_successfully(&format!("keygen --show {}", directory.get_key_path().display()));
+        let offense = &verdicts[identity.trim()]["offense"];
+        assert_eq!(offense["is_false_accusation"], fault.result.is_none());
+        assert!(offense["step"].as_u64().unwrap() >= fault.first_step, "{offense}");
+        assert!(volunteers.get(identity.trim()).is_none_or(|volunteer| volunteer["share"] == 0.0), "{usage}");
+        workspace.wait_for_status(directory.0.to_str().unwrap(), |status| status["is_running"] == false);
+    }
+}

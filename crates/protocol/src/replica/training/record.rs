@@ -1,0 +1,172 @@
+//! What a replica remembers of a step, so that it can prove its own results and recompute those of others.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shapeshift_data::Dataset;
+use shapeshift_model::compute::{MicrobatchInputs, PassInput, StateId};
+
+use super::corpus::TrainingCorpus;
+use super::routes::Routes;
+use crate::context::Context;
+use crate::identity::compute_digest;
+use crate::ledger::{Ledger, MemberId};
+use crate::message::{ResultId, ResultItem, StepTag, TensorKind};
+use crate::version::{Digest, Version};
+
+/// Results by their sender.
+pub(super) type Payloads = BTreeMap<(MemberId, ResultItem), Bytes>;
+
+/// One revision of a step's reduction.
+#[derive(Clone, Default)]
+pub(super) struct ReductionRecord {
+    pub revision: u64,
+    /// The owner and the blocks of each shard.
+    pub shards: Vec<(MemberId, Range<usize>)>,
+    pub microbatch_owners: Vec<MemberId>,
+    /// This node's contributions, and its sums with their terms.
+    pub payloads: Payloads,
+}
+
+impl ReductionRecord {
+    pub fn new(revision: u64, shards: Vec<(MemberId, Range<usize>)>, microbatch_owners: Vec<MemberId>) -> Self {
+        Self { revision, shards, microbatch_owners, payloads: Payloads::new() }
+    }
+
+    pub fn find_shard(&self, item: ResultItem) -> Option<&(MemberId, Range<usize>)> {
+        let (ResultItem::Contribution { revision, shard_index } | ResultItem::Sum { revision, shard_index }) = item
+        else {
+            return None;
+        };
+        self.shards.get(shard_index).filter(|_| revision == self.revision)
+    }
+
+    /// The microbatches in the contribution of `member_id`.
+    pub fn list_microbatches(&self, member_id: MemberId) -> Vec<u32> {
+        (0..).zip(&self.microbatch_owners).filter(|(_, owner)| **owner == member_id).map(|(index, _)| index).collect()
+    }
+
+    pub fn add_contribution(&mut self, contributor: MemberId, shard_index: usize, bytes: Bytes) {
+        self.payloads.insert((contributor, ResultItem::Contribution { revision: self.revision, shard_index }), bytes);
+    }
+
+    pub fn add_sum(&mut self, owner: MemberId, shard_index: usize, bytes: Bytes) {
+        self.payloads.insert((owner, ResultItem::Sum { revision: self.revision, shard_index }), bytes);
+    }
+}
+
+/// A snapshot of one step. Every result of this node in it was computed from the weights and the inputs in it.
+pub(super) struct StepRecord {
+    pub tag: StepTag,
+    /// The weights of the passes, with a digest that determines them.
+    pub weights: (Digest, StateId),
+    pub parent: Option<(Version, StateId)>,
+    /// The result of [`compute_settings_digest`] when the step was opened.
+    pub settings_digest: Digest,
+    pub dataset: Option<Arc<Dataset>>,
+    pub routes: Routes,
+    pub tensors: Payloads,
+    pub reduction: ReductionRecord,
+}
+
+fn get_sequences(ledger: &Ledger, step: u64, microbatch_index: u32) -> Range<u64> {
+    ledger.get_config().get_microbatch_sequences(ledger.get_data_step(step), microbatch_index)
+}
+
+/// Covers everything in `ledger` that the results of `step` depend on, apart from weights and plans.
+pub(super) fn compute_settings_digest(ledger: &Ledger, step: u64) -> Digest {
+    let config = ledger.get_config();
+    let batch = (config.training.batch_tokens, get_sequences(ledger, step, 0), ledger.get_dataset_digest());
+    Digest(compute_digest("shapeshift step settings v1", &(&config.model, config.codec, batch)))
+}
+
+impl StepRecord {
+    pub fn get_payload(&self, sender: MemberId, item: ResultItem) -> Option<&Bytes> {
+        self.tensors.get(&(sender, item)).or_else(|| self.reduction.payloads.get(&(sender, item)))
+    }
+
+    pub fn identify_result(&self, item: ResultItem, bytes: &[u8]) -> ResultId {
+        ResultId { tag: self.tag, item, digest: Digest::from_content(bytes) }
+    }
+
+    /// Returns the bytes of `result` if this node has produced them for `recipient`.
+    pub fn find_own_result(&self, context: &Context, result: ResultId, recipient: MemberId) -> Option<&Bytes> {
+        let is_recipient = match result.item {
+            ResultItem::Tensor { kind, microbatch_index } => {
+                self.routes.get_destination(context, kind, microbatch_index)? == recipient
+            }
+            ResultItem::Contribution { .. } => self.reduction.find_shard(result.item)?.0 == recipient,
+            ResultItem::Sum { .. } => context.ledger.may_check_work(recipient, context.member_id),
+        };
+        let bytes = self.get_payload(context.member_id, result.item);
+        bytes.filter(|bytes| is_recipient && self.identify_result(result.item, bytes) == result)
+    }
+
+    /// Returns a digest on which two replicas agree only if `item` is the same function of its inputs for both.
+    pub fn compute_function_digest(&self, ledger: &Ledger, item: ResultItem) -> Option<Digest> {
+        if compute_settings_digest(ledger, self.tag.position.step) != self.settings_digest {
+            return None;
+        }
+        let manifest = match item {
+            ResultItem::Tensor { .. } => None,
+            _ => Some((self.parent.as_ref()?.0, self.reduction.find_shard(item)?, &self.reduction.microbatch_owners)),
+        };
+        Some(Digest(compute_digest("shapeshift step function v1", &(self.settings_digest, self.weights.0, manifest))))
+    }
+
+    /// Returns the microbatch that a checker of `item` recomputes. A sum has none.
+    pub fn find_microbatch(&self, producer: MemberId, item: ResultItem, term_index: Option<usize>) -> Option<u32> {
+        match item {
+            ResultItem::Tensor { microbatch_index, .. } => Some(microbatch_index),
+            ResultItem::Contribution { .. } => self.reduction.list_microbatches(producer).get(term_index?).copied(),
+            ResultItem::Sum { .. } => None,
+        }
+    }
+
+    /// Lists the results that a checker of `item` needs, with their senders.
+    pub fn list_inputs(
+        &self,
+        context: &Context,
+        item: ResultItem,
+        microbatch_index: Option<u32>,
+    ) -> Option<Vec<(MemberId, ResultItem)>> {
+        let stage_count = context.ledger.get_stage_count();
+        let kinds = match item {
+            ResultItem::Sum { revision, shard_index } => {
+                let item = ResultItem::Contribution { revision, shard_index };
+                let contributions = self.reduction.microbatch_owners.iter().map(|owner| (*owner, item));
+                return Some(BTreeMap::from_iter(contributions).into_iter().collect());
+            }
+            ResultItem::Tensor { kind, .. }
+                if kind.get_destination_stage(context.stage_index, stage_count).is_none() =>
+            {
+                return None;
+            }
+            ResultItem::Tensor { kind: TensorKind::Activation | TensorKind::Targets, .. } => &[TensorKind::Activation],
+            _ => &TensorKind::ALL[..],
+        };
+        let microbatch_index =
+            microbatch_index.filter(|index| *index < context.ledger.get_config().get_microbatch_count())?;
+        let kinds = kinds.iter().filter(|kind| kind.get_source_stage(context.stage_index, stage_count).is_some());
+        let find_input = |&kind| {
+            Some((
+                self.routes.get_source(context, kind, microbatch_index)?,
+                ResultItem::Tensor { kind, microbatch_index },
+            ))
+        };
+        kinds.map(find_input).collect()
+    }
+
+    /// `inputs` are in the order of [`Self::list_inputs`].
+    pub fn create_microbatch(&self, context: &Context, index: u32, inputs: &[Bytes]) -> Option<MicrobatchInputs> {
+        let mut inputs = inputs.iter().cloned();
+        let input = match context.stage_index {
+            0 => PassInput::Corpus(Box::new(TrainingCorpus(self.dataset.clone()?))),
+            _ => PassInput::Activation(inputs.next()?),
+        };
+        let sequences = get_sequences(context.ledger, self.tag.position.step, index);
+        Some(MicrobatchInputs { sequences, input, backward_input: inputs.next().unwrap_or_default() })
+    }
+}

@@ -1,0 +1,136 @@
+//! A checker's part: it recomputes a claim, and approves or disputes it. In a dispute, every checker votes.
+
+use std::collections::BTreeMap;
+
+use shapeshift_model::compute::{Check, CheckJob, ClaimedWork, Finding, JobError, ShardProjection};
+use shapeshift_model::{Sketch, compute_distance};
+
+use super::claim::{Claim, Statement};
+use super::evidence::Evidence;
+use super::{VerificationJobResult, submit_verification_job};
+use crate::context::Context;
+use crate::event::Event;
+use crate::ledger::{MemberId, Offense};
+use crate::message::{ResultItem, VerificationMessage};
+use crate::replica::training::record::StepRecord;
+
+const MAX_JOBS_PER_SENDER: usize = 8;
+/// A checker confirms an accusation only if the accuser has computed nearly the same result. Otherwise replicas with
+/// unrelated faults could outvote a correct one.
+const MAX_ACCUSER_DISTANCE: f64 = 0.2;
+
+pub(crate) struct CheckOutput {
+    sender: MemberId,
+    evidence: Evidence,
+    check: Result<Check, JobError>,
+}
+
+#[derive(Default)]
+pub(super) struct Checker {
+    job_counts: BTreeMap<MemberId, usize>,
+    pub check_count: u64,
+    /// The largest `Check::error_ratio` of an approved result.
+    pub max_error_ratio: f64,
+}
+
+/// Returns `None` unless `claim` is well-formed, its inputs are authentic, and this node has the same weights and plan.
+fn create_job(context: &Context, record: &StepRecord, claim: &Claim) -> Option<CheckJob> {
+    let item = claim.result.item;
+    let microbatch_index = record.find_microbatch(claim.producer, item, claim.terms.as_ref().map(|it| it.term_index));
+    let sources = record.list_inputs(context, item, microbatch_index)?;
+    let is_authentic = sources.len() == claim.inputs.len()
+        && record.compute_function_digest(context.ledger, item)? == claim.function_digest
+        && record.identify_result(item, &claim.output) == claim.result
+        && sources.into_iter().zip(&claim.inputs).all(|((sender, item), (bytes, signature))| {
+            Statement::Result(record.identify_result(item, bytes)).is_signed_by(context, sender, signature)
+        });
+    let inputs = is_authentic.then(|| Vec::from_iter(claim.inputs.iter().map(|(bytes, _)| bytes.clone())))?;
+    let microbatch = microbatch_index.and_then(|index| record.create_microbatch(context, index, &inputs));
+    let parent = record.parent.as_ref().map(|(_, state)| state.clone());
+    let blocks = record.reduction.find_shard(item).map(|(_, blocks)| blocks.clone());
+    let work = match (item, &claim.terms) {
+        (ResultItem::Tensor { kind, .. }, None) => ClaimedWork::Tensor { kind, microbatch: microbatch? },
+        (ResultItem::Sum { .. }, None) => ClaimedWork::Sum { parent: parent?, blocks: blocks?, contributions: inputs },
+        (ResultItem::Contribution { .. }, Some(terms)) => ClaimedWork::Contribution {
+            parent: parent?,
+            projection: ShardProjection { blocks: blocks?, seed: terms.seed },
+            sketches: terms.sketches.clone(),
+            term_index: terms.term_index,
+            microbatch: microbatch?,
+        },
+        _ => return None,
+    };
+    Some(CheckJob { state: record.weights.1.clone(), work, output: claim.output.clone() })
+}
+
+/// Votes against the party that `check` clearly contradicts. Between the two limits it does not vote.
+fn vote_in_dispute(
+    context: &mut Context,
+    claim: &Claim,
+    (accuser, accuser_sketch): (MemberId, &Sketch),
+    check: &Check,
+) {
+    let distance = compute_distance(accuser_sketch.as_slice(), check.sketch.as_slice());
+    let (member_id, winner) = match check.finding {
+        Finding::Correct => (accuser, claim.producer),
+        Finding::Wrong if distance <= MAX_ACCUSER_DISTANCE * check.sketch.compute_norm() => (claim.producer, accuser),
+        _ => return,
+    };
+    let (step, result) = (claim.result.tag.position.step, claim.result.item.get_kind());
+    let offense = Offense { step, result, is_false_accusation: check.finding == Finding::Correct };
+    let signature = offense.sign_vote(context.ledger, member_id, &context.environment.signer);
+    context.send(winner, VerificationMessage::Vote { member_id, offense, signature }.into());
+}
+
+impl Checker {
+    pub fn start_check(
+        &mut self,
+        context: &mut Context,
+        record: &StepRecord,
+        (sender, is_urgent): (MemberId, bool),
+        evidence: Evidence,
+    ) -> Option<()> {
+        let (claim, job_count) = (&evidence.claim, self.job_counts.entry(sender).or_default());
+        let is_party = match evidence.accuser_sketch {
+            Some(_) => context.ledger.may_check_work(sender, claim.producer),
+            None => sender == claim.producer && context.ledger.may_check_work(context.member_id, sender),
+        };
+        if !is_party
+            || *job_count >= MAX_JOBS_PER_SENDER
+            || !Statement::Claim(claim).is_signed_by(context, claim.producer, &evidence.signature)
+        {
+            return None;
+        }
+        submit_verification_job(context, is_urgent, create_job(context, record, claim)?, move |check| {
+            VerificationJobResult::Checked(Box::new(CheckOutput { sender, evidence, check }))
+        });
+        *job_count += 1;
+        Some(())
+    }
+
+    pub fn finish_check(&mut self, context: &mut Context, CheckOutput { sender, evidence, check }: CheckOutput) {
+        self.job_counts.entry(sender).and_modify(|count| *count -= 1);
+        let (Ok(check), claim) = (check, &evidence.claim) else { return };
+        self.check_count += 1;
+        match (&evidence.accuser_sketch, check.finding) {
+            (Some(sketch), _) => vote_in_dispute(context, claim, (sender, sketch), &check),
+            (None, Finding::Correct | Finding::Plausible) => {
+                self.max_error_ratio = self.max_error_ratio.max(check.error_ratio);
+                let signature = claim.create_approval().create_signature(context);
+                context.send(
+                    sender,
+                    VerificationMessage::Approval { producer: sender, result: claim.result, signature }.into(),
+                );
+            }
+            (None, Finding::Unverifiable) => {}
+            (None, Finding::Wrong) => {
+                let (step, result) = (claim.result.tag.position.step, claim.result.item.get_kind());
+                let member = context.ledger.members.get(&sender).map(|member| member.public_key);
+                member.into_iter().for_each(|member| context.emit_event(Event::WorkDisputed { member, step, result }));
+                vote_in_dispute(context, claim, (context.member_id, &check.sketch), &check);
+                let recipients = context.ledger.list_checkers(context.member_id);
+                Evidence { accuser_sketch: Some(check.sketch), ..evidence }.send_parts(context, &recipients, true);
+            }
+        }
+    }
+}

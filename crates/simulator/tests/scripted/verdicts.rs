@@ -1,0 +1,131 @@
+//! A replica whose training results are finite but wrong is removed, and no other.
+
+use std::time::Duration;
+
+use shapeshift_model::CodecConfig;
+use shapeshift_model::compute::{ArithmeticFault, FaultKind, ResultKind};
+use shapeshift_protocol::io::ExitReason;
+use shapeshift_protocol::ledger::{Offense, Verdict};
+use shapeshift_protocol::{Ledger, PublicKey, RunConfig};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+const MAX_DETECTION_STEP_COUNT: u64 = 50;
+const WRONG_RESULTS: [FaultKind; 6] =
+    [FaultKind::Zeros, FaultKind::Noise, FaultKind::SignFlip, FaultKind::Scale, FaultKind::Stale, FaultKind::Skip];
+
+pub fn inject_fault(cluster: &TestCluster, index: usize, fault: impl Into<ArithmeticFault>) {
+    cluster.nodes[index].backend.as_ref().unwrap().inject_fault(Some(fault.into()));
+}
+
+fn get_revenue_share(ledger: &Ledger, operator: PublicKey) -> f64 {
+    let volunteers = ledger.metering.create_report().volunteers;
+    volunteers.iter().find(|volunteer| volunteer.identity == operator.to_string()).unwrap().share
+}
+
+/// Waits until `index` has exited because of a verdict, and returns its offense.
+fn wait_for_removal(cluster: &mut TestCluster, index: usize, first_step: u64) -> Offense {
+    let ExitReason::RemovedByVerdict(offense) = cluster.wait_for_exit(index) else { panic!("expected a verdict") };
+    let step = cluster.ledger.get_saved_step();
+    assert!((first_step..=step).contains(&offense.step), "{offense:?} is not within steps {first_step} to {step}");
+    assert!(step <= first_step + MAX_DETECTION_STEP_COUNT, "{offense:?} lasted from step {first_step} to {step}");
+    offense
+}
+
+fn check_removal(config: RunConfig, stage_index: usize, kind: FaultKind, result: ResultKind) {
+    println!("{kind:?} in the {result} of stage {stage_index}");
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_for_steps(3);
+    let (replicas, first_step) = (cluster.list_replicas(stage_index), cluster.ledger.get_saved_step());
+    let (faulty, identity) = (replicas[1], cluster.nodes[replicas[1]].identity);
+    assert!(get_revenue_share(&cluster.ledger, identity) > 0.0);
+    inject_fault(&cluster, faulty, ArithmeticFault { result: Some(result), ..kind.into() });
+    let offense = wait_for_removal(&mut cluster, faulty, first_step);
+    assert_eq!((offense.result, offense.is_false_accusation), (result, false));
+    cluster.wait_for_steps(3);
+    assert_eq!(get_revenue_share(&cluster.ledger, identity), 0.0);
+    let status = cluster.get_status(replicas[0]);
+    assert_eq!(Vec::from_iter(status.verification.verdicts.iter().map(|verdict| verdict.identity)), [identity]);
+    assert!(
+        status
+            .warnings
+            .contains(&format!("replica {identity} of stage {stage_index} was removed, because it {offense}"))
+    );
+}
+
+#[test]
+fn remove_the_producer_of_every_kind_of_wrong_result() {
+    for (index, kind) in WRONG_RESULTS.into_iter().enumerate() {
+        check_removal(create_config(3, 3), index % 2, kind, ResultKind::Activation);
+        check_removal(create_config(3, 3), 1 + index % 2, kind, ResultKind::InputGradient);
+        check_removal(create_config(3, 3), index % 3, kind, ResultKind::WeightGradient);
+        check_removal(create_config(3, 3), index % 3, kind, ResultKind::ShardSum);
+    }
+}
+
+#[test]
+fn remove_a_producer_with_stale_weights_lossy_codecs_and_constant_rotation() {
+    let mut config = create_config(3, 3);
+    (config.codec, config.rotation.interval) = (CodecConfig::default(), Duration::from_secs(1));
+    let training = &mut config.training;
+    (training.overlap_steps, training.max_unsaved_steps) = (true, 6);
+    (training.min_steps_in_flight, training.max_steps_in_flight, config.optimizer.extrapolation_gain) = (3, 3, 0.5);
+    for result in [ResultKind::Activation, ResultKind::InputGradient, ResultKind::WeightGradient, ResultKind::ShardSum]
+    {
+        check_removal(config.clone(), 1, FaultKind::Scale, result);
+    }
+}
+
+#[test]
+fn remove_false_accusers_and_keep_the_accused() {
+    let mut cluster = TestCluster::form(create_config(3, 5));
+    let (replicas, first_step) = (cluster.list_replicas(1), cluster.ledger.get_saved_step());
+    for accuser in [replicas[0], replicas[3]] {
+        inject_fault(&cluster, accuser, FaultKind::FalseAccusation);
+    }
+    for accuser in [replicas[0], replicas[3]] {
+        assert!(wait_for_removal(&mut cluster, accuser, first_step).is_false_accusation);
+    }
+    cluster.wait_for_steps(3);
+    assert_eq!(cluster.ledger.verdicts.len(), 2);
+}
+
+#[test]
+fn refuse_a_verdict_without_a_quorum_of_the_members_stage() {
+    let cluster = TestCluster::form(create_config(3, 5));
+    let (replicas, neighbor) = (cluster.list_replicas(1), cluster.list_replicas(2)[0]);
+    let member_id = cluster.get_member_id(replicas[0]).unwrap();
+    let offense = Offense { step: 1, result: ResultKind::Activation, is_false_accusation: false };
+    let is_accepted = |last_voter: usize, last_signer: usize| {
+        let sign_vote = |(voter, signer): (usize, usize)| {
+            (
+                cluster.get_member_id(voter).unwrap(),
+                offense.sign_vote(&cluster.ledger, member_id, &cluster.nodes[signer].key),
+            )
+        };
+        let votes = [(replicas[1], replicas[1]), (replicas[2], replicas[2]), (last_voter, last_signer)].map(sign_vote);
+        cluster.ledger.check_verdict(&Verdict { member_id, offense, votes: votes.into() }).is_ok()
+    };
+    assert!(is_accepted(replicas[3], replicas[3]));
+    for (voter, signer) in
+        [(replicas[2], replicas[2]), (replicas[3], replicas[2]), (neighbor, neighbor), (replicas[0], replicas[0])]
+    {
+        assert!(!is_accepted(voter, signer), "node {signer} has voted as node {voter}");
+    }
+}
+
+#[test]
+fn keep_a_member_with_a_verdict_while_saves_need_its_copy() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let [_, faulty, absent] = cluster.list_replicas(1)[..] else { panic!("expected three replicas") };
+    inject_fault(&cluster, faulty, FaultKind::SignFlip);
+    cluster.wait_until(|cluster| !cluster.ledger.verdicts.is_empty());
+    cluster.stop_node(absent);
+    cluster.wait_for_steps(5);
+    let status = cluster.get_status(faulty);
+    let member = status.stages[1].members.iter().find(|member| member.identity == cluster.nodes[faulty].identity);
+    assert_eq!(member.unwrap().microbatch_count, 0);
+    assert!(status.activity.contains("its stage has contradicted its results"), "{}", status.activity);
+    cluster.restart_node(absent);
+    assert!(matches!(cluster.wait_for_exit(faulty), ExitReason::RemovedByVerdict(_)));
+    cluster.wait_for_steps(3);
+}
