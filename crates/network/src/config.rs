@@ -44,6 +44,8 @@ pub struct NetworkConfig {
     pub emulated_link: Option<LinkConditions>,
     /// The volunteer's upload limit. It covers messages and their packet headers, but not acknowledgements.
     pub upload_limit_bits_per_second: Option<u64>,
+    /// The volunteer's statement of the uplink's rate. It is the initial estimate, and no limit.
+    pub declared_uplink_bits_per_second: Option<u64>,
     /// The congestion control algorithm.
     pub congestion_control: CongestionControl,
 }
@@ -61,6 +63,7 @@ impl NetworkConfig {
             protocol_versions: protocol_version..=protocol_version,
             emulated_link: None,
             upload_limit_bits_per_second: None,
+            declared_uplink_bits_per_second: None,
             congestion_control: CongestionControl::default(),
         }
     }

@@ -92,6 +92,9 @@ impl Network {
         let emulator = config.emulated_link.clone().map(|conditions| Emulator::bind(config.listen, conditions));
         let emulator = emulator.transpose().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
         let estimator = Arc::new(Mutex::new(UplinkEstimator::new(Instant::now())));
+        if let Some(bits_per_second) = config.declared_uplink_bits_per_second {
+            estimator.lock().set_declared_rate(Instant::now(), bits_per_second as f64 / 8.0);
+        }
         let timers = Timers::start().map_err(|error| NetworkError::from_bind_error(config.listen, &error))?;
         let endpoint = Endpoint::bind(&config, emulator.as_ref(), &estimator, &timers).await?;
         let estimator = (config.congestion_control == CongestionControl::SharedUplink).then_some(estimator);

@@ -181,6 +181,7 @@ impl StartOptions {
             is_relay_only: settings.is_relay_only,
             emulated_link: link.or(default_link),
             upload_limit_bits_per_second: settings.limits.upload_bits_per_second,
+            declared_uplink_bits_per_second: settings.uplink_bits_per_second,
             protocol_versions: BASE_PROTOCOL_VERSION..=get_max_protocol_version()?,
             ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, BASE_PROTOCOL_VERSION)
         })

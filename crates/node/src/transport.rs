@@ -148,7 +148,7 @@ impl Transport {
     }
 
     /// Returns the `Input::Links` for the present, and the reason why a peer refuses this node, if one does.
-    /// The declared rate of the uplink stands in for a measurement, and bounds it.
+    /// The declared rate of the uplink bounds its measurement.
     pub fn sample_links(&self, declared_bits_per_second: Option<u64>) -> (Input, Option<String>) {
         let links = self.network.get_link_statistics();
         let incompatibility = links.iter().find_map(|(peer, link)| {

@@ -56,7 +56,8 @@ pub(super) struct CapacityFilter {
     /// The highest bounds of the previous and the current window, in bytes per second.
     max_rates: [f64; 2],
     window_start_time: Instant,
-    fastest_path_id: u64,
+    /// `None` until a path has raised the lower bound.
+    fastest_path_id: Option<u64>,
     excess_train_count: u64,
     /// The start of the last excess train, and the path that acknowledged it.
     last_excess: Option<(Instant, u64)>,
@@ -75,7 +76,7 @@ impl CapacityFilter {
             max_rates: [0.0; 2],
             window_start_time: now,
             excess_train_count: 0,
-            fastest_path_id: 0,
+            fastest_path_id: None,
             last_excess: None,
             is_excess_shared: false,
             is_saturated: false,
@@ -123,7 +124,7 @@ impl CapacityFilter {
         let min_duration = if is_burst { MAX_TRAIN_DURATION } else { MIN_DELIVERY_DURATION };
         let rate = byte_count / (send_duration + max_delay).max(min_duration).as_secs_f64();
         if rate > self.get_lower_bound() {
-            self.fastest_path_id = ack.path_id;
+            self.fastest_path_id = Some(ack.path_id);
         }
         let bound = self.pending_bound.get_or_insert(PendingBound {
             start_time: now,
@@ -147,9 +148,10 @@ impl CapacityFilter {
         self.pending_bound.iter_mut().for_each(|bound| bound.deliveries.lost_bytes += byte_count);
     }
 
-    /// Returns whether `path_id` proved the lower bound, and therefore had no slower bottleneck of its own.
+    /// Returns whether `path_id` proved the lower bound, and therefore had no slower bottleneck of its own. Any path
+    /// can disprove a bound that none has proved.
     pub fn is_fastest_path(&self, path_id: u64) -> bool {
-        self.fastest_path_id == path_id
+        self.fastest_path_id.is_none_or(|id| id == path_id)
     }
 
     pub fn apply_pending_bound(&mut self, now: Instant) {

@@ -1,7 +1,8 @@
 //! The congestion window of one QUIC path.
 //!
-//! The window starts above the uplink's bandwidth-delay product. It follows the path's own capacity once a slow downlink
-//! or a relay has limited it, and shrinks further on heavy loss or a standing queue, which indicate competing senders.
+//! The window starts above the uplink's bandwidth-delay product. It shrinks on heavy loss or a standing queue, and then
+//! also follows the path's own capacity, which a slow downlink or a relay sets. Without such congestion that capacity is
+//! only a lower bound, which short messages and jitter can keep near zero (journal/path-windows.md).
 
 use std::{
     any::Any,
@@ -25,6 +26,10 @@ use crate::{
 };
 
 const MIN_WINDOW_BYTES: f64 = 6000.0;
+/// The capacity alone never limits the window to less, so that one window of data can disprove a low estimate.
+const MIN_CAPACITY_WINDOW_BYTES: f64 = 64e3;
+/// After congestion, the capacity limits the window until it has grown by this factor.
+const DISPROVING_GROWTH: f64 = 1.25;
 /// A jumbo frame alone can exceed `MIN_WINDOW_BYTES`.
 const MIN_WINDOW_PACKET_COUNT: u64 = 3;
 /// The window covers the base round-trip time plus this margin for queueing and scheduling delays.
@@ -115,6 +120,8 @@ pub(super) struct PathController {
     mtu: u16,
     /// The time and the resulting window of the last reduction.
     reduction: Option<(Instant, f64)>,
+    /// The least lower bound since the last reduction or `SEVERE_DELAY`, while the capacity limits the window.
+    bottleneck_bound: Option<f64>,
     round: Round,
     was_previous_round_delayed: bool,
     was_previous_round_saturated: bool,
@@ -138,6 +145,7 @@ impl PathController {
             window: 0,
             mtu,
             reduction: None,
+            bottleneck_bound: None,
             round: Round::new(now),
             was_previous_round_delayed: false,
             was_previous_round_saturated: false,
@@ -161,6 +169,11 @@ impl PathController {
 
     fn get_path_capacity(&self) -> f64 {
         self.filter.get_capacity().unwrap_or(f64::INFINITY)
+    }
+
+    /// Returns the path's capacity if congestion has confirmed it, and otherwise infinity.
+    fn get_bottleneck_rate(&self) -> f64 {
+        self.bottleneck_bound.map_or(f64::INFINITY, |_| self.get_path_capacity())
     }
 
     fn finish_round(&mut self, now: Instant) {
@@ -188,6 +201,7 @@ impl PathController {
             self.peak_rate *= window / self.window as f64;
         }
         self.reduction = Some((now, window.max(MIN_WINDOW_BYTES)));
+        self.bottleneck_bound = Some(self.filter.get_lower_bound());
         // The window must not recover before the reduction has had its effect on the queue.
         if has_standing_queue {
             self.reduction.iter_mut().for_each(|(time, _)| *time += 2 * round.min_delay);
@@ -196,9 +210,12 @@ impl PathController {
     }
 
     fn update_window(&mut self, now: Instant) {
-        let rate = (UPLINK_GAIN * self.uplink_capacity).min(self.get_path_capacity());
+        let lower_bound = self.filter.get_lower_bound();
+        self.bottleneck_bound.take_if(|bound| lower_bound > DISPROVING_GROWTH * *bound);
+        self.bottleneck_bound = self.bottleneck_bound.map(|bound| bound.min(lower_bound));
         let seconds = (self.base_rtt.get_duration() + WINDOW_MARGIN).as_secs_f64();
-        let mut window = rate * seconds;
+        let capacity_window = (self.get_bottleneck_rate() * seconds).max(MIN_CAPACITY_WINDOW_BYTES);
+        let mut window = capacity_window.min(UPLINK_GAIN * self.uplink_capacity * seconds);
         if let Some((time, reduced_window)) = self.reduction {
             let limit = reduced_window * (RECOVERY_RATE * (now - time).as_secs_f64().powi(2)).exp();
             self.reduction.take_if(|_| limit > window);
@@ -281,6 +298,9 @@ impl Controller for PathController {
             path_in_flight_bytes: in_flight_bytes + byte_count,
         };
         self.filter.record_ack(now, path_position, &ack);
+        if delay > SEVERE_DELAY {
+            self.bottleneck_bound = Some(self.filter.get_lower_bound());
+        }
         self.estimator.lock().record_ack(now, ack);
         self.update_window(now);
     }
@@ -315,7 +335,7 @@ impl Controller for PathController {
     /// Without a pacing rate, QUIC spreads the window over a round trip.
     fn metrics(&self) -> ControllerMetrics {
         let has_own_bottleneck =
-            self.reduction.is_some() || UPLINK_GAIN * self.get_path_capacity() < self.uplink_capacity;
+            self.reduction.is_some() || UPLINK_GAIN * self.get_bottleneck_rate() < self.uplink_capacity;
         let mut metrics = ControllerMetrics::default();
         metrics.congestion_window = self.window();
         metrics.pacing_rate = (!has_own_bottleneck).then_some((PACING_GAIN * self.uplink_capacity) as u64);

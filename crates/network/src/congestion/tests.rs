@@ -277,3 +277,41 @@ fn slow_application_and_paused_receiver_do_not_lower_the_rate() {
         assert!(report.utilization > 0.99, "{report:?}");
     }
 }
+
+#[test]
+fn short_messages_with_late_acknowledgements_do_not_limit_a_later_burst() {
+    let mut simulation = Simulation::new(200.0, &[20, 120]);
+    simulation.send_for_seconds(&[0], 2.0);
+    simulation.reverse_delay = Duration::from_millis(15);
+    for _ in 0..12 {
+        simulation.send_burst(&[1], 2 * SLICE_BYTES);
+    }
+    let report = simulation.send_burst(&[1], 1_000_000);
+    assert!(report.utilization > 0.9, "{report:?}");
+}
+
+#[test]
+fn slow_downlink_limits_the_window_until_it_becomes_faster() {
+    let mut simulation = Simulation::new(100.0, &[80, 80]);
+    simulation.paths[1].downlink_rate = 10.0 * MEGABIT;
+    simulation.send_burst(&[0], 5_000_000);
+    simulation.send_burst(&[1], 10_000_000);
+    let window_bytes = simulation.paths[1].controller.window();
+    assert!(window_bytes < 250_000, "window_bytes = {window_bytes}");
+    simulation.paths[1].downlink_rate = f64::INFINITY;
+    let report = simulation.send_burst(&[1], 10_000_000);
+    assert!(report.utilization > 0.85, "{report:?}");
+}
+
+#[test]
+fn declared_rate_fills_the_link_at_once_and_is_corrected_if_wrong() {
+    for factor in [1.0, 0.1, 10.0] {
+        let mut simulation = Simulation::new(50.0, &[80]);
+        simulation.estimator.lock().set_declared_rate(simulation.now, factor * simulation.link_rate);
+        let report = simulation.send_burst(&[0], 500_000);
+        assert!(factor < 1.0 || report.utilization > 0.97, "{report:?} at factor {factor}");
+        simulation.send_for_seconds(&[0], 10.0);
+        let estimate = simulation.get_relative_estimate();
+        assert!((0.9..1.1).contains(&estimate), "{estimate} at factor {factor}");
+    }
+}

@@ -14,6 +14,9 @@ const INITIAL_RATE: f64 = 12.5e6;
 const MIN_RATE: f64 = 12.5e3;
 /// A quarter of a second at 1 Mbit/s.
 const MIN_WINDOW_BYTES: u64 = 32_000;
+/// With a declared rate, the first window covers this long. A rate that is ten times too high then queues for 1 s.
+const DECLARED_WINDOW_DURATION: Duration = Duration::from_millis(100);
+const MAX_DECLARED_WINDOW_BYTES: u64 = 1_250_000;
 /// A packet that was queued for less than this raises the window to twice the bytes that were in flight with it.
 const WINDOW_GROWTH_DELAY: Duration = Duration::from_millis(80);
 /// A packet that was queued for this long stops the growth for as long.
@@ -117,6 +120,13 @@ impl UplinkEstimator {
             recent_lost_bytes: 0.0,
             uncharged_lost_bytes: 0,
         }
+    }
+
+    /// Starts from `rate`, in bytes per second, as if it had been measured. Later measurements replace it.
+    pub fn set_declared_rate(&mut self, now: Instant, rate: f64) {
+        self.filter.set_capacity(now, rate);
+        let window_bytes = (rate * DECLARED_WINDOW_DURATION.as_secs_f64()) as u64;
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_DECLARED_WINDOW_BYTES);
     }
 
     pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) -> SentPacket {
