@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
+use rayon::prelude::*;
 use shapeshift_model::compute::{CpuDevice, Device, JobError, StageConfig, WarmUpJob};
 use shapeshift_model::{
     Buffer, FoldKind, GradientSum, InferenceRequest, KeyValueCache, MatrixUpdate, PartialUpdate, Seed, StageInput,
@@ -41,6 +42,8 @@ pub struct EmulatedTape {
 pub struct EmulatedSum {
     state: Arc<StageState>,
     values: Option<GradientSum>,
+    /// The number of leading values that hold noise. A GPU also copies a matrix only when it is encoded.
+    filled_count: usize,
 }
 
 fn get_sizes(state: &StageState, row_count: usize) -> StageSizes {
@@ -177,7 +180,7 @@ impl Device for EmulatedGpu {
     }
 
     fn create_sum(&self, state: &Self::State, _: usize) -> Result<EmulatedSum, JobError> {
-        Ok(EmulatedSum { state: state.clone(), values: None })
+        Ok(EmulatedSum { state: state.clone(), values: None, filled_count: 0 })
     }
 
     fn add_microbatch(&self, sum: &mut EmulatedSum, row_count: usize) -> Result<(), JobError> {
@@ -187,12 +190,17 @@ impl Device for EmulatedGpu {
         Ok(())
     }
 
-    fn complete_values<'a>(&self, sum: &'a mut EmulatedSum, _: Range<usize>) -> Result<&'a GradientSum, JobError> {
-        Ok(sum.values.get_or_insert_with(|| {
-            let mut values = GradientSum::new(sum.state.get_weights());
-            self.fill_with_noise(values.as_mut_slice(), WEIGHT_GRADIENT_RMS);
-            values
-        }))
+    fn complete_values<'a>(
+        &self,
+        sum: &'a mut EmulatedSum,
+        value_indices: Range<usize>,
+    ) -> Result<&'a GradientSum, JobError> {
+        let values = sum.values.get_or_insert_with(|| GradientSum::new(sum.state.get_weights()));
+        let new_indices = sum.filled_count..sum.filled_count.max(value_indices.end);
+        sum.filled_count = new_indices.end;
+        let chunks = values.as_mut_slice()[new_indices].par_chunks_mut(NOISE_LENGTH / 2);
+        chunks.for_each(|chunk| self.fill_with_noise(chunk, WEIGHT_GRADIENT_RMS));
+        Ok(values)
     }
 
     fn create_cache(&self, state: &Self::State) -> KeyValueCache {

@@ -7,6 +7,8 @@ use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rayon::prelude::*;
+
 use crate::{Scalar, arena};
 
 /// The most memory that one thread keeps for reuse.
@@ -168,6 +170,18 @@ impl<T: Scalar> Buffer<T> {
         let mut buffer = Self::allocate(length);
         buffer.fill(T::default());
         buffer
+    }
+
+    /// Like [`Self::allocate_zeroed`], but all threads of the Rayon pool share the page faults of a large buffer.
+    pub fn allocate_zeroed_in_parallel(length: usize) -> Self {
+        let line_count = Self::count_lines(length);
+        if line_count <= MAX_POOLED_LINE_COUNT {
+            return Self::allocate_zeroed(length);
+        }
+        let mut lines = Vec::with_capacity(line_count);
+        advise_huge_pages(lines.spare_capacity_mut());
+        lines.par_extend(rayon::iter::repeat_n(CacheLine::ZERO, line_count).with_min_len(MAX_POOLED_LINE_COUNT));
+        Self { lines: Lines::Pooled(lines.into_boxed_slice()), length, element_type: PhantomData }
     }
 
     /// Returns a copy of `values`.

@@ -1,5 +1,7 @@
 //! Element-wise helpers whose results do not depend on the instruction set or the thread count.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use shapeshift_kernels::run_vectorized;
 
@@ -137,6 +139,11 @@ pub(crate) fn add_multiple(sums: &mut [f32], factor: f32, addends: &[f32]) {
             }
         },
     );
+}
+
+/// Returns the smallest range that covers the ascending `ranges`.
+pub(crate) fn join_ranges(ranges: impl Iterator<Item = Range<usize>>) -> Range<usize> {
+    ranges.reduce(|first, last| first.start..last.end).unwrap_or(0..0)
 }
 
 /// Splits a flat `buffer` into consecutive slices of the given `lengths`.

@@ -114,7 +114,11 @@ pub struct GradientSum {
 impl GradientSum {
     /// Returns a zero gradient for `weights`.
     pub fn new(weights: &StageWeights) -> Self {
-        let mut values = weights.get_step_allocator()(weights.layout.get_trainable_value_count());
+        let value_count = weights.layout.get_trainable_value_count();
+        if !weights.retains_step_memory() {
+            return Self { values: Buffer::allocate_zeroed_in_parallel(value_count) };
+        }
+        let mut values = Buffer::allocate_retained(value_count);
         values.fill(0.0);
         Self { values }
     }

@@ -82,9 +82,23 @@ impl ReductionCodec {
         residual: &Residual,
         blocks: Range<usize>,
     ) -> (Vec<u8>, Residual) {
+        let (mut parts, errors) = self.encode_shards(parent, gradient, residual, &[blocks]);
+        (parts.remove(0), errors)
+    }
+
+    /// Like [`Self::encode`] for each of the consecutive `shards`, and faster if they are small.
+    pub fn encode_shards(
+        &self,
+        parent: &StageState,
+        gradient: &GradientSum,
+        residual: &Residual,
+        shards: &[Range<usize>],
+    ) -> (Vec<Vec<u8>>, Residual) {
         match self {
-            Self::FixedWidth(codec) => (codec.encode(gradient, blocks), Residual::default()),
-            Self::Whitened(codec) => codec.encode(parent, gradient, residual, &blocks),
+            Self::FixedWidth(codec) => {
+                (shards.iter().map(|blocks| codec.encode(gradient, blocks.clone())).collect(), Residual::default())
+            }
+            Self::Whitened(codec) => codec.encode_shards(parent, gradient, residual, shards),
         }
     }
 

@@ -14,10 +14,10 @@ use shapeshift_kernels::{
     Buffer, MatrixView, MatrixViewMut, compute_dot_product, multiply_add_matrices, multiply_matrices, run_vectorized,
     transpose_matrix,
 };
-use zstd::zstd_safe::CParameter;
 
 use super::quantize::ROUNDING_OFFSET;
 use crate::ModelError;
+use crate::compute::compression::{compress_frame, decompress_frames};
 use crate::numeric::{are_all_finite, compute_squared_norm};
 
 /// The most vectors that are whitened together. The work for each value is proportional to it.
@@ -238,15 +238,7 @@ pub(super) fn encode_whitened(values: &[f32], row_width: usize, bits: u8) -> Vec
     vectors.chunks_mut(MAX_GROUP_SIZE * length).for_each(|group| whiten_group(group, length, bits, &mut header));
     let mut code_bytes = vec![0; values.len()];
     zip_values(&mut code_bytes, &vectors, |byte, code| *byte = encode_zigzag((code + ROUNDING_OFFSET).to_bits() as i8));
-
-    let compress_frames = || {
-        let mut compressor = zstd::bulk::Compressor::new(1)?;
-        // Only the entropy coder helps. Short matches are accidental, and cost more than their literals.
-        compressor.set_parameter(CParameter::MinMatch(7))?;
-        let frames = [compressor.compress(&header)?, compressor.compress(&code_bytes)?];
-        std::io::Result::Ok([&max_level.to_le_bytes()[..], &frames[0], &frames[1]].concat())
-    };
-    compress_frames().expect("compression into a new buffer does not fail")
+    [&max_level.to_le_bytes()[..], &compress_frame(&header), &compress_frame(&code_bytes)].concat()
 }
 
 /// Inverts [`encode_whitened`]. Refuses malformed frames, a wrong length and non-finite values.
@@ -258,7 +250,7 @@ pub(super) fn decode_whitened(bytes: &[u8], row_count: usize, row_width: usize) 
     let create_error = |reason: String| ModelError::InvalidEncoding { row_count, row_width, reason };
     let (max_level, frames) =
         bytes.split_first_chunk().ok_or_else(|| create_error(format!("its length is {}", bytes.len())))?;
-    let contents = zstd::bulk::decompress(frames, expected_length).map_err(|error| create_error(error.to_string()))?;
+    let contents = decompress_frames(frames, expected_length).map_err(|error| create_error(error.to_string()))?;
     ModelError::check_length("decompressed rows", contents.len(), expected_length)?;
     let (row_offsets, contents) = contents.split_at(row_count);
     let (mut header, code_bytes) = contents.split_at(factor_length);

@@ -1,18 +1,33 @@
 //! Entropy coding of bytes on the wire.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
+use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::CParameter;
 
 /// Shorter matches in noise cost more than the literals that they replace.
 const MIN_MATCH_LENGTH: u32 = 7;
 
+thread_local! {
+    // Creating a context executes CPUID, which in a virtual machine takes longer than coding a small frame.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new({
+        let mut compressor = Compressor::new(1).expect("level 1 is valid");
+        compressor.set_parameter(CParameter::MinMatch(MIN_MATCH_LENGTH)).expect("MIN_MATCH_LENGTH is valid");
+        compressor
+    });
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
 /// Returns `bytes` as one Zstandard frame.
 pub fn compress_frame(bytes: &[u8]) -> Bytes {
-    let frame = zstd::bulk::Compressor::new(1).and_then(|mut compressor| {
-        compressor.set_parameter(CParameter::MinMatch(MIN_MATCH_LENGTH))?;
-        compressor.compress(bytes)
-    });
-    frame.expect("the parameters are valid").into()
+    let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes));
+    frame.expect("compression into a new buffer does not fail").into()
+}
+
+/// Decodes consecutive Zstandard `frames` that hold at most `max_byte_count` bytes.
+pub(crate) fn decompress_frames(frames: &[u8], max_byte_count: usize) -> std::io::Result<Vec<u8>> {
+    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frames, max_byte_count))
 }
 
 /// Returns a Zstandard frame if that is shorter than the quantized gradient `bytes`, and otherwise `bytes`.
@@ -29,7 +44,7 @@ pub(super) fn decompress_part(bytes: Bytes, byte_count: usize) -> Result<Bytes, 
 pub(crate) fn decompress_slice(bytes: &[u8], byte_count: usize) -> Result<Vec<u8>, String> {
     let received_count = bytes.len();
     let is_compressed = received_count < byte_count;
-    let part = if is_compressed { zstd::bulk::decompress(bytes, byte_count).ok() } else { Some(bytes.to_vec()) };
+    let part = if is_compressed { decompress_frames(bytes, byte_count).ok() } else { Some(bytes.to_vec()) };
     part.filter(|part| part.len() == byte_count)
         .ok_or_else(|| format!("a gradient part of {received_count} bytes does not decode to {byte_count} bytes"))
 }

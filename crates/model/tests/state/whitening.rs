@@ -108,6 +108,24 @@ fn learn_dominant_directions_and_keep_them_in_a_fold() {
 }
 
 #[test]
+fn encode_shards_together_as_separately() {
+    let (state, codec) = create_stage(&ModelConfig { width: WIDTH, ffn_width: 300, ..create_config() }, 1);
+    let state = start_update(&state).finish(&reduce_gradients(&state, &codec, 1, 50)).unwrap();
+    let (gradient, blocks) = (create_gradient(&state, 5), 0..codec.get_block_count());
+    let (_, residual) = codec.encode(&state, &create_gradient(&state, 4), &Residual::default(), blocks.clone());
+    for shard_length in [1, 24, 200] {
+        let shards = &list_shards(&codec, shard_length)[1..];
+        let (expected, expected_errors): (Vec<_>, Vec<_>) =
+            shards.iter().map(|shard| codec.encode(&state, &gradient, &residual, shard.clone())).unzip();
+        let (actual, actual_errors) = codec.encode_shards(&state, &gradient, &residual, shards);
+        assert!(actual == expected, "shard_length {shard_length}");
+        let [actual, expected] = [actual_errors, expected_errors.into_iter().collect()]
+            .map(|errors| codec.encode(&state, &gradient, &errors, blocks.clone()).0);
+        assert!(actual == expected, "the residuals differ with shard_length {shard_length}");
+    }
+}
+
+#[test]
 fn send_a_share_of_both_rounding_errors_in_the_next_step() {
     let (state, _) = create_embedding_stage();
     // With a coarse step, the rounding of uniform values would have a mean slope below 1.

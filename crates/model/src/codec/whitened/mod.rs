@@ -14,8 +14,10 @@ mod units;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use shapeshift_kernels::{
-    Buffer, MatrixView, MatrixViewMut, WriteMode, multiply_add_matrices, multiply_with_precision,
+    Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, WriteMode, multiply_add_matrices, multiply_packed,
+    multiply_with_precision,
 };
 
 use self::frame::{HEADER_BYTE_COUNT, split_frames};
@@ -23,9 +25,12 @@ use self::quantizer::Codes;
 pub use self::residual::Residual;
 pub(crate) use self::subspace::Subspace;
 pub(crate) use self::units::UnitMatrix;
-use self::units::{Tile, get_section_lengths, list_tiles};
-use crate::numeric::scale_values;
+use self::units::{TILE_UNIT_COUNT, Tile, get_section_lengths, list_tiles};
+use crate::numeric::{join_ranges, scale_values};
 use crate::{CodecConfig, GradientSum, Layout, ModelError, StageState};
+
+/// Bounds the scratch memory of the tiles that are decoded in parallel.
+const MAX_BATCH_TILE_COUNT: usize = 8;
 
 /// Encodes ranges of units as variable-length frames. A whole gradient is any sequence of frames that covers its units.
 #[derive(Clone, Debug)]
@@ -68,55 +73,67 @@ impl WhitenedCodec {
     /// Returns the value indices of the matrices that have units in `blocks`.
     pub(super) fn get_value_indices(&self, blocks: &Range<usize>) -> Range<usize> {
         let matrices = self.matrices.iter().filter(|matrix| !matrix.get_units(blocks).is_empty());
-        matrices.map(|matrix| matrix.layout.get_range()).reduce(|first, last| first.start..last.end).unwrap_or(0..0)
+        join_ranges(matrices.map(|matrix| matrix.layout.get_range()))
     }
 
     pub(crate) fn create_subspaces(&self) -> Vec<Subspace> {
         self.matrices.iter().map(Subspace::new).collect()
     }
 
-    /// Encodes `blocks` of `gradient` with the feedback of `residual`, and returns the rounding errors too.
-    pub(super) fn encode(
+    /// Encodes the consecutive `shards` of `gradient` with the feedback of `residual`, and returns the rounding errors
+    /// too. Tiles span shards, because with many replicas a shard has too few units for an efficient product.
+    pub(super) fn encode_shards(
         &self,
         parent: &StageState,
         gradient: &GradientSum,
         residual: &Residual,
-        blocks: &Range<usize>,
-    ) -> (Vec<u8>, Residual) {
+        shards: &[Range<usize>],
+    ) -> (Vec<Vec<u8>>, Residual) {
+        let blocks = join_ranges(shards.iter().cloned());
+        let tiles = list_tiles(&self.matrices, &blocks).into_par_iter();
+        let (codes, errors): (Vec<_>, Vec<_>) =
+            tiles.map(|tile| self.encode_tile(parent, gradient, residual, &Tile { offsets: [0; 3], ..tile })).unzip();
+        let codes = Codes::concatenate_all(&codes);
+        let get_offsets = |block| get_section_lengths(&list_tiles(&self.matrices, &(blocks.start..block)));
+        let create_frame =
+            |shard: &Range<usize>| codes.copy_sections(get_offsets(shard.start), get_offsets(shard.end)).into_frame();
+        (shards.par_iter().map(create_frame).collect(), errors.into_iter().collect())
+    }
+
+    fn encode_tile(
+        &self,
+        parent: &StageState,
+        gradient: &GradientSum,
+        residual: &Residual,
+        tile: &Tile,
+    ) -> (Codes, Residual) {
         let (mut codes, mut errors) = (Codes::default(), Residual::default());
         // Only this replica computes these products, so their bits may depend on the CPU.
         let precision = parent.get_weights().get_training_precision();
-        for tile in list_tiles(&self.matrices, blocks) {
-            let (matrix, unit_count) = (tile.matrix, tile.units.len());
-            let subspace = Subspace::find_in_state(parent, &tile);
-            let mut values = matrix.read_units(&gradient.as_slice()[matrix.layout.get_range()], tile.units.clone());
-            add_residual_to_nonzero_units(
-                residual,
-                &tile,
-                self.feedback_factor * subspace.clipping_factor,
-                &mut values,
-            );
-            let mut coefficients = Buffer::allocate(unit_count * matrix.direction_count);
-            multiply_with_precision(
-                MatrixViewMut::new(&mut coefficients, unit_count, matrix.direction_count),
-                MatrixView::new(&values, unit_count, matrix.width),
-                subspace.get_view().transpose(),
-                WriteMode::Overwrite,
-                precision,
-            );
-            let mut negated = Buffer::copy_from(&coefficients);
-            scale_values(&mut negated, -1.0);
-            multiply_with_precision(
-                MatrixViewMut::new(&mut values, unit_count, matrix.width),
-                MatrixView::new(&negated, unit_count, matrix.direction_count),
-                subspace.get_view(),
-                WriteMode::Add,
-                precision,
-            );
-            codes.quantize_tile(&tile, &coefficients, &mut values, self.relative_step);
-            errors.add_errors(&tile, &values);
-        }
-        (codes.into_frame(), errors)
+        let (matrix, unit_count) = (tile.matrix, tile.units.len());
+        let subspace = Subspace::find_in_state(parent, tile);
+        let mut values = matrix.read_units(&gradient.as_slice()[matrix.layout.get_range()], tile.units.clone());
+        add_residual_to_nonzero_units(residual, tile, self.feedback_factor * subspace.clipping_factor, &mut values);
+        let mut coefficients = Buffer::allocate(unit_count * matrix.direction_count);
+        multiply_with_precision(
+            MatrixViewMut::new(&mut coefficients, unit_count, matrix.direction_count),
+            MatrixView::new(&values, unit_count, matrix.width),
+            subspace.get_view().transpose(),
+            WriteMode::Overwrite,
+            precision,
+        );
+        let mut negated = Buffer::copy_from(&coefficients);
+        scale_values(&mut negated, -1.0);
+        multiply_with_precision(
+            MatrixViewMut::new(&mut values, unit_count, matrix.width),
+            MatrixView::new(&negated, unit_count, matrix.direction_count),
+            subspace.get_view(),
+            WriteMode::Add,
+            precision,
+        );
+        codes.quantize_tile(tile, &coefficients, &mut values, self.relative_step);
+        errors.add_errors(tile, &values);
+        (codes, errors)
     }
 
     /// Sums the `contributions` to `blocks` in order and encodes the sum. Returns the rounding errors too.
@@ -126,7 +143,7 @@ impl WhitenedCodec {
         blocks: &Range<usize>,
     ) -> Result<(Vec<u8>, Residual), ModelError> {
         let tiles = list_tiles(&self.matrices, blocks);
-        let contributions = contributions.iter().map(|frame| Codes::from_frame(frame, get_section_lengths(&tiles)));
+        let contributions = contributions.par_iter().map(|frame| self.read_frame(frame, blocks));
         let contributions = contributions.collect::<Result<Vec<_>, _>>()?;
         let (mut codes, mut errors) = (Codes::default(), Residual::default());
         for tile in &tiles {
@@ -142,9 +159,13 @@ impl WhitenedCodec {
     /// Returns the norm of the coefficients and remainders in `frame`. That of its values is at most 1.42 times as large.
     pub(super) fn compute_norm(&self, frame: &[u8], blocks: &Range<usize>) -> Result<f64, ModelError> {
         let (tiles, mut squared_norm) = (list_tiles(&self.matrices, blocks), 0.0);
-        let codes = Codes::from_frame(frame, get_section_lengths(&tiles))?;
+        let codes = self.read_frame(frame, blocks)?;
         tiles.iter().for_each(|tile| codes.add_squared_norms(tile, &mut squared_norm));
         Ok(squared_norm.sqrt())
+    }
+
+    fn read_frame(&self, frame: &[u8], blocks: &Range<usize>) -> Result<Codes, ModelError> {
+        Codes::from_frame(frame, get_section_lengths(&list_tiles(&self.matrices, blocks)))
     }
 
     /// Returns the numbers of blocks and of bytes in the whole frames at the start of `bytes`.
@@ -163,27 +184,59 @@ impl WhitenedCodec {
     ) -> Result<Buffer, ModelError> {
         let matrix = &self.matrices[matrix_index];
         let UnitMatrix { width, direction_count, .. } = *matrix;
-        let mut gradient = Buffer::allocate(matrix.layout.get_range().len());
+        let mut gradient = Buffer::allocate_zeroed_in_parallel(matrix.layout.get_range().len());
         let (mut products, mut squared_norm) = (vec![0.0; direction_count * width], 0.0);
-        for (blocks, frame) in split_frames(bytes).filter(|(blocks, _)| !matrix.get_units(blocks).is_empty()) {
-            let tiles = list_tiles(&self.matrices, &blocks);
-            let codes = Codes::from_frame(frame, get_section_lengths(&tiles))?;
-            for tile in tiles.iter().filter(|tile| tile.matrix_index == matrix_index) {
-                let ([mut coefficients, mut values], unit_count) = (tile.allocate_values(), tile.units.len());
-                codes.add_tile(tile, &mut coefficients, &mut values);
-                codes.add_squared_norms(tile, &mut squared_norm);
-                let coefficients = MatrixView::new(&coefficients, unit_count, direction_count);
-                let output = MatrixViewMut::new(&mut values, unit_count, width);
-                multiply_add_matrices(output, coefficients, subspace.get_view());
-                let output = MatrixViewMut::new(&mut products, direction_count, width);
-                multiply_add_matrices(output, coefficients.transpose(), MatrixView::new(&values, unit_count, width));
-                matrix.write_units(&mut gradient, tile.units.clone(), &values);
+        let frames = Vec::from_iter(split_frames(bytes).filter(|(blocks, _)| !matrix.get_units(blocks).is_empty()));
+        let directions = PackedMatrix::new(subspace.get_view(), Precision::EXACT);
+        let batch_tile_count = rayon::current_num_threads().min(MAX_BATCH_TILE_COUNT);
+        let mut remaining_frames = &frames[..];
+        while let Some((first_blocks, _)) = remaining_frames.first() {
+            let max_end = first_blocks.start + batch_tile_count * TILE_UNIT_COUNT;
+            let frames;
+            (frames, remaining_frames) =
+                remaining_frames.split_at(remaining_frames.partition_point(|(blocks, _)| blocks.end <= max_end).max(1));
+            let codes = frames.par_iter().map(|(blocks, frame)| self.read_frame(frame, blocks));
+            let codes = Codes::concatenate_all(&codes.collect::<Result<Vec<_>, _>>()?);
+            let mut tiles = list_tiles(&self.matrices, &join_ranges(frames.iter().map(|(blocks, _)| blocks.clone())));
+            tiles.retain(|tile| tile.matrix_index == matrix_index);
+            for tiles in tiles.chunks(batch_tile_count) {
+                let decoded_tiles: Vec<_> =
+                    tiles.par_iter().map(|tile| decode_tile(&codes, tile, &directions)).collect();
+                let add_products = || {
+                    for (tile, [coefficients, values]) in tiles.iter().zip(&decoded_tiles) {
+                        multiply_add_matrices(
+                            MatrixViewMut::new(&mut products, direction_count, width),
+                            MatrixView::new(coefficients, tile.units.len(), direction_count).transpose(),
+                            MatrixView::new(values, tile.units.len(), width),
+                        );
+                    }
+                };
+                let store_values = || {
+                    for (tile, [_, values]) in tiles.iter().zip(&decoded_tiles) {
+                        codes.add_squared_norms(tile, &mut squared_norm);
+                        matrix.write_units(&mut gradient, tile.units.clone(), values);
+                    }
+                };
+                rayon::join(store_values, add_products);
             }
         }
         subspace.clipping_factor = (f64::from(max_gradient_norm) / squared_norm.sqrt()).min(1.0) as f32;
         subspace.advance_directions(products, squared_norm);
         Ok(gradient)
     }
+}
+
+/// Returns the coefficients of `tile` and its values.
+fn decode_tile(codes: &Codes, tile: &Tile, directions: &PackedMatrix) -> [Buffer; 2] {
+    let ([mut coefficients, mut values], unit_count) = (tile.allocate_values(), tile.units.len());
+    codes.add_tile(tile, &mut coefficients, &mut values);
+    multiply_packed(
+        MatrixViewMut::new(&mut values, unit_count, tile.matrix.width),
+        MatrixView::new(&coefficients, unit_count, tile.matrix.direction_count),
+        directions,
+        WriteMode::Add,
+    );
+    [coefficients, values]
 }
 
 /// A zero unit, such as the embedding of a token that did not occur, stays zero and so takes almost no bytes.

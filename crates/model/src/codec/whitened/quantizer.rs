@@ -36,6 +36,23 @@ fn expand_coefficient(code: i8) -> f32 {
 }
 
 impl Codes {
+    pub fn concatenate_all(parts: &[Self]) -> Self {
+        Self {
+            steps: Vec::from_iter(parts.iter().map(|part| &part.steps[..])).concat(),
+            coefficients: Vec::from_iter(parts.iter().map(|part| &part.coefficients[..])).concat(),
+            remainders: Vec::from_iter(parts.iter().map(|part| &part.remainders[..])).concat(),
+        }
+    }
+
+    /// Returns the units between two offsets in each of the three sections.
+    pub fn copy_sections(&self, starts: [usize; 3], ends: [usize; 3]) -> Self {
+        Self {
+            steps: self.steps[starts[0]..ends[0]].to_vec(),
+            coefficients: self.coefficients[starts[1]..ends[1]].to_vec(),
+            remainders: self.remainders[starts[2]..ends[2]].to_vec(),
+        }
+    }
+
     /// Appends `tile`, with a step of `relative_step` times each remainder's RMS, and replaces `remainders` with their
     /// rounding errors. A non-finite value gives a step that [`Self::check_steps`] refuses.
     pub fn quantize_tile(&mut self, tile: &Tile, coefficients: &[f32], remainders: &mut [f32], relative_step: f32) {

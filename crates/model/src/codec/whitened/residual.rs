@@ -39,6 +39,12 @@ pub struct Residual {
     terms: Vec<TileErrors>,
 }
 
+impl FromIterator<Self> for Residual {
+    fn from_iter<I: IntoIterator<Item = Self>>(residuals: I) -> Self {
+        Self { terms: residuals.into_iter().flat_map(|residual| residual.terms).collect() }
+    }
+}
+
 impl Residual {
     pub fn add_residual(&mut self, other: Self) {
         self.terms.extend(other.terms);

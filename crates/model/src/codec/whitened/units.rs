@@ -10,7 +10,7 @@ use crate::{Basis, Layout, MatrixLayout};
 /// A matrix has one whitening direction for this many values of a unit.
 const VALUES_PER_DIRECTION: usize = 16;
 /// The units that are processed at a time, so that they stay cached between passes.
-const TILE_UNIT_COUNT: usize = 128;
+pub(super) const TILE_UNIT_COUNT: usize = 128;
 
 /// One trainable matrix, oriented as `blocks.len() x width`.
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@ use crate::compute::{
     AccumulateJob, Backend, ContainmentConfig, Device, EncodeJob, EncodedShard, JobError, PrepareJob, ReduceJob,
     ShardFormat, StageConfig,
 };
+use crate::numeric::join_ranges;
 use crate::{ReductionCodec, Residual};
 
 impl ShardFormat {
@@ -54,15 +55,16 @@ impl<D: Device> Executor<D> {
         let (codec, parent) = (config.create_gradient_codec(), self.get_host_state(&job.parent)?);
         let residual = parent.residual.get_or_init(Residual::default);
         let mut sum = self.resources.take_transient(&job.sum)?;
-        let encode_shard = |shard: &ShardFormat| {
-            let gradient = self.device.complete_values(&mut sum, codec.get_value_indices(shard.blocks.clone()))?;
-            let altered_gradient = self.fault_injector.alter_gradient(gradient);
-            let gradient = altered_gradient.as_ref().unwrap_or(gradient);
-            Ok(shard.finish_encoding(&codec, codec.encode(&parent, gradient, residual, shard.blocks.clone())))
-        };
-        let parts = job.shards.iter().map(encode_shard).collect::<Result<_, JobError>>()?;
+        let shards = Vec::from_iter(job.shards.iter().map(|shard| shard.blocks.clone()));
+        let value_indices = codec.get_value_indices(join_ranges(shards.iter().cloned()));
+        let gradient = self.device.complete_values(&mut sum, value_indices)?;
+        let altered_gradient = self.fault_injector.alter_gradient(gradient);
+        let gradient = altered_gradient.as_ref().unwrap_or(gradient);
+        let (parts, mut errors) = codec.encode_shards(&parent, gradient, residual, &shards);
         self.resources.put_transient(&job.sum, sum);
-        Ok(parts)
+        // The first part carries the rounding errors of all.
+        let parts = job.shards.iter().zip(parts);
+        Ok(parts.map(|(shard, bytes)| shard.finish_encoding(&codec, (bytes, std::mem::take(&mut errors)))).collect())
     }
 }
 
