@@ -7,6 +7,7 @@ mod faults;
 mod idle_driver;
 mod memory;
 mod products;
+mod restoration;
 mod training;
 
 use std::sync::{Arc, LazyLock};

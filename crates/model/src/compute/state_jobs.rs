@@ -106,6 +106,25 @@ pub struct LoggedUpdate {
 impl StoredState {
     /// Replays the updates in host memory, and checks the digest after each.
     pub fn restore(self, config: StageConfig) -> Result<StageState, ModelError> {
+        let optimizer = config.get_stage_optimizer();
+        self.restore_with(
+            config,
+            |state| state,
+            |state| state,
+            |parent, update| {
+                parent.apply_update(&optimizer, config.codec, update.learning_rate_scale, &update.gradient)
+            },
+        )
+    }
+
+    /// Like [`Self::restore`], for a device's type of state. `apply_update` replays one update.
+    pub(super) fn restore_with<State, E: From<ModelError>>(
+        self,
+        config: StageConfig,
+        create_state: impl Fn(StageState) -> State,
+        get_host_state: impl Fn(&State) -> &StageState,
+        apply_update: impl Fn(&State, &LoggedUpdate) -> Result<State, E>,
+    ) -> Result<State, E> {
         let snapshot = match &self.snapshot_parts[..] {
             [part] => Cow::Borrowed(&part[..]),
             parts => {
@@ -115,19 +134,21 @@ impl StoredState {
             }
         };
         let StageConfig { model, stage_index, .. } = config;
-        let (mut state, basis_digest) = match self.bases {
+        let (state, basis_digest) = match self.bases {
             Some(_) => (StageState::read_interior(model, stage_index, &snapshot)?, read_basis_digest(&snapshot)),
             None => (StageState::from_safetensors(model, stage_index, &snapshot)?, None),
         };
         drop(snapshot);
         check_digest(combine_digests(state.get_digest(), basis_digest), self.snapshot_digest)?;
-        for LoggedUpdate { learning_rate_scale, gradient, digest, basis_digest } in self.updates {
-            state = state.apply_update(&config.get_stage_optimizer(), config.codec, learning_rate_scale, &gradient)?;
-            check_digest(combine_digests(state.get_digest(), basis_digest), digest)?;
+        let mut state = create_state(state);
+        for update in self.updates {
+            state = apply_update(&state, &update)?;
+            check_digest(combine_digests(get_host_state(&state).get_digest(), update.basis_digest), update.digest)?;
         }
         if let Some(StoredBases { bytes, state_digest }) = self.bases {
-            state = state.with_bases(BoundaryBases::decode(model, stage_index, bytes)?.into());
-            check_digest(state.get_digest(), state_digest)?;
+            let bases = BoundaryBases::decode(model, stage_index, bytes)?;
+            state = create_state(get_host_state(&state).with_bases(bases.into()));
+            check_digest(get_host_state(&state).get_digest(), state_digest)?;
         }
         Ok(state)
     }

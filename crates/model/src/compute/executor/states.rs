@@ -31,20 +31,18 @@ impl<D: Device> Executor<D> {
         let state = match job {
             DeriveJob::Initialize(seed) => device.create_state(StageState::initialize(model, stage_index, &seed)),
             DeriveJob::Import(bytes) => device.create_state(StageState::from_safetensors(model, stage_index, &bytes)?),
-            DeriveJob::Restore(stored) => device.create_state(stored.restore(config)?),
+            DeriveJob::Restore(stored) => stored.restore_with(
+                config,
+                |state| device.create_state(state),
+                |state| D::get_host_state(state),
+                |parent, update| self.finish_update(config, parent, update.learning_rate_scale, None, &update.gradient),
+            )?,
             DeriveJob::Update { inputs, progress } => {
                 let progress = append_shards(self.resources.take_transient(&progress).ok(), &inputs.shards);
                 gradient = progress.gradient.into();
-                let update = self.resume_update(config, &inputs, progress.update);
-                let result = update.and_then(|update| device.finish_update(update, &gradient));
-                let state = self.retry_on_host(result, &self.get_state(&inputs.parent)?, |parent| {
-                    parent.apply_update(
-                        &config.get_stage_optimizer(),
-                        config.codec,
-                        inputs.learning_rate_scale,
-                        &gradient,
-                    )
-                })?;
+                let parent = self.get_state(&inputs.parent)?;
+                let state =
+                    self.finish_update(config, &parent, inputs.learning_rate_scale, progress.update, &gradient)?;
                 D::get_host_state(&state).residual.get_or_init(|| inputs.residual);
                 state
             }
@@ -94,14 +92,20 @@ impl<D: Device> Executor<D> {
         }
     }
 
-    fn resume_update(
+    /// Applies `gradient` to `parent`, continuing from `update` if there is one.
+    fn finish_update(
         &self,
         config: StageConfig,
-        inputs: &UpdateInputs,
+        parent: &D::State,
+        rate_scale: f32,
         update: Option<D::Update>,
-    ) -> Result<D::Update, JobError> {
-        let parent = self.get_state(&inputs.parent)?;
-        update.map_or_else(|| self.device.start_update(config, &parent, inputs.learning_rate_scale), Ok)
+        gradient: &[u8],
+    ) -> Result<D::State, JobError> {
+        let update = update.map_or_else(|| self.device.start_update(config, parent, rate_scale), Ok);
+        let result = update.and_then(|update| self.device.finish_update(update, gradient));
+        self.retry_on_host(result, parent, |parent| {
+            parent.apply_update(&config.get_stage_optimizer(), config.codec, rate_scale, gradient)
+        })
     }
 
     /// An error discards the progress, and the job that finishes the update starts from the parent.
@@ -109,7 +113,11 @@ impl<D: Device> Executor<D> {
         let Some(handle) = job.progress.upgrade() else { return Ok(()) };
         let Ok(progress) = self.resources.take_optional(&handle) else { return Ok(()) };
         let progress = append_shards(progress, &job.inputs.shards);
-        let mut update = self.resume_update(config, &job.inputs, progress.update)?;
+        let UpdateInputs { parent, learning_rate_scale, .. } = &job.inputs;
+        let mut update = match progress.update {
+            Some(update) => update,
+            None => self.device.start_update(config, &self.get_state(parent)?, *learning_rate_scale)?,
+        };
         self.device.apply_prefix(&mut update, &progress.gradient)?;
         self.resources.put_transient(&handle, UpdateProgress { update: Some(update), ..progress });
         Ok(())
