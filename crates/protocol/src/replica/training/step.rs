@@ -114,6 +114,8 @@ pub(in crate::replica) struct StepWork {
     reduction: Option<Reduction>,
     /// The update is being applied, or the chain has the step's version.
     is_update_known: bool,
+    /// The revision whose reduction this replica has finished, and when. It had sent all its sums by then.
+    finished_revision: Option<(u64, Instant)>,
     /// Members to which the update is offered once the chain has it, each with the revision that it follows.
     pub successor_waiters: BTreeMap<MemberId, u64>,
     progress_time: Instant,
@@ -142,6 +144,7 @@ impl StepWork {
             pipeline: Pipeline::new(context),
             reduction: None,
             is_update_known: false,
+            finished_revision: None,
             successor_waiters: BTreeMap::new(),
             progress_time: context.now,
             progress: StepProgress::new(context.now),
@@ -277,6 +280,12 @@ impl StepWork {
                     self.accept_shard(context, shard);
                 }
             }
+            // An offer would start a download of the whole update, which competes with the sums that are in transit.
+            (StepBody::ReductionRequest { revision, shard_indices, .. }, _)
+                if !shard_indices.is_empty()
+                    && self.finished_revision.is_some_and(|(finished, time)| {
+                        finished == revision && !context.is_delivery_overdue(sender, time)
+                    }) => {}
             (StepBody::ReductionRequest { revision, contribution_indices, shard_indices }, reduction) => {
                 let reduction = reduction.as_ref().filter(|reduction| reduction.revision == revision);
                 // A participant of the running reduction gets its broadcast. Offers to all of them would be quadratic.
@@ -351,6 +360,7 @@ impl StepWork {
             return;
         };
         let (inputs, progress) = reduction.resume_update(context, &self.scope, (parent.version, &parent.state), shards);
+        self.finished_revision = Some((reduction.revision, context.now));
         self.mark_update_known();
         context.emit_event(Event::StepPhase { position, phase: StepPhase::Gathered });
         let config = context.ledger.get_config();
