@@ -17,6 +17,7 @@ FOUND_RUN_SCRIPT = Path(__file__).parents[2] / "scripts/machines/found-run.sh"
 TIMEOUT_SECONDS = 120
 VOTER_COUNT = 3
 PORT = 7000
+UPLINK_MEGABITS = 1
 QUEUE_SECONDS = 4
 MIN_IDLE_EXPIRY_SECONDS = 10
 """No connection reaches its idle timeout this soon."""
@@ -78,15 +79,15 @@ def read_queue_statistics(host: Namespace) -> Any:
     )[0]
 
 
-@pytest.mark.parametrize(("megabits", "mtu"), [(1, 1500), (2, 60_000)])
-def test_slow_uplinks_keep_their_deep_queues_short(tmp_path: Path, megabits: int, mtu: int) -> None:
+@pytest.mark.parametrize("mtu", [1500, 60_000])
+def test_slow_uplinks_keep_their_deep_queues_short(tmp_path: Path, mtu: int) -> None:
     with ExitStack() as exit_stack:
         run = Run(tmp_path, exit_stack, 2, "--batch-tokens=3072", "--steps=1")
         for index, host in enumerate(run.hosts):
             run.internet.run_script(f"ip link set dev port{101 + index} mtu {mtu}")
             host.run_script(f"""
                 ip link set dev wan mtu {mtu}
-                tc qdisc add dev wan root tbf rate {megabits}mbit burst {mtu + 1500} latency {QUEUE_SECONDS}s
+                tc qdisc add dev wan root tbf rate {UPLINK_MEGABITS}mbit burst {mtu + 1500} latency {QUEUE_SECONDS}s
             """)
         run.start_nodes(has_fixed_addresses=True)
         backlogs: list[int] = []
@@ -96,7 +97,7 @@ def test_slow_uplinks_keep_their_deep_queues_short(tmp_path: Path, megabits: int
             return any(event["position"]["step"] == 1 for event in run.read_events(0, "saved"))
 
         wait_until(has_saved_step)
-        assert 0 < max(backlogs) / (megabits * 125_000) < QUEUE_SECONDS / 2
+        assert 0 < max(backlogs) / (UPLINK_MEGABITS * 125_000) < QUEUE_SECONDS / 2
         assert [read_queue_statistics(host)["drops"] for host in run.hosts] == [0] * len(run.hosts)
 
 

@@ -168,6 +168,31 @@ fn moves_the_work_of_a_replica_that_returns_as_a_straggler() {
     let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
     local.wait_for_step(3);
     let node = &workspace.read_stage_nodes(1)[0];
+    let _process = restart_as_straggler(&workspace, node, 3000.0);
+    check_work_moves(&workspace, node);
+}
+
+#[test]
+fn keeps_the_majority_of_a_stage_that_needs_its_straggler() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --replicas 2"));
+    local.wait_for_step(10);
+    let _process = restart_as_straggler(&workspace, &workspace.read_stage_nodes(1)[0], 8000.0);
+    let (voters, last_step) = (workspace.read_stage_nodes(0), local.get_reported_step() + 2);
+    workspace.wait_for_status("cluster", |status| {
+        // A busy machine can also cost a stage its majority, by delaying heartbeats.
+        if status["wait_reasons"].to_string().contains("stage 1 has 1 of 2 replicas") {
+            let mut events = voters.iter().flat_map(NodeEntry::read_events);
+            let is_quarantine = |event: &Event| matches!(event, Event::Quarantined { member, .. } if status["stages"][1].to_string().contains(&member.to_string()));
+            assert_eq!(events.find(is_quarantine), None, "{}", status["wait_reasons"]);
+        }
+        status["saved_step"].as_u64() >= Some(last_step)
+    });
+    workspace.check_history();
+}
+
+/// Restarts `node` with jobs that take `slowdown` times their CPU time.
+fn restart_as_straggler(workspace: &Workspace, node: &NodeEntry, slowdown: f64) -> crate::harness::Process {
     // So slow a node never catches up with a moving stage, and would never get work.
     let submit_proposal =
         |action: &str| drop(workspace.run_successfully(&format!("propose {action} --data-dir cluster")));
@@ -175,12 +200,12 @@ fn moves_the_work_of_a_replica_that_returns_as_a_straggler() {
     node.kill_process();
     let directory = NodeDirectory(node.data_dir.clone().into());
     let mut settings = NodeSettings::read(&directory).unwrap();
-    settings.supervision.as_mut().unwrap().compute_slowdown = 3000.0;
+    settings.supervision.as_mut().unwrap().compute_slowdown = slowdown;
     settings.write(&directory).unwrap();
-    let _process = workspace.restart_node(node);
+    let process = workspace.restart_node(node);
     workspace.wait_for_available_replica(&node.data_dir);
     ["resume", "rotation-interval 500ms"].into_iter().for_each(submit_proposal);
-    check_work_moves(&workspace, node);
+    process
 }
 
 /// Waits for a plan in which the peers of `straggler` have all of its stage's work, and then for progress.

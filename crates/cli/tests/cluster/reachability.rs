@@ -25,6 +25,7 @@ fn saves_and_rotates_while_the_coordinator_is_cut_off_from_a_stage() {
     let coordinator = workspace.read_nodes().into_iter().find(|node| status["coordinator"] == node.identity).unwrap();
     let peers = workspace.read_stage_nodes(1);
     cut_links(&workspace, &coordinator, &peers);
+    workspace.wait_for_progress(&peers[0].data_dir);
     workspace.wait_for_status(&coordinator.data_dir, |status| status["activity"].to_string().contains("quarantined"));
     workspace.wait_for_progress(&peers[0].data_dir);
     workspace.check_history();
