@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use shapeshift_simulator::{Options, simulate_byzantine_member, simulate_invalid_input, simulate_seeds};
+use shapeshift_simulator::{Options, PlantedBug, simulate_byzantine_member, simulate_invalid_input, simulate_seeds};
 
 #[derive(Parser)]
 struct Arguments {
@@ -26,14 +26,25 @@ struct Arguments {
     /// Gives some operators several machines.
     #[arg(long)]
     operator_machines: bool,
+    /// Plants a defect, such as `SkipSync`, to measure on how many seeds a checker detects it.
+    #[arg(long)]
+    planted_bug: Option<PlantedBug>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, trace, invalid_input, byzantine_member, overlap_steps, operator_machines } =
-        Arguments::parse();
+    let Arguments {
+        first_seed,
+        seed_count,
+        trace,
+        invalid_input,
+        byzantine_member,
+        overlap_steps,
+        operator_machines,
+        planted_bug,
+    } = Arguments::parse();
     let (seeds, options) = (
         first_seed..first_seed + seed_count,
-        Options { planted_bug: None, trace, overlaps_steps: overlap_steps, adds_operator_machines: operator_machines },
+        Options { planted_bug, trace, overlaps_steps: overlap_steps, adds_operator_machines: operator_machines },
     );
     if invalid_input {
         let (message_count, failed_seeds) = simulate_invalid_input(seeds, options);

@@ -13,7 +13,7 @@ use shapeshift_storage::FileSystem;
 use crate::machine::MachineIndex;
 use crate::world::World;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString)]
 pub enum PlantedBug {
     /// Updates are acknowledged without a sync.
     SkipSync,

@@ -20,11 +20,15 @@ use crate::world::{Timer, World};
 
 /// The probability that a sequence starts in one world tick.
 const START_PROBABILITY: f64 = 0.0005;
+/// Independent draws would seldom meet all the conditions under which a bare majority could roll back.
+const WORST_CASE_PROBABILITY: f64 = 0.7;
 
 /// The state of the sequence in progress.
 pub(crate) struct Rollback {
     /// No repair starts these machines before `phase_end_time`.
     pub absent_machines: BTreeSet<MachineIndex>,
+    /// Every stage gets an old disk, all other holders are absent, and the whole cluster restarts.
+    is_worst_case: bool,
     phase_end_time: Duration,
     /// The machines that get an old disk, and those that are absent afterwards. `None` in the second phase.
     next_phase: Option<(Vec<MachineIndex>, BTreeSet<MachineIndex>)>,
@@ -38,7 +42,7 @@ impl World {
         let start_probability = START_PROBABILITY * if has_planted_bug { 20.0 } else { 1.0 };
         if let Some(rollback) = self.rollback.take_if(|rollback| self.now >= rollback.phase_end_time) {
             if let Some((restored_machines, holders)) = rollback.next_phase {
-                self.restore_old_disks(&restored_machines, holders);
+                self.restore_old_disks(&restored_machines, holders, rollback.is_worst_case);
             }
             for index in 0..self.machines.len() {
                 let delay = draw_milliseconds(&mut self.rng, 10..1000);
@@ -53,15 +57,11 @@ impl World {
         }
     }
 
-    /// Draws one of the conditions under which a bare majority could roll back. With that planted bug, all hold.
-    fn draw_rollback_condition(&mut self, probability: f64) -> bool {
-        self.rng.random_bool(probability) || self.options.planted_bug == Some(PlantedBug::TrustBareMajority)
-    }
-
     fn stop_minorities(&mut self) {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         let stops_witnesses =
-            !self.draw_rollback_condition(0.75) || self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
+            self.rng.random_bool(0.25) || self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
+        let is_worst_case = !stops_witnesses && self.rng.random_bool(WORST_CASE_PROBABILITY);
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
             let mut replicas = self.list_vetted_replicas(stage_index);
             if stops_witnesses && stage_index > 0 {
@@ -70,8 +70,8 @@ impl World {
             }
             replicas.shuffle(&mut self.rng);
             absent_machines.extend(replicas.drain(..replicas.len().saturating_sub(1) / 2));
-            restored_machines.extend(replicas.pop().filter(|_| self.draw_rollback_condition(0.85)));
-            holders.extend(replicas.into_iter().filter(|_| self.draw_rollback_condition(0.85)));
+            restored_machines.extend(replicas.pop().filter(|_| is_worst_case || self.rng.random_bool(0.85)));
+            holders.extend(replicas.into_iter().filter(|_| is_worst_case || self.rng.random_bool(0.85)));
         }
         self.trace(0, format_args!("FAULT machines {absent_machines:?} miss the next saves"));
         absent_machines.iter().for_each(|index| self.stop_process(*index, true));
@@ -79,20 +79,29 @@ impl World {
             self.machines[*index].backup = Some(self.machines[*index].create_backup());
         }
         let phase_end_time = self.now + draw_milliseconds(&mut self.rng, 1000..7000);
-        self.rollback =
-            Some(Rollback { absent_machines, phase_end_time, next_phase: Some((restored_machines, holders)) });
+        self.rollback = Some(Rollback {
+            absent_machines,
+            is_worst_case,
+            phase_end_time,
+            next_phase: Some((restored_machines, holders)),
+        });
     }
 
-    fn restore_old_disks(&mut self, restored_machines: &[MachineIndex], holders: BTreeSet<MachineIndex>) {
+    fn restore_old_disks(
+        &mut self,
+        restored_machines: &[MachineIndex],
+        holders: BTreeSet<MachineIndex>,
+        is_worst_case: bool,
+    ) {
         self.trace(0, format_args!("FAULT machines {restored_machines:?} get old disks while {holders:?} are absent"));
         self.statistics.fault_count += 1;
-        let (is_whole_cluster, is_power_loss) = (self.draw_rollback_condition(0.8), self.rng.random());
+        let (is_whole_cluster, is_power_loss) = (is_worst_case || self.rng.random_bool(0.8), self.rng.random());
         for index in (0..self.machines.len()).filter(|index| is_whole_cluster || holders.contains(index)) {
             self.stop_process(index, is_power_loss);
         }
         restored_machines.iter().for_each(|index| self.damage_disk(*index, Fault::OldDisk));
         let phase_end_time = self.now + draw_milliseconds(&mut self.rng, 7000..14_000);
-        self.rollback = Some(Rollback { absent_machines: holders, phase_end_time, next_phase: None });
+        self.rollback = Some(Rollback { absent_machines: holders, is_worst_case, phase_end_time, next_phase: None });
     }
 
     /// Returns the newest index that a majority of every stage but the first has synced.
