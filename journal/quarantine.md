@@ -38,6 +38,27 @@ deep pipeline, whose queues hold the jobs of several steps.
 `uneven` with 8 stages on 8 vCPUs saved 128 steps in 200 s without a quarantine (one run, development profile).
 Successive stragglers in one stage are tested in the simulator only.
 
+## Long steps
+
+The [rehearsal](rehearsal.md) had steps of 82 s and timeouts of about 1 s. Healthy replicas were excluded for silence, for a
+lag of 2 s after a save, and for late heartbeats. Most were available again within a second, but their shares stayed inactive
+in the running plan. That probably also explains the run's one abort. Stage 2 had lost ten members that way, and the abort came
+0.6 s after the last returned, which is the planner's settling time. A plan with fewer than half of the available replicas is replaced
+from the oldest step, which restarts the pipeline. The histories do not record plans, so this is an inference.
+
+| Option | Verdict |
+| --- | --- |
+| Add the step's duration to every node's timeout margin | It also slows heartbeats, elections and takeovers, which cost little when they are false |
+| Give a returning replica its share back | Its peers' sums already contain some of those microbatches, and a sum cannot be split |
+| The coordinator delays the exclusion (**kept**) | One place covers silence, lag, silent stages and broken links, and needs no new message |
+
+The grace period is an eighth of a step. That fraction is a judgment: a real crash costs that much more, and the rehearsal's
+outages were shorter than an eighth of its fastest step. Outages add up within a step, because a replica that is heard for a moment
+every few seconds would otherwise keep its work. A lead's report of split votes aborts nothing while an available replica is unheard.
+
+In scripted steps of two minutes, a silence of 4 s, an update that was 5 s late and a link that was broken for 9 s each
+excluded a replica without the grace period, and none with it. The effect on a rehearsal's step time was not measured separately.
+
 ## Failures
 
 The simulator found these:

@@ -80,8 +80,8 @@ The errors in a traced seed were 0.0000, except for one step with 0.055. That ex
 had finished step 7, sent activations of step 8 and failed. Its peers finished step 7 under a new revision, which rounds
 the same gradient differently, and the next stage kept the activations. Step and epoch agree, and the weights differ by one
 step's rounding noise, but step 8 cannot be recomputed exactly from saved versions. Preventing that needs an abort, or a
-digest of all upstream weights in each tensor and a further round trip at the last stage; neither was built. With the
-default codecs, the steps after such a divergence have a tolerance of 0.5. The other codecs keep 0.05.
+digest of all upstream weights in each tensor and a further round trip at the last stage; neither was built at first, and
+those steps had a tolerance of 0.5. [They are now repeated](replaced-versions.md), and every seed has 0.05.
 
 ## The planted rollback
 
@@ -89,13 +89,17 @@ Its test had gone from 3 detections in 60 seeds to 3 in 120. The checker had mis
 seldom met all conditions of a rollback, each of which is drawn at random. With that bug planted they now all hold, 12
 of 60 seeds detect it, and the test requires 3 of 60 again.
 
-## Open failures with deep pipelines
+## Stalls that took thousands of seeds
 
-Of seeds 0 to 19,999 at 6693965, two fail. Neither loses a saved step, and neither is fixed.
+Of seeds 0 to 19,999 at 6693965, two failed, and seed 8853 with overlapped steps had failed at 72ff417. Every change to a
+message shifts the seeds, so the stalls passed on later commits although their cause remained. They were replayed at their
+own commits. With `opt-level = 0` for the protocol and the simulator, such a build takes 30 s instead of 9 minutes on a loaded machine.
 
-| Seed | Failure |
-| --- | --- |
-| 4374 | A gradient error of 0.515 against the tolerance of 0.5, after a repair replaced an unsaved version as described above |
-| 9855 | No progress. Stage 2 is reported without a reachable replica although two machines hold the version. Their availability alternates; the cause is unknown. |
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 4374 | A saved step used tensors of a replaced version | [A checksum of the versions](replaced-versions.md) |
+| 9855, 8853 | A deposed coordinator did not reach its successor, so consensus never told it. It received the ledger from other members, and each entry reset its commit timeout. Its replies told leads that their reports were accepted, so they did not look for a relay | It accepts no report once it has an announcement of a later term. An earlier fix had covered only a coordinator that was also evicted |
+| 21947, `--operator-machines` | Only an operator's second machine had finished a step. Its peers refused its offer because it had no vote, and it kept its share because it was vetted | Any vetted replica's offer is adopted |
 
-At 72ff417, seed 8853 of 8,000 with overlapped steps made no progress. It passes at 6693965, which does not show that its cause is gone.
+The first guess for seed 9855 was that the coordinator preferred a minority's direct reports to a majority's relayed ones.
+A log of all reports showed two coordinators instead. Real consensus ends that state after 4.5 s, and the model does not.

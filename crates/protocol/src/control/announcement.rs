@@ -87,6 +87,11 @@ impl AnnouncementTracker {
         announcement.map(|announcement| announcement.version).unwrap_or_default()
     }
 
+    /// Whether a voter has announced a later term than the last one that consensus has named to this node.
+    pub fn has_later_term(&self, context: &Context) -> bool {
+        self.consensus_leader.is_some_and(|(term, _)| self.get_version(context).term > term)
+    }
+
     pub fn set_consensus_leader(&mut self, context: &Context, leader: Option<(u64, MemberId)>) {
         (self.consensus_leader, self.renewal_time) = (leader, None);
         self.renew_announcement(context);

@@ -76,9 +76,11 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         let Some(lead) = context.ledger.members.get(&lead_id).map(|member| member.public_key) else { return };
         self.group.announcements.answer_version(context, lead_id, report.announcement_version);
-        // A coordinator that was evicted while cut off is never told about its successor's election.
+        // Consensus may not tell a coordinator that is evicted, or cut off from its successor, about the election.
+        // Entries that it receives from other members still reset its commit timeout.
         let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue())
-            && context.ledger.is_consensus_member(context.member_id);
+            && context.ledger.is_consensus_member(context.member_id)
+            && !self.group.announcements.has_later_term(context);
         if let Some(coordinator) = &mut self.coordinator {
             let lead_index = report.ledger_index;
             coordinator.handle_report(context, lead_id, report);

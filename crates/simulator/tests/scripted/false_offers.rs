@@ -10,6 +10,8 @@ use shapeshift_protocol::{Message, restore_stored_version};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_simulator::{FalseOffer, Forgery, forge_offer};
 
+use crate::operators::add_siblings;
+
 const STAGE_INDEX: usize = 1;
 
 /// Returns a cluster of three stages, and an open replica of the middle one.
@@ -96,10 +98,9 @@ fn refuse_a_fold_with_seeds_that_are_not_the_committed_ones() {
     assert!(cluster.nodes[recipient].rejections.iter().any(|reason| reason.contains("committed seeds")));
 }
 
-#[test]
-fn redo_a_step_that_only_an_open_replica_has_finished_without_an_abort() {
-    let (mut cluster, open_replica) = form_cluster(Duration::from_secs(3600));
-    let member_id = cluster.get_member_id(open_replica).unwrap();
+/// Makes node `owner` the only replica that can finish a later step, and returns that step.
+fn withhold_shards(cluster: &mut TestCluster, owner: usize) -> u64 {
+    let member_id = cluster.get_member_id(owner).unwrap();
     let step = cluster.ledger.get_saved_step() + 4;
     cluster.forge_ledger(|ledger| {
         let mut plan = Plan { first_step: step, ..ledger.plans.last().unwrap().clone() };
@@ -116,11 +117,28 @@ fn redo_a_step_that_only_an_open_replica_has_finished_without_an_abort() {
         commands.retain(|command| !matches!(command, Command::SetPlan(_)));
         ledger.encode_entry(&commands).into()
     });
-    let (attempt, start_time) = (cluster.ledger.attempt, cluster.elapsed);
     cluster.interceptor = Box::new(move |sender, _, message| {
         let is_shard = matches!(message, Message::Step(StepMessage { tag, body: StepBody::Shard(_), .. }) if tag.position.step == step);
-        sender != open_replica || !is_shard
+        sender != owner || !is_shard
     });
+    step
+}
+
+#[test]
+fn adopt_a_step_that_only_a_vetted_machine_without_a_vote_has_finished() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let voting_machine = cluster.list_replicas(STAGE_INDEX)[0];
+    let [sibling] = add_siblings(&mut cluster, voting_machine);
+    let (step, attempt) = (withhold_shards(&mut cluster, sibling), cluster.ledger.attempt);
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() > step);
+    assert_eq!(cluster.ledger.attempt, attempt);
+}
+
+#[test]
+fn redo_a_step_that_only_an_open_replica_has_finished_without_an_abort() {
+    let (mut cluster, open_replica) = form_cluster(Duration::from_secs(3600));
+    let step = withhold_shards(&mut cluster, open_replica);
+    let (attempt, start_time) = (cluster.ledger.attempt, cluster.elapsed);
     cluster.wait_until(|cluster| !cluster.is_serving(open_replica));
     cluster.wait_until(|cluster| cluster.ledger.get_saved_step() > step && cluster.is_serving(open_replica));
     assert_eq!(cluster.ledger.attempt, attempt);

@@ -32,7 +32,7 @@ fn start_machine(cluster: &mut TestCluster, mut invitation: InvitationToken) -> 
     cluster.add_node(key, Some(invitation))
 }
 
-fn add_siblings<const COUNT: usize>(cluster: &mut TestCluster, operator_index: usize) -> [usize; COUNT] {
+pub fn add_siblings<const COUNT: usize>(cluster: &mut TestCluster, operator_index: usize) -> [usize; COUNT] {
     let invitations = [(); COUNT].map(|()| invite_sibling(cluster, operator_index));
     let indices = invitations.map(|invitation| start_machine(cluster, invitation));
     cluster.wait_until(|cluster| indices.iter().all(|index| cluster.is_serving(*index)));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::io::{LinkState, TICK_INTERVAL};
+use shapeshift_protocol::io::{ConsensusEvent, LinkState, TICK_INTERVAL};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::{Input, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -47,6 +47,27 @@ fn relay_a_stage_although_no_voter_reaches_all_stages() {
     cluster.run_for(Duration::from_secs(15));
     assert_eq!(list_unavailable_nodes(&cluster), [0; 0], "no step needs a cut link");
     cluster.execute_action(cluster.list_replicas(2 + cluster.leader.unwrap())[1], FounderAction::Pause);
+}
+
+#[test]
+fn find_a_relay_although_a_deposed_coordinator_is_reachable() {
+    let mut cluster = TestCluster::form(create_rotating_config(4, 3));
+    let outdated_event = ConsensusEvent::Leader { peer: Some(cluster.nodes[0].identity), term: cluster.term };
+    (cluster.leader, cluster.term) = (Some(2), cluster.term + 1);
+    cluster.run_for(Duration::from_secs(2));
+    // Voter 0 follows the ledger, but consensus has not told it about its successor, which it does not reach.
+    cluster.handle_input(0, Input::Consensus(outdated_event));
+    let [relay_links, mut links] =
+        [1, 2].map(|voter| Vec::from_iter(cluster.list_replicas(2).into_iter().map(|peer| (voter, peer))));
+    links.push((0, 2));
+    cut_links(&mut cluster, &[&links[..], &relay_links].concat());
+    cluster.run_for(Duration::from_secs(2));
+    cut_links(&mut cluster, &links);
+    for _ in 0..1000 {
+        cluster.run_round(TICK_INTERVAL);
+        assert!(cluster.ledger.has_available_quorum(2), "the reports of stage 2 do not reach the coordinator");
+    }
+    wait_for_progress(&mut cluster);
 }
 
 #[test]

@@ -102,7 +102,7 @@ impl Backlog {
         for (record, offer) in offers.into_iter().take(MAX_OFFER_COUNT) {
             let is_speculative = Some(record.version.position) > saved_position;
             let is_trusted = match is_speculative {
-                true => context.ledger.is_quorum_replica(sender),
+                true => context.ledger.is_replica(sender) && context.ledger.is_quorum_member(sender),
                 false => may_offer_saved_state(context, sender),
             };
             let is_known = self.operations.iter().any(|known| known.record == record && known.offer == offer);

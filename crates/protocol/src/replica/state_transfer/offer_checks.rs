@@ -2,7 +2,7 @@
 //!
 //! An offer's digest shows only that its sender has computed it. A saved operation is confirmed later, by the ledger's
 //! digest. An unsaved one gets this replica's vote, so everything but its gradient must be what the ledger prescribes,
-//! and the gradient must come from a replica whose own vote counts.
+//! and the gradient must come from a vetted replica, which need not hold its operator's vote.
 
 use shapeshift_model::FoldKind;
 
