@@ -145,7 +145,7 @@ fn print_status(status: &Status, is_node: bool) {
     }
     for stage in &status.stages {
         let other_count = stage.members.iter().filter(|member| !member.is_replica).count();
-        let vetted_count = stage.members.iter().filter(|member| member.is_replica && member.is_vetted).count();
+        let vetted_count = stage.quorum_replica_count;
         let guarded = if stage.guarded { "yes" } else { "no" };
         let (index, replica_count) = (stage.stage_index, stage.replica_count);
         let available_count =

@@ -9,7 +9,7 @@ use shapeshift_protocol::genesis::{Contact, Genesis};
 use shapeshift_protocol::identity::{PublicKey, SecretKey};
 use shapeshift_protocol::ledger::admission::{InvitationToken, Vetting};
 
-use super::{Founders, generate_random_bytes, get_unix_time, read_key};
+use super::{Founders, compute_expiry_time, generate_random_bytes, read_key};
 use crate::target::list_node_directories;
 
 pub enum InvitationSigner {
@@ -61,9 +61,9 @@ impl InvitationSigner {
         contacts: Vec<Contact>,
         validity: Duration,
     ) -> anyhow::Result<InvitationToken> {
-        let expires_at = get_unix_time().saturating_add(validity.as_secs());
+        let expires_at = compute_expiry_time(validity);
         let mut token = match self {
-            Self::Founders(founders) => return founders.invite_for(genesis, invitee, contacts, validity),
+            Self::Founders(founders) => return founders.invite_until(genesis, invitee, contacts, expires_at),
             Self::Vetter(key) => {
                 let operator = invitee.context("--vetter-key needs --vetted or --vetted-file")?;
                 InvitationToken::from_vetter(genesis, key, operator, expires_at)

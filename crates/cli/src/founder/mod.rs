@@ -49,6 +49,11 @@ pub fn get_unix_time() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_secs())
 }
 
+/// Returns the Unix time at which `validity` ends if it starts now.
+fn compute_expiry_time(validity: Duration) -> u64 {
+    get_unix_time().saturating_add(validity.as_secs())
+}
+
 /// Builds and validates a genesis with a fresh nonce.
 pub fn create_genesis(
     config: RunConfig,
@@ -118,18 +123,17 @@ impl Founders {
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
     ) -> anyhow::Result<InvitationToken> {
-        self.invite_for(genesis, invitee, contacts, humantime::parse_duration(DEFAULT_VALIDITY)?)
+        self.invite_until(genesis, invitee, contacts, compute_expiry_time(humantime::parse_duration(DEFAULT_VALIDITY)?))
     }
 
-    /// Issues an invitation that expires after `validity`.
-    pub fn invite_for(
+    /// Issues an invitation that expires at the Unix time `expires_at`.
+    fn invite_until(
         &self,
         genesis: &Genesis,
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
-        validity: Duration,
+        expires_at: u64,
     ) -> anyhow::Result<InvitationToken> {
-        let expires_at = get_unix_time().saturating_add(validity.as_secs());
         let mut token = match invitee {
             Some(identity) => InvitationToken::new_vetted(genesis, identity, expires_at),
             None => InvitationToken::new_open(genesis, generate_random_bytes()?, expires_at),
@@ -165,7 +169,7 @@ impl Founders {
         id: Option<[u8; 16]>,
         validity: Duration,
     ) -> anyhow::Result<Proposal> {
-        let expires_at = get_unix_time().saturating_add(validity.as_secs());
+        let expires_at = compute_expiry_time(validity);
         let id = id.map_or_else(generate_random_bytes, Ok)?;
         let mut proposal = Proposal::new(genesis, ProposalTerms { id, expires_at, action });
         self.sign_proposal(genesis, &mut proposal)?;

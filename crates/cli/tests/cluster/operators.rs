@@ -28,6 +28,9 @@ fn operator_adds_and_revokes_machines_without_founders() {
     let _second = start_machine("second", "--data-dir first --operator-key operator.key --count 1", 2);
     let stage = &workspace.query_json("status", "second").unwrap()["stages"][2];
     assert_eq!([&stage["replica_count"], &stage["quorum_replica_count"]], [5, 4]);
+    let table = workspace.run_successfully("status --data-dir second");
+    let stage_row = table.lines().find(|line| line.starts_with("    2  ")).unwrap();
+    assert!(stage_row.ends_with(" 4"), "the Vetted column must count operators: {table}");
     let arguments = format!("node --data-dir refused --key stranger.key --invite {}", vet_key(&stranger));
     workspace.assert_exit_code(&arguments, &[12], "quota of 1");
 
