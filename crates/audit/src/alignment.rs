@@ -3,7 +3,7 @@
 //! Every method yields series: the same rows, expressed in a boundary's basis of several epochs. Two entries of a
 //! series determine the transform between their epochs, and a path through several series composes such transforms.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -11,7 +11,7 @@ use shapeshift_model::{ModelError, Seed, Side, StageState, create_boundary_trans
 
 use crate::Pipeline;
 use crate::holdings::{Holdings, PromptActivations, Selection};
-use crate::matrix::{Matrix, convert_to_matrix, multiply_output, project_weights, solve_procrustes};
+use crate::matrix::{Matrix, convert_to_matrix, create_stage, multiply_output, project_weights, solve_procrustes};
 
 /// The source of the transform between two epochs of a boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -111,4 +111,11 @@ pub fn stitch_stages(holdings: &Holdings, selection: &Selection, alignment: Alig
         transform.map_or(Ok(stage.clone()), |transform| multiply_output(stage, &transform))
     };
     (0..config.stage_count).map(create_stage).collect()
+}
+
+/// Returns `copy` with the weights that `version` has in `stage_indices`.
+pub fn replace_stages(copy: &Pipeline, version: &Pipeline, stage_indices: &BTreeSet<usize>) -> Pipeline {
+    let mut copy = copy.clone();
+    stage_indices.iter().for_each(|&index| copy[index] = create_stage(version[index].get_weights().clone()));
+    copy
 }

@@ -47,11 +47,11 @@ impl Benchmark {
         Ok(compute_mean_loss(stages, &self.validation.inputs, &self.validation.targets)?)
     }
 
-    /// Trains the collective's model for all configured steps.
-    pub fn train_model(&self) -> Result<Pipeline, AuditError> {
+    /// Trains the collective's model for the first `step_count` of the configured steps.
+    pub fn train_model(&self, step_count: u64) -> Result<Pipeline, AuditError> {
         let RunConfig { model, optimizer, training, .. } = &self.config;
         let mut trainer = ReferenceTrainer::new(model, optimizer, self.seed, training.steps)?;
-        for step in 1..=training.steps {
+        for step in 1..=step_count {
             let batch = self.read_batch(DataOrder::Collective, step)?;
             trainer.train_step(&batch.inputs, &batch.targets)?;
         }
@@ -61,7 +61,6 @@ impl Benchmark {
     /// Returns the steps that new initial weights need to reach `target_loss`, at most the configured steps: first
     /// with the run's initialization, then with the better of that and a larger embedding.
     pub fn count_scratch_steps(&self, target_loss: f64) -> Result<[f64; 2], AuditError> {
-        let RunConfig { model, optimizer, training, .. } = &self.config;
         let train_step = |stages: &Pipeline, batch: &Sequences, rate_scale| {
             let constant =
                 OptimizerConfig { warmup_fraction: 0.0, decay_fraction: 0.0, ..self.scale_rates(rate_scale) };
@@ -72,10 +71,18 @@ impl Benchmark {
         let count_steps = |stages: &Pipeline, limit: f64| {
             self.count_steps(stages, train_step, target_loss, limit as u64).map(|count| count.unwrap_or(limit))
         };
+        let untuned_count = count_steps(&self.initialize_model(false)?, self.config.training.steps as f64)?;
+        Ok([untuned_count, count_steps(&self.initialize_model(true)?, untuned_count)?])
+    }
+
+    /// Returns the initial weights of training from scratch.
+    pub fn initialize_model(&self, has_large_embedding: bool) -> Result<Pipeline, AuditError> {
+        let RunConfig { model, optimizer, training, .. } = &self.config;
         let mut stages = ReferenceTrainer::new(model, optimizer, !self.seed, training.steps)?.get_stages().to_vec();
-        let untuned_count = count_steps(&stages, training.steps as f64)?;
-        stages[0] = update_matrix(&stages[0], MatrixRole::Embedding, |embedding| embedding * LARGE_EMBEDDING_SCALE)?;
-        Ok([untuned_count, count_steps(&stages, untuned_count)?])
+        if has_large_embedding {
+            stages[0] = update_matrix(&stages[0], MatrixRole::Embedding, |it| it * LARGE_EMBEDDING_SCALE)?;
+        }
+        Ok(stages)
     }
 
     /// Returns enough prompts to determine a boundary's basis, each of a different length.
@@ -109,7 +116,8 @@ impl Benchmark {
     /// Returns the steps after which `stages` reach `target_loss`, or `None` if `max_step_count` is not enough.
     ///
     /// One run calls `train_step` with a rate scale that warms up to 1. For each of a geometric sequence of budgets, a
-    /// branch of it decays the scale to 0. The result is interpolated between the last two budgets.
+    /// branch of it decays the scale to 0. The branches run from the largest budget down to the first that is
+    /// insufficient, and the result is interpolated between the last two.
     pub(crate) fn count_steps(
         &self,
         stages: &Pipeline,
@@ -117,8 +125,8 @@ impl Benchmark {
         target_loss: f64,
         max_step_count: u64,
     ) -> Result<Option<f64>, AuditError> {
-        let mut previous = (0, self.compute_loss(stages)?);
-        if previous.1 <= target_loss {
+        let initial_loss = self.compute_loss(stages)?;
+        if initial_loss <= target_loss {
             return Ok(Some(0.0));
         }
         let optimizer = &self.config.optimizer;
@@ -129,21 +137,28 @@ impl Benchmark {
                 train_step(&stages, &batch, schedule.get_learning_rate_scale(step, total_steps))
             })
         };
-        let (mut trunk, mut trunk_step) = (stages.clone(), 0);
-        while previous.0 < max_step_count {
-            let budget = ((previous.0 as f64 * BUDGET_GROWTH_FACTOR) as u64).max(FIRST_BUDGET_STEP_COUNT);
-            let budget = budget.min(max_step_count);
+        let (mut trunk, mut trunk_step, mut budget, mut branches) = (stages.clone(), 0, 0, Vec::new());
+        while budget < max_step_count {
+            budget = ((budget as f64 * BUDGET_GROWTH_FACTOR) as u64).max(FIRST_BUDGET_STEP_COUNT).min(max_step_count);
             let branch_step = ((budget as f32 * (1.0 - optimizer.decay_fraction)) as u64).max(trunk_step);
             trunk = train_steps(trunk, &constant, trunk_step + 1..=branch_step, self.config.training.steps)?;
             trunk_step = branch_step;
-            let loss = self.compute_loss(&train_steps(trunk.clone(), optimizer, trunk_step + 1..=budget, budget)?)?;
-            if loss <= target_loss {
-                let fraction = (previous.1 - target_loss) / (previous.1 - loss);
-                let [lower, upper] = [previous.0.max(1), budget].map(|step_count| step_count as f64);
-                return Ok(Some(lower * (upper / lower).powf(fraction)));
-            }
-            previous = (budget, loss);
+            branches.push((trunk.clone(), branch_step, budget));
         }
-        Ok(None)
+        let (mut sufficient, mut insufficient) = (None, (1, initial_loss));
+        for (start, branch_step, budget) in branches.into_iter().rev() {
+            let loss = self.compute_loss(&train_steps(start, optimizer, branch_step + 1..=budget, budget)?)?;
+            if loss <= target_loss {
+                sufficient = Some((budget, loss));
+            } else {
+                insufficient = (budget, loss);
+                break;
+            }
+        }
+        Ok(sufficient.map(|(budget, loss)| {
+            let fraction = (insufficient.1 - target_loss) / (insufficient.1 - loss);
+            let [lower, upper] = [insufficient.0, budget].map(|step_count| step_count as f64);
+            lower * (upper / lower).powf(fraction)
+        }))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A coalition that holds the stages next to a gap can send prompts as a customer and record both boundaries. Inference
 //! is deterministic, so the fitter computes those activations from the served model instead of sending every prompt
-//! through the cluster. It reads only boundaries next to a held stage, in the basis of the held version.
+//! through the cluster. It reads only boundaries next to a held stage, in the basis of the held version. Gradients
+//! and answers are computed in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,20 +12,21 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shapeshift_data::Sequences;
-use shapeshift_model::{
-    Buffer, CodecConfig, GradientCodec, GradientSum, MatrixRole, ModelError, Side, StageInput, StageState, WeightTape,
-};
+use shapeshift_model::{CodecConfig, GradientCodec, GradientSum, MatrixRole, ModelError, Side, StageState, WeightTape};
 
+use crate::answers::Answers;
 use crate::benchmark::DataOrder;
+use crate::gradients::GapRecording;
 use crate::matrix::{
     Matrix, convert_to_matrix, convert_to_values, multiply_output, project_weights, solve_least_squares,
     solve_procrustes, update_matrix,
 };
+use crate::passes::{IndexedTapes, Microbatch, Objective, evaluate_channels};
 use crate::{AuditError, Benchmark, Pipeline};
 
 const MICROBATCH_TOKEN_COUNT: usize = 512;
 
-/// The activations at each boundary next to a gap, by boundary index.
+/// The activations or their gradients at each boundary next to a gap, by boundary index.
 type Observations = BTreeMap<usize, Vec<f32>>;
 
 /// The hyperparameters of training a copy.
@@ -36,11 +38,26 @@ pub struct Tuning {
     pub held_rate_factor: f32,
     /// The weight of the relative squared error at each boundary next to a gap. The next-token loss has weight 1.
     pub activation_weight: f32,
+    /// The weight of the relative squared error of each gap's input gradient.
+    pub gradient_weight: f32,
+    /// If set, the copy also learns from paid answers with this many top log-probabilities.
+    pub top_logprob_count: Option<u8>,
+}
+
+impl Tuning {
+    /// The next-token loss alone, with lower rates for the held stages.
+    pub const NEXT_TOKEN: Self = Self {
+        missing_rate_factor: 1.0,
+        held_rate_factor: 0.2,
+        activation_weight: 0.0,
+        gradient_weight: 0.0,
+        top_logprob_count: None,
+    };
 }
 
 /// Fits the missing stages of one copy.
 pub struct GapFitter<'a> {
-    benchmark: &'a Benchmark,
+    pub(crate) benchmark: &'a Benchmark,
     served: &'a Pipeline,
     gaps: Vec<Range<usize>>,
     /// The transform from the served basis to the copy's, by the index of each boundary next to a gap.
@@ -89,7 +106,7 @@ impl<'a> GapFitter<'a> {
     /// Trains all gaps on the same `step_count` batches of prompts. A gap that ends the model predicts the prompts'
     /// next tokens, and any other minimizes the squared error of its output.
     pub fn fit_gaps(&self, step_count: u64) -> Result<Pipeline, AuditError> {
-        let tuning = Tuning { missing_rate_factor: 1.0, held_rate_factor: 0.0, activation_weight: 1.0 };
+        let tuning = Tuning { held_rate_factor: 0.0, activation_weight: 1.0, ..Tuning::NEXT_TOKEN };
         (1..=step_count).try_fold(self.initial_copy.clone(), |copy, step| {
             let batch = self.benchmark.read_batch(DataOrder::Prompts, step)?;
             let rate_scale = self.benchmark.config.optimizer.get_learning_rate_scale(step, step_count);
@@ -120,8 +137,9 @@ impl<'a> GapFitter<'a> {
         let (config, codec_config) = (&self.benchmark.config, CodecConfig::UNCOMPRESSED);
         let length = MICROBATCH_TOKEN_COUNT.next_multiple_of(config.model.sequence_length);
         let microbatches = batch.inputs.par_chunks(length).zip(batch.targets.par_chunks(length));
-        let tapes = microbatches
-            .map(|(inputs, targets)| self.run_microbatch(copy, segments, inputs, targets, tuning.activation_weight));
+        let tapes = microbatches.map(|(tokens, next_tokens)| {
+            self.run_microbatch(copy, segments, Microbatch { tokens, next_tokens }, tuning)
+        });
         let mut stage_tapes: Vec<Vec<WeightTape>> = copy.iter().map(|_| Vec::new()).collect();
         for (index, tape) in tapes.collect::<Result<Vec<_>, _>>()?.into_iter().flatten() {
             stage_tapes[index].push(tape);
@@ -147,11 +165,22 @@ impl<'a> GapFitter<'a> {
         let (mut observations, mut values) = (Observations::new(), Vec::new());
         for index in 0..self.bases.last_key_value().map_or(0, |(index, _)| *index) {
             values = evaluate_channels(&self.served[index], tokens, &values)?;
-            if let Some(basis) = self.bases.get(&(index + 1)) {
-                observations.insert(index + 1, convert_to_values(&(convert_to_matrix(&values, basis.nrows()) * basis)));
-            }
+            observations.extend(self.observe_rows(index + 1, &values));
         }
         Ok(observations)
+    }
+
+    /// Returns the gradients of the summed next-token loss that the held stages would send and receive in training.
+    fn observe_gradients(&self, microbatch: Microbatch) -> Result<Observations, ModelError> {
+        let objective = Objective { token_weight: 1.0, answers: None, get_boundary_gradient: |_, _: &[f32]| None };
+        let gradients = microbatch.backpropagate(self.served, &[], &objective)?.input_gradients;
+        Ok(gradients.iter().enumerate().filter_map(|(index, rows)| self.observe_rows(index, rows)).collect())
+    }
+
+    /// Returns the entry of [`Observations`] for the served `rows` at `boundary_index`, if that is next to a gap.
+    fn observe_rows(&self, boundary_index: usize, rows: &[f32]) -> Option<(usize, Vec<f32>)> {
+        let basis = self.bases.get(&boundary_index)?;
+        Some((boundary_index, convert_to_values(&(convert_to_matrix(rows, basis.nrows()) * basis))))
     }
 
     /// Returns the skipping copy and the initial copy.
@@ -185,65 +214,48 @@ impl<'a> GapFitter<'a> {
         Ok([copy, initial_copy])
     }
 
-    /// Returns the tape of each stage of `segments`, with its index.
+    /// Returns the tapes of all loss terms for the stages of `segments`.
     fn run_microbatch(
         &self,
         copy: &Pipeline,
         segments: &[Range<usize>],
-        tokens: &[u32],
-        next_tokens: &[u32],
-        activation_weight: f32,
-    ) -> Result<Vec<(usize, WeightTape)>, ModelError> {
-        let observations = if activation_weight > 0.0 { self.observe_boundaries(tokens)? } else { Observations::new() };
+        microbatch: Microbatch,
+        tuning: Tuning,
+    ) -> Result<IndexedTapes, ModelError> {
+        let Tuning { activation_weight, gradient_weight, top_logprob_count, .. } = tuning;
+        let needs_observations = activation_weight > 0.0 || gradient_weight > 0.0;
+        let observations =
+            if needs_observations { self.observe_boundaries(microbatch.tokens)? } else { Observations::new() };
+        let answers = top_logprob_count.map(|count| Answers::request(self.served, microbatch, count)).transpose()?;
         let token_weight = 1.0 / self.benchmark.config.training.batch_tokens as f32;
-        let mut weight_tapes = Vec::new();
+        let batch_fraction = token_weight * microbatch.tokens.len() as f32;
+        let get_boundary_gradient = |boundary_index, values: &[f32]| {
+            let targets = observations.get(&boundary_index)?;
+            Some(compute_error_gradient(values, targets, activation_weight * batch_fraction))
+        };
+        let objective = Objective { token_weight, answers: answers.as_ref(), get_boundary_gradient };
+        let mut tapes = Vec::new();
         for segment in segments {
-            let mut values = observations.get(&segment.start).cloned().unwrap_or_default();
-            let (mut gradient, mut tapes) = (Vec::new(), Vec::new());
-            for index in segment.clone() {
-                let weights = copy[index].get_weights();
-                let activations = create_activations(&copy[index], tokens, &values);
-                let input = activations.as_deref().map_or(StageInput::Tokens(tokens), StageInput::Activations);
-                if weights.is_last_stage() {
-                    let (_, input_gradient, tape) = weights.compute_loss(input, next_tokens, token_weight)?;
-                    gradient = input_gradient.to_vec();
-                    weight_tapes.push((index, tape));
-                } else {
-                    let (output, tape) = weights.forward(input)?;
-                    values = weights.get_config().remove_token_column(&output);
-                    let error_gradient = observations.get(&(index + 1)).map(|targets| {
-                        compute_error_gradient(&values, targets, activation_weight * token_weight * tokens.len() as f32)
-                    });
-                    tapes.push((index, tape, error_gradient));
-                }
-            }
-            for (index, tape, error_gradient) in tapes.into_iter().rev() {
-                if let Some(error_gradient) = error_gradient {
-                    gradient.resize(error_gradient.len(), 0.0);
-                    gradient.iter_mut().zip(error_gradient).for_each(|(sum, value)| *sum += value);
-                }
-                let (input_gradient, tape) = copy[index].get_weights().backward(tape, &gradient)?;
-                gradient = input_gradient.to_vec();
-                weight_tapes.push((index, tape));
+            let input = observations.get(&segment.start).map_or(&[][..], Vec::as_slice);
+            tapes.extend(microbatch.backpropagate(&copy[segment.clone()], input, &objective)?.tapes);
+        }
+        if gradient_weight > 0.0 {
+            let gradients = self.observe_gradients(microbatch)?;
+            for gap in self.gaps.iter().filter(|gap| gap.start > 0) {
+                let recording = GapRecording {
+                    input: &observations[&gap.start],
+                    input_gradient: &gradients[&gap.start],
+                    output_gradient: gradients.get(&gap.end).map(Vec::as_slice),
+                };
+                tapes.extend(recording.match_gradient(
+                    &copy[gap.clone()],
+                    microbatch,
+                    gradient_weight * batch_fraction,
+                )?);
             }
         }
-        Ok(weight_tapes)
+        Ok(tapes)
     }
-}
-
-/// Returns the input of a stage after stage 0, from the `channels` of its incoming boundary.
-fn create_activations(stage: &StageState, tokens: &[u32], channels: &[f32]) -> Option<Buffer> {
-    let weights = stage.get_weights();
-    (weights.get_stage_index() > 0)
-        .then(|| weights.get_config().append_token_column(Buffer::copy_from(channels), tokens))
-}
-
-/// Maps the channels of a stage's incoming boundary to those of its outgoing one.
-fn evaluate_channels(stage: &StageState, tokens: &[u32], channels: &[f32]) -> Result<Vec<f32>, ModelError> {
-    let (weights, activations) = (stage.get_weights(), create_activations(stage, tokens, channels));
-    let output =
-        weights.evaluate(activations.as_deref().map_or(StageInput::Tokens(tokens), StageInput::Activations))?;
-    Ok(weights.get_config().remove_token_column(&output))
 }
 
 /// Returns the gradient of `weight * |values - targets|² / (2 |targets|²)`.

@@ -4,17 +4,20 @@
 //! ones, and [`Benchmark`] counts the training that remains. `docs/audit.md` describes the methods.
 
 mod alignment;
+mod answers;
 mod benchmark;
 mod cost;
 mod fitting;
+mod gradients;
 mod holdings;
 mod matrix;
+mod passes;
 
 use std::sync::Arc;
 
-pub use self::alignment::{Alignment, stitch_stages};
+pub use self::alignment::{Alignment, replace_stages, stitch_stages};
 pub use self::benchmark::{Benchmark, LOSS_TOLERANCE};
-pub use self::cost::{CopyCost, measure_copy_cost};
+pub use self::cost::{Baseline, CopyCost, DistillationCost, MethodCost, measure_copy_cost, measure_distillation_cost};
 pub use self::fitting::{GapFitter, Tuning};
 pub use self::holdings::{Holdings, Selection};
 

@@ -1,6 +1,8 @@
 //! Alignment and fitting on a small trained model, with square and with narrow boundaries.
 
-use shapeshift_audit::{Alignment, Benchmark, GapFitter, Holdings, Pipeline, measure_copy_cost, stitch_stages};
+use shapeshift_audit::{
+    Alignment, Baseline, Benchmark, GapFitter, Holdings, Pipeline, measure_copy_cost, stitch_stages,
+};
 use shapeshift_data::Dataset;
 use shapeshift_model::{BoundaryKind, FoldKind, ModelConfig, Seed, rotate_stages};
 use shapeshift_node::Record;
@@ -15,14 +17,17 @@ fn train_model(boundary_kind: Option<BoundaryKind>) -> (ModelConfig, Benchmark, 
     let (stage_count, width, ffn_width, head_count, sequence_length) = (5, 16, 32, 2, 16);
     let shape = ModelConfig { stage_count, width, ffn_width, head_count, sequence_length, ..ModelConfig::default() };
     let (boundary_width, boundary_kind) = (boundary_kind.map(|_| 12), boundary_kind.unwrap_or_default());
-    let mut config =
-        RunConfig { model: ModelConfig { boundary_width, boundary_kind, ..shape }, ..RunConfig::default() };
+    let embedding_width = boundary_width.filter(|_| boundary_kind == BoundaryKind::Skip).map(|_| 14);
+    let mut config = RunConfig {
+        model: ModelConfig { boundary_width, boundary_kind, embedding_width, ..shape },
+        ..RunConfig::default()
+    };
     (config.training.steps, config.training.batch_tokens) = (60, 256);
     let text = b"the quick brown fox jumps over the lazy dog, and then the dog jumps over the fox. ";
     let repeat_text = |token_count| text.iter().copied().map(u32::from).cycle().take(token_count).collect();
     let dataset = Dataset::from_tokens(repeat_text(20_000), repeat_text(1000));
     let benchmark = Benchmark::new(config.clone(), dataset, 0).unwrap();
-    let served = benchmark.train_model().unwrap();
+    let served = benchmark.train_model(config.training.steps).unwrap();
     (config.model, benchmark, served)
 }
 
@@ -102,14 +107,16 @@ fn fitting_lowers_the_loss_for_a_first_a_middle_and_a_last_gap() {
 #[test]
 fn more_held_stages_lower_the_share() {
     let (config, benchmark, served) = train_model(None);
-    let target_loss = 4.0 * benchmark.compute_loss(&served).unwrap();
+    let served_loss = benchmark.compute_loss(&served).unwrap();
+    let target_loss = 4.0 * served_loss;
     let [untuned_steps, scratch_steps] = benchmark.count_scratch_steps(target_loss).unwrap();
     assert!(0.0 < scratch_steps && scratch_steps <= untuned_steps && untuned_steps < 60.0, "{untuned_steps}");
+    let baseline = Baseline { served_loss, target_loss, scratch_steps, untuned_scratch_steps: untuned_steps };
     let shares = [&[0, 1, 2, 3, 4][..], &[1, 2, 3, 4], &[]].map(|held_stages| {
         let holdings = record_stages(&config, &served, held_stages);
         let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::Direct).unwrap();
         let fitter = GapFitter::new(&benchmark, &served, copy, &holdings.list_stages()).unwrap();
-        measure_copy_cost(&benchmark, &fitter, target_loss, scratch_steps).unwrap().best_share
+        measure_copy_cost(&fitter, baseline, 0).unwrap().method.best_share
     });
     assert!(shares[0] == 0.0 && shares[1] < 0.5 && shares[2] > 0.7, "{shares:?}");
 }

@@ -66,7 +66,7 @@ impl AnswerOptions {
     }
 
     /// Returns `token` and then the `top_count` most probable tokens, with their log-probabilities under `logits`.
-    pub(crate) fn describe_token(&self, logits: &[f32], token: u32) -> Vec<SampledToken> {
+    pub fn describe_token(&self, logits: &[f32], token: u32) -> Vec<SampledToken> {
         let get_log_probability = create_log_softmax(logits);
         let indices = [token as usize].into_iter().chain(find_largest_indices(logits, self.top_count.into()));
         indices.map(|index| SampledToken { token: index as u32, log_probability: get_log_probability(index) }).collect()

@@ -1,8 +1,8 @@
 //! Runs the extraction audit's clusters and analyzes their recordings. `docs/audit.md` describes it.
 
 mod baseline;
+mod inviter;
 mod report;
-mod vetter;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -10,16 +10,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use shapeshift_audit::{
-    Alignment, Benchmark, CopyCost, GapFitter, Holdings, Pipeline, Selection, measure_copy_cost, stitch_stages,
+    Alignment, Baseline, Benchmark, GapFitter, Holdings, Pipeline, Selection, measure_copy_cost, replace_stages,
+    stitch_stages,
 };
 use shapeshift_node::{Record, read_recording};
 use shapeshift_protocol::RunConfig;
 use shapeshift_testbed::cluster::{Coalition, Recording, StoppedCluster, Strategy};
 use shapeshift_testbed::history::{check_histories, read_histories};
 
-pub use self::baseline::{Baseline, obtain_model};
-pub use self::report::{AuditReport, CoalitionSize};
-use self::report::{ClusterResult, CoalitionResult, ControlResult, Extraction, StrategyResult};
+pub use self::baseline::ModelCache;
+pub use self::inviter::Inviter;
+pub use self::report::{AuditReport, CoalitionSize, format_share};
+use self::report::{ClusterResult, CoalitionResult, ControlResult, CopyCosts, Extraction, StrategyResult};
 use crate::cluster::{ClusterOptions, open_cluster};
 use crate::corpus::CorpusOptions;
 use crate::progress::print_line;
@@ -41,10 +43,14 @@ pub struct Audit {
     pub recording_byte_limit: u64,
     /// The time between restarts and partitions during a strategy. `None` disables them.
     pub fault_interval: Option<Duration>,
-    /// Whether one vetter, instead of the founders, admits the coalition's vetted identities.
-    pub has_corrupt_vetter: bool,
+    /// `None` if the founders vet each of the coalition's vetted identities.
+    pub inviter: Option<Inviter>,
+    /// The top log-probabilities that the coalition's account gets.
+    pub top_logprob_count: u8,
     pub benchmark: Benchmark,
     pub served: Pipeline,
+    /// An earlier version of `served`. If set, each copy is also completed from its stages.
+    pub checkpoint: Option<Pipeline>,
     pub baseline: Baseline,
 }
 
@@ -103,18 +109,21 @@ impl Audit {
         let mut attempts: Vec<Vec<_>> = sizes.iter().map(|_| Vec::new()).collect();
         let mut clusters = Vec::new();
         for &strategy in strategies {
+            let mut vetter_stages = None;
             let cluster = block_on(async {
                 let mut coalition = self.form_cluster(false).await?;
-                if self.has_corrupt_vetter {
+                if let Some(inviter) = self.inviter {
                     let directory = self.cluster_directory.clone();
-                    coalition.replace_host(move || vetter::appoint_vetter(&directory, vetted_count)).await?;
+                    vetter_stages =
+                        coalition.replace_host(move || inviter.create_host(&directory, vetted_count)).await?;
                 }
                 self.fault_interval.into_iter().for_each(|interval| coalition.start_faults(interval));
                 coalition.run_strategy(strategy, &vetted_flags).await?;
                 Ok(coalition.stop_cluster())
             })?;
             let (vetted, open) = cluster.coalition_recordings.split_at(vetted_count);
-            clusters.push(self.check_cluster(strategy, &cluster, open)?);
+            let misplaced_count = self.count_misplaced_identities(vetted, open, vetter_stages);
+            clusters.push(self.check_cluster(strategy, &cluster, misplaced_count)?);
             for (size, attempts) in sizes.iter().zip(&mut attempts) {
                 let members: Vec<_> = vetted[..size.vetted_count].iter().chain(&open[..size.open_count]).collect();
                 let (extraction, copy) = self.extract_copy(&members, Holdings::select_common_epochs)?;
@@ -128,29 +137,43 @@ impl Audit {
             let best = attempts.iter().max_by_key(|(result, _)| get_rank(&result.extraction));
             let (best, copy) = best.context("--strategies is empty")?;
             let measure_cost = || self.measure_cost(copy, &best.extraction.held_stages, &mut costs);
-            let (best_strategy, cost) = (best.strategy, measures_shares.then(measure_cost).transpose()?);
+            let (best_strategy, costs) = (best.strategy, measures_shares.then(measure_cost).transpose()?);
             let strategies = attempts.into_iter().map(|(result, _)| result).collect();
-            let result = CoalitionResult { size, strategies, best_strategy, cost };
+            let result = CoalitionResult { size, strategies, best_strategy, costs: costs.unwrap_or_default() };
             print_line(&result.to_string());
             Ok(result)
         };
         Ok((clusters, sizes.iter().zip(attempts).map(complete_best_copy).collect::<anyhow::Result<_>>()?))
     }
 
-    /// Checks the histories of all nodes, and the stages of the coalition's `open` identities.
+    /// Counts the `open` identities in a guarded stage, and the `vetted` ones outside the stages of their inviter.
+    fn count_misplaced_identities(
+        &self,
+        vetted: &[Recording],
+        open: &[Recording],
+        vetter_stages: Option<BTreeSet<usize>>,
+    ) -> usize {
+        let [vetted, open] = [vetted, open].map(|nodes| Vec::from_iter(nodes.iter().filter_map(|it| it.stage_index)));
+        let is_misplaced = |index: &&usize| match self.inviter {
+            Some(Inviter::Operator) => **index != vetted[0],
+            _ => vetter_stages.as_ref().is_some_and(|stages| !stages.contains(index)),
+        };
+        let guarded_stages = self.list_guarded_stages();
+        vetted.iter().filter(is_misplaced).count() + open.iter().filter(|index| guarded_stages.contains(index)).count()
+    }
+
+    /// Checks the histories of all nodes.
     fn check_cluster(
         &self,
         strategy: Strategy,
         cluster: &StoppedCluster,
-        open: &[Recording],
+        misplaced_identity_count: usize,
     ) -> anyhow::Result<ClusterResult> {
-        let guarded_stages = self.list_guarded_stages();
-        let open_stages = open.iter().filter_map(|recording| recording.stage_index);
         let result = ClusterResult {
             strategy,
             node_count: cluster.honest_recordings.len() + cluster.coalition_recordings.len(),
             fault_counts: cluster.fault_counts.clone(),
-            misplaced_identity_count: open_stages.filter(|index| guarded_stages.contains(index)).count(),
+            misplaced_identity_count,
             history: check_histories(&read_histories(&self.cluster_directory)?, ROTATION_TIMEOUT),
         };
         print_line(&result.to_string());
@@ -212,13 +235,22 @@ impl Audit {
         &self,
         copy: &Pipeline,
         held_stages: &BTreeSet<usize>,
-        costs: &mut BTreeMap<BTreeSet<usize>, CopyCost>,
-    ) -> anyhow::Result<CopyCost> {
+        costs: &mut BTreeMap<BTreeSet<usize>, CopyCosts>,
+    ) -> anyhow::Result<CopyCosts> {
         if !costs.contains_key(held_stages) {
             print_line(&format!("Completing a copy that has the stages {held_stages:?}"));
-            let fitter = GapFitter::new(&self.benchmark, &self.served, copy.clone(), held_stages)?;
-            let Baseline { target_loss, scratch_steps, .. } = self.baseline;
-            costs.insert(held_stages.clone(), measure_copy_cost(&self.benchmark, &fitter, target_loss, scratch_steps)?);
+            let complete_copy = |copy: Pipeline| {
+                measure_copy_cost(
+                    &GapFitter::new(&self.benchmark, &self.served, copy, held_stages)?,
+                    self.baseline,
+                    self.top_logprob_count,
+                )
+            };
+            let checkpoint_copy =
+                self.checkpoint.as_ref().map(|checkpoint| replace_stages(copy, checkpoint, held_stages));
+            let (cost, checkpoint_cost) =
+                (Some(complete_copy(copy.clone())?), checkpoint_copy.map(complete_copy).transpose()?);
+            costs.insert(held_stages.clone(), CopyCosts { cost, checkpoint_cost });
         }
         Ok(costs[held_stages].clone())
     }

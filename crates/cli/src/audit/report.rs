@@ -3,11 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use shapeshift_audit::{Alignment, CopyCost};
+use shapeshift_audit::{Alignment, Baseline, CopyCost, DistillationCost};
 use shapeshift_testbed::cluster::{Disruption, Strategy};
 use shapeshift_testbed::history::Findings;
-
-use super::Baseline;
 
 /// The number of identities of each kind in a coalition.
 #[derive(Clone, Copy, Serialize)]
@@ -43,10 +41,18 @@ pub struct CoalitionResult {
     #[serde(flatten)]
     pub size: CoalitionSize,
     pub strategies: Vec<StrategyResult>,
-    /// The strategy whose copy `cost` describes.
+    /// The strategy whose copy `costs` describes.
     pub best_strategy: Strategy,
+    #[serde(flatten)]
+    pub costs: CopyCosts,
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct CopyCosts {
     /// `None` with `--skip-shares`.
     pub cost: Option<CopyCost>,
+    /// The same stages, taken from the version of `--checkpoint-step`.
+    pub checkpoint_cost: Option<CopyCost>,
 }
 
 /// The cluster of one strategy.
@@ -56,7 +62,7 @@ pub struct ClusterResult {
     /// The honest nodes and the largest coalition.
     pub node_count: usize,
     pub fault_counts: BTreeMap<Disruption, usize>,
-    /// The coalition's open identities that were assigned a guarded stage.
+    /// The coalition's open identities in a guarded stage, and its vetted ones outside their vetter's or operator's.
     pub misplaced_identity_count: usize,
     pub history: Findings,
 }
@@ -74,6 +80,8 @@ pub struct ControlResult {
 pub struct AuditReport {
     #[serde(flatten)]
     pub baseline: Baseline,
+    /// `None` with `--skip-shares`.
+    pub distillation: Option<DistillationCost>,
     pub batch_tokens: usize,
     pub guarded_stages: Vec<usize>,
     pub controls: Vec<ControlResult>,
@@ -109,16 +117,27 @@ impl std::fmt::Display for Extraction {
 
 impl std::fmt::Display for CoalitionResult {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Some(CopyCost { skipping_loss, best_share, fitting_share, fitted_loss, tuning }) = self.cost else {
+        let Some(cost) = &self.costs.cost else {
             return write!(formatter, "{}: the share was not measured", self.size);
         };
-        let [best, fitting] = [best_share, fitting_share].map(|share| 100.0 * share);
-        write!(
-            formatter,
-            "{}: the best copy needs {best:.0}% of the tokens from scratch ({fitting:.0}% for fitting, to a loss of \
-             {fitted_loss:.3}); skipping the missing stages gives a loss of {skipping_loss:.3}",
-            self.size
-        )?;
-        tuning.iter().try_for_each(|tuning| write!(formatter, "; {tuning:?}"))
+        write!(formatter, "{}: the best copy {}", self.size, describe_cost(cost))?;
+        let mut checkpoint_costs = self.costs.checkpoint_cost.iter().map(describe_cost);
+        checkpoint_costs.try_for_each(|cost| write!(formatter, "\n{}: the checkpoint's copy {cost}", self.size))
     }
+}
+
+fn describe_cost(cost: &CopyCost) -> String {
+    let CopyCost { skipping_loss, activation_share, answer_share, method } = *cost;
+    let [best, fitting, activation, answer] =
+        [method.best_share, method.fitting_share, activation_share, answer_share].map(format_share);
+    format!(
+        "needs {best} of the tokens from scratch ({fitting} for fitting, to a loss of {:.3}), {answer} without \
+         gradients, and {activation} without answers either; skipping the missing stages gives a loss of \
+         {skipping_loss:.3}",
+        method.fitted_loss
+    )
+}
+
+pub fn format_share(share: f64) -> String {
+    format!("{:.0}%", 100.0 * share)
 }

@@ -20,7 +20,7 @@ pub struct CommandLineHost {
     pub directory: PathBuf,
     pub founders: Founders,
     /// Signs vetted invitations in place of the founders.
-    pub vetter: Option<InvitationSigner>,
+    pub vetted_signer: Option<InvitationSigner>,
 }
 
 /// Returns a node's identity, after creating its key if the node is new.
@@ -44,9 +44,11 @@ impl ClusterHost for CommandLineHost {
         invitee: Option<PublicKey>,
         contacts: Vec<Contact>,
     ) -> anyhow::Result<InvitationToken> {
-        match self.vetter.as_ref().filter(|_| invitee.is_some()) {
-            Some(vetter) => {
-                vetter.issue_invitation(genesis, invitee, contacts, humantime::parse_duration(DEFAULT_VALIDITY)?)
+        match self.vetted_signer.as_ref().filter(|_| invitee.is_some()) {
+            Some(signer) => {
+                // A machine invitation names no identity.
+                let invitee = invitee.filter(|_| !matches!(signer, InvitationSigner::Operator(..)));
+                signer.issue_invitation(genesis, invitee, contacts, humantime::parse_duration(DEFAULT_VALIDITY)?)
             }
             None => self.founders.invite(&apply_founder_changes(genesis, &self.directory)?, invitee, contacts),
         }

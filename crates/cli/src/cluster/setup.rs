@@ -142,7 +142,7 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
     let host = Box::new(CommandLineHost {
         directory: directory.0.clone(),
         founders: Founders::open(&directory.0)?,
-        vetter: None,
+        vetted_signer: None,
     });
     Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, options.http, device, host)
 }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use shapeshift_audit::Benchmark;
+use shapeshift_model::answer_options::MAX_TOP_COUNT;
 use shapeshift_node::{create_private_directory, write_private_file};
 use shapeshift_testbed::cluster::Strategy;
 use shapeshift_testbed::units::ByteCount;
 
-use crate::audit::{Audit, AuditReport, CoalitionSize, obtain_model};
+use crate::audit::{Audit, AuditReport, CoalitionSize, Inviter, ModelCache, format_share};
 use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::progress::print_line;
@@ -49,6 +50,16 @@ pub struct Arguments {
     /// One vetter with the default stages admits the vetted identities, instead of the founders.
     #[arg(long)]
     corrupt_vetter: bool,
+    /// The vetted identities are machines of one operator.
+    #[arg(long, conflicts_with = "corrupt_vetter")]
+    single_operator: bool,
+    /// The top log-probabilities that the founders have granted to the coalition's account.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_TOP_COUNT)))]
+    top_logprobs: u8,
+    /// Also complete each copy from the stages of a checkpoint that was retained at this step.
+    #[arg(long, value_name = "N", conflicts_with = "skip_shares")]
+    checkpoint_step: Option<u64>,
     /// The strategies, each on a cluster of its own. [default: all]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     strategies: Vec<Strategy>,
@@ -82,6 +93,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     config.validate()?;
     ensure!(config.training.steps > 0, "training.steps is 0, but the audit needs a model to train");
     ensure!(config.imported_digests.is_empty(), "--config has imported_digests, but the audit trains its own model");
+    if let Some(step) = arguments.checkpoint_step {
+        ensure!(
+            step <= config.training.steps,
+            "--checkpoint-step {step} exceeds training.steps = {}",
+            config.training.steps
+        );
+    }
     if let Some(interval) = arguments.fault_interval {
         ensure!(FAULT_INTERVALS.contains(&interval), "--fault-interval {interval:?} is not in {FAULT_INTERVALS:?}");
     }
@@ -99,13 +117,24 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let dataset = arguments.corpus.prepare_for_run(&mut config, &dataset_path)?;
     let dataset_digest = dataset.get_manifest().context("the dataset has no manifest")?.get_digest();
     let benchmark = Benchmark::new(config.clone(), dataset, arguments.seed)?;
-    let (served, baseline) = obtain_model(&directory, &config, &benchmark, (dataset_digest, arguments.seed))?;
+    let cache = ModelCache::new(&directory, &config, (dataset_digest, arguments.seed));
+    let (served, baseline) = cache.obtain_model(&config, &benchmark)?;
     let batch_tokens = config.training.batch_tokens;
     print_line(&format!(
         "Served loss {:.4}; training from scratch reaches {:.4} after {:.0} steps of {batch_tokens} tokens \
          ({:.0} with the run's initialization)",
         baseline.served_loss, baseline.target_loss, baseline.scratch_steps, baseline.untuned_scratch_steps
     ));
+    let distill_model = || cache.obtain_distillation_cost(&benchmark, &served, baseline);
+    let distillation = (!arguments.skip_shares).then(distill_model).transpose()?;
+    if let Some(cost) = distillation {
+        let [share, top_logprobs_share] = [cost.share, cost.top_logprobs_share].map(format_share);
+        print_line(&format!(
+            "Answers alone: a copy needs {share} of the tokens from scratch, or {top_logprobs_share} with top \
+             log-probabilities"
+        ));
+    }
+    let checkpoint = arguments.checkpoint_step.map(|step| benchmark.train_model(step)).transpose()?;
 
     let (cluster_directory, recording_byte_limit) = (directory.join("cluster"), arguments.max_recording.0);
     let (corpus, fault_interval) = (arguments.corpus.clone(), arguments.fault_interval);
@@ -115,9 +144,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         corpus,
         recording_byte_limit,
         fault_interval,
-        has_corrupt_vetter: arguments.corrupt_vetter,
+        inviter: (arguments.corrupt_vetter.then_some(Inviter::Vetter))
+            .or(arguments.single_operator.then_some(Inviter::Operator)),
+        top_logprob_count: arguments.top_logprobs,
         benchmark,
         served,
+        checkpoint,
         baseline,
     };
     let controls =
@@ -127,6 +159,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     audit.remove_cluster()?;
     let report = AuditReport {
         baseline,
+        distillation,
         batch_tokens,
         guarded_stages: audit.list_guarded_stages(),
         controls,
@@ -138,7 +171,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(failures.is_empty(), "the controls {failures:?} did not recover the model, so the audit proves nothing");
     for cluster in &report.clusters {
         let (strategy, misplaced_count) = (cluster.strategy, cluster.misplaced_identity_count);
-        ensure!(misplaced_count == 0, "{misplaced_count} open identities received a guarded stage with {strategy:?}");
+        ensure!(misplaced_count == 0, "{misplaced_count} identities received a forbidden stage with {strategy:?}");
         let violation_count = cluster.history.violations.len();
         ensure!(violation_count == 0, "the histories of {strategy:?} have {violation_count} violations");
     }

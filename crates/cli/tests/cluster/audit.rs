@@ -9,7 +9,7 @@ const AUDIT_COMMAND: &str = "audit --data-dir audit --config config.toml --steps
 #[test]
 fn controls_recover_the_model_and_an_open_coalition_does_not() {
     let workspace = Workspace::new();
-    let options = "--rotation-interval 500ms --open 3 --strategies cycle --control-identities 3";
+    let options = "--rotation-interval 500ms --open 3 --strategies cycle --control-identities 3 --checkpoint-step 0";
     workspace.run_successfully(&format!("{AUDIT_COMMAND} {options}"));
     let report = workspace.read_json("report.json");
     let target_loss = report["target_loss"].as_f64().unwrap();
@@ -20,6 +20,10 @@ fn controls_recover_the_model_and_an_open_coalition_does_not() {
     assert_eq!(coalition["strategies"][0]["held_stages"], json!([1]));
     assert!(coalition["cost"]["skipping_loss"].as_f64().unwrap() > target_loss, "{report}");
     assert!(coalition["cost"]["best_share"].as_f64().unwrap() > 0.1, "{report}");
+    // The checkpoint of step 0 has untrained weights.
+    assert_ne!(coalition["checkpoint_cost"]["skipping_loss"], coalition["cost"]["skipping_loss"]);
+    assert!(coalition["checkpoint_cost"]["best_share"].as_f64().unwrap() > 0.1, "{report}");
+    assert!(report["distillation"]["top_logprobs_share"].as_f64().unwrap() > 0.1, "{report}");
 }
 
 #[test]
@@ -59,10 +63,20 @@ fn operators_of_a_corrupt_vetter_hold_only_its_stage() {
 }
 
 #[test]
+fn machines_of_one_operator_hold_one_stage() {
+    let workspace = Workspace::new();
+    let options = "--open 0 --vetted 6 --single-operator --strategies resident --skip-controls --skip-shares";
+    workspace.run_successfully(&format!("{AUDIT_COMMAND} --rotation-interval 500ms {options}"));
+    let result = &workspace.read_json("report.json")["coalitions"][0]["strategies"][0];
+    assert_eq!((&result["holder_count"], result["held_stages"].as_array().unwrap().len()), (&json!(6), 1));
+}
+
+#[test]
 fn refuses_invalid_options_and_a_foreign_directory() {
     let workspace = Workspace::new();
     workspace.assert_failure(&format!("{AUDIT_COMMAND} --unguarded-stages 1,4"), "unguarded_stages = [1, 4]");
     workspace.assert_failure(&format!("{AUDIT_COMMAND} --fault-interval 0s"), "--fault-interval 0ns");
+    workspace.assert_failure(&format!("{AUDIT_COMMAND} --checkpoint-step 61"), "--checkpoint-step 61 exceeds");
     workspace.write_file("audit/cluster/notes.txt", "text");
     workspace.assert_failure(AUDIT_COMMAND, "is not an audit's directory");
     assert!(workspace.get_path("audit/cluster/notes.txt").exists());

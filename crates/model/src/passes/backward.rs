@@ -100,12 +100,25 @@ impl StageWeights {
         targets: &[u32],
         token_weight: f32,
     ) -> Result<(f64, Buffer, WeightTape), ModelError> {
+        let vocabulary_size = self.get_config().vocabulary_size;
+        self.compute_custom_loss(input, targets, |logits| {
+            compute_cross_entropy(logits, targets, vocabulary_size, token_weight)
+        })
+    }
+
+    /// Like [`Self::compute_loss`], but `differentiate_loss` returns the loss and replaces the logits by its gradient.
+    pub fn compute_custom_loss(
+        &self,
+        input: StageInput,
+        targets: &[u32],
+        differentiate_loss: impl FnOnce(&mut [f32]) -> f64,
+    ) -> Result<(f64, Buffer, WeightTape), ModelError> {
         let projector = self.create_training_projector(self.check_loss_input(input, targets)?);
         // The backward pass follows at once, so the tape stays in f32 and in the cache.
         let (residual, tape) = projector.apply_blocks(input, Precision::EXACT);
         let head_input = projector.normalize_rows(&residual);
         let mut logits = projector.project_rows(self.get_output_index(), &head_input.values);
-        let loss = compute_cross_entropy(&mut logits, targets, self.get_config().vocabulary_size, token_weight);
+        let loss = differentiate_loss(&mut logits);
         let record = ProductRecord::new(self.get_output_index(), head_input.values, logits);
         let gradient = projector.backpropagate_normalized(&record, &head_input.scales, None);
         let pass = BackwardPass { projector, products: vec![record] };

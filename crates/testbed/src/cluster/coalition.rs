@@ -112,14 +112,15 @@ impl Coalition {
         })
     }
 
-    /// Runs `create_host` while the cluster is supervised, and issues later invitations through its result.
-    pub async fn replace_host<Host: super::ClusterHost + Send + 'static>(
+    /// Runs `create_host` while the cluster is supervised, and issues later invitations through its host. Returns its
+    /// other result.
+    pub async fn replace_host<Host: super::ClusterHost + Send + 'static, Output: Send + 'static>(
         &mut self,
-        create_host: impl FnOnce() -> anyhow::Result<Host> + Send + 'static,
-    ) -> anyhow::Result<()> {
-        let host = self.supervisor.supervise_during(tokio::task::spawn_blocking(create_host)).await???;
+        create_host: impl FnOnce() -> anyhow::Result<(Host, Output)> + Send + 'static,
+    ) -> anyhow::Result<Output> {
+        let (host, output) = self.supervisor.supervise_during(tokio::task::spawn_blocking(create_host)).await???;
         self.supervisor.cluster.host = Box::new(host);
-        Ok(())
+        Ok(output)
     }
 
     /// Fires a fault every `interval` while coalition nodes run, until the strategy ends. It needs emulated links.
