@@ -6,6 +6,7 @@ pub struct MemoryLimits {
     /// The tapes of one step. Further ones are recomputed in the backward pass.
     pub tape_byte_count: usize,
     /// The backward passes of one step that have started and whose weight gradients are not yet summed. At least 1.
+    /// The steps in flight pool this limit.
     pub weight_tape_count: usize,
     /// The operands of one step's weight gradients that wait for a striped reduction.
     pub deferred_byte_count: usize,

@@ -12,6 +12,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
@@ -73,6 +74,8 @@ pub(crate) struct Environment {
     /// The margin that this machine's own load calls for.
     pub machine_margin: Duration,
     pub memory_limits: MemoryLimits,
+    /// Each weight tape of this node has a clone.
+    pub weight_tape_marker: Arc<()>,
     pub max_protocol_version: u32,
     pub rejected_message_count: u64,
     pub outbox: Outbox,
@@ -102,6 +105,7 @@ impl Environment {
             timeout_margin: Duration::ZERO,
             machine_margin: Duration::ZERO,
             memory_limits: MemoryLimits::UNLIMITED,
+            weight_tape_marker: Arc::default(),
             max_protocol_version: options.max_protocol_version,
             rejected_message_count: 0,
             outbox: Outbox::new(options.secret_key.get_public_key()),

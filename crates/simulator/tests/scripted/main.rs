@@ -27,6 +27,7 @@ mod replaced_versions;
 mod resources;
 mod serving;
 mod slow_steps;
+mod step_order;
 mod stragglers;
 mod striping;
 mod surge;

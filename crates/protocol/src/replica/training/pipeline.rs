@@ -12,7 +12,7 @@ use shapeshift_model::compute::{
     TapeId,
 };
 
-use super::accumulation::{AccumulationBatch, AccumulationLimits};
+use super::accumulation::{AccumulationBatch, AccumulationLimits, WeightTapeCount, has_weight_tape_memory};
 use super::corpus::TrainingCorpus;
 use super::record::Payloads;
 use super::reduction::SumMetadata;
@@ -107,9 +107,8 @@ pub(super) struct Pipeline {
     limits: AccumulationLimits,
     tape_byte_count: usize,
     running_pass_count: usize,
-    /// The backward passes that have started and whose weight tapes are not yet released.
-    weight_tape_count: usize,
-    /// Microbatches whose backward pass waits for `weight_tape_count` to fall.
+    weight_tapes: WeightTapeCount,
+    /// Microbatches whose backward pass waits for the release of a weight tape.
     postponed_indices: BTreeSet<u32>,
     /// Microbatches whose forward pass waits for send credit, by the recipient of its result.
     blocked_indices: BTreeMap<MemberId, BTreeSet<u32>>,
@@ -307,7 +306,7 @@ impl Pipeline {
             .get_config()
             .get_microbatch_sequences(context.ledger.get_data_step(scope.tag.position.step), index);
         let is_backward = is_last_stage || gradient.is_some();
-        if is_backward && self.weight_tape_count >= context.environment.memory_limits.weight_tape_count {
+        if is_backward && !has_weight_tape_memory(context) {
             self.postponed_indices.insert(index);
             return;
         }
@@ -339,7 +338,7 @@ impl Pipeline {
         }
         batch.progress = Progress::Running;
         self.running_pass_count += 1;
-        self.weight_tape_count += usize::from(is_backward);
+        self.weight_tapes.add_tapes(context, usize::from(is_backward));
     }
 
     /// Uses the credit that earlier steps have not reserved, and adds the recipients for whose credit this step waits.
@@ -370,6 +369,16 @@ impl Pipeline {
         }
     }
 
+    /// Starts the postponed backward passes for which there is memory now.
+    pub fn resume_backward_passes(&mut self, context: &mut Context, scope: &StepScope) {
+        while !self.postponed_indices.is_empty() && has_weight_tape_memory(context) {
+            self.postponed_indices
+                .pop_first()
+                .into_iter()
+                .for_each(|index| self.advance_microbatch(context, scope, index));
+        }
+    }
+
     pub fn handle_job_output(&mut self, context: &mut Context, scope: &StepScope, output: PipelineJobOutput) {
         match output {
             PipelineJobOutput::Forward(index, result) => {
@@ -377,29 +386,24 @@ impl Pipeline {
                 self.finish_pass(context, scope, index, result);
             }
             PipelineJobOutput::Backward(index, result) => {
-                self.weight_tape_count -= 1;
+                self.weight_tapes.release_tapes(1);
                 let result = result.map(|result| self.finish_backward(context, scope, index, result));
                 self.finish_pass(context, scope, index, result);
             }
             PipelineJobOutput::Accumulated { indices, sum, result } => {
                 result.unwrap_or_else(|error| self.discard_lost_sum(context, &sum, &error));
-                self.weight_tape_count -= indices.len();
+                self.weight_tapes.release_tapes(indices.len());
                 for index in indices.into_iter().filter(|_| self.sum.as_ref() == Some(&sum)) {
                     self.microbatches.entry(index).or_default().progress = Progress::Summed;
                 }
             }
-        }
-        while self.weight_tape_count < context.environment.memory_limits.weight_tape_count
-            && let Some(index) = self.postponed_indices.pop_first()
-        {
-            self.advance_microbatch(context, scope, index);
         }
         self.resume_forward_passes(context, scope);
         // A deferred job could not start before the running passes end anyway.
         let min_length = if self.running_pass_count == 0 { 0 } else { self.limits.max_batch_length };
         if let Some(batch) = self.next_batch.take_if(|batch| batch.tapes.len() >= min_length) {
             // At the limit, the next backward pass waits for this job to release its weight tapes.
-            let has_memory = self.weight_tape_count < context.environment.memory_limits.weight_tape_count;
+            let has_memory = has_weight_tape_memory(context);
             let priority = if has_memory { JobPriority::Deferred } else { JobPriority::CriticalPath };
             batch.submit_job(context, scope, priority);
         }
@@ -434,12 +438,12 @@ impl Pipeline {
             (None, _) => Progress::Summed,
             (Some(sum), Some(state)) if scope.routes.is_owned(index) => {
                 if let Some(batch) = self.next_batch.take_if(|batch| batch.target.sum != *sum) {
-                    self.weight_tape_count -= batch.tapes.len();
+                    self.weight_tapes.release_tapes(batch.tapes.len());
                 }
                 let create_batch =
                     || AccumulationBatch { target: self.limits.create_target(state, sum), tapes: Vec::new() };
                 self.next_batch.get_or_insert_with(create_batch).tapes.push((index, result.weight_tape));
-                self.weight_tape_count += 1;
+                self.weight_tapes.add_tapes(context, 1);
                 Progress::Accumulating
             }
             (Some(_), _) => Progress::Waiting,

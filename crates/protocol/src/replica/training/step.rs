@@ -381,6 +381,10 @@ impl StepWork {
         self.pipeline.use_send_credit(context, &self.scope, reserved_recipients);
     }
 
+    pub fn resume_backward_passes(&mut self, context: &mut Context) {
+        self.pipeline.resume_backward_passes(context, &self.scope);
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.pipeline.release_gradients(context, &self.scope);
         self.retry_missing_parts(context);

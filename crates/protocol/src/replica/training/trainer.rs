@@ -214,9 +214,15 @@ impl Trainer {
                 work.apply_finished_update(context, chain);
             }
         }
+        self.resume_backward_passes(context);
         if self.has_blocked_passes {
             self.resume_forward_passes(context);
         }
+    }
+
+    /// Gives the memory for weight tapes to the oldest step first.
+    fn resume_backward_passes(&mut self, context: &mut Context) {
+        self.steps.values_mut().for_each(|work| work.resume_backward_passes(context));
     }
 
     /// Gives send credit to the oldest step first. Steps that shared it would end together (`journal/rehearsal.md`).
@@ -240,6 +246,7 @@ impl Trainer {
         }
         let unsaved_steps = self.steps.range_mut(context.ledger.get_saved_step() + 1..);
         unsaved_steps.for_each(|(_, work)| work.handle_tick(context));
+        self.resume_backward_passes(context);
         self.resume_forward_passes(context);
     }
 }
