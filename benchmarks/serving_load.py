@@ -41,7 +41,8 @@ def print_summary(name: str, answers: list[Answer]) -> None:
         f"load average {os.getloadavg()[0]:.0f}",
         flush=True,
     )
-    for message, count in Counter(answer.error["message"] for answer in answers if answer.error).most_common(3):
+    causes = Counter(answer.error.get("detail", answer.error["message"]) for answer in answers if answer.error)
+    for message, count in causes.most_common(3):
         print(f"  {count} x {message}")
 
 

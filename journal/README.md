@@ -116,3 +116,4 @@ the code of its time; [docs/](../docs) describes the present.
 - [Supervising a local cluster](local-cluster.md)
 - [Command and endpoint timing](command-timing.md)
 - [The dashboard](dashboard.md)
+- [Gradient norms, step progress and TensorBoard](monitoring.md)

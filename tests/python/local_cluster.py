@@ -21,6 +21,11 @@ validation_interval = "2s"
 """
 
 
+def fetch_text(url: str) -> str:
+    with urllib.request.urlopen(url, timeout=TIMEOUT_SECONDS) as response:
+        return str(response.read().decode())
+
+
 class LocalCluster(RunningCluster):
     """A cluster whose first node serves HTTP on a free loopback port."""
 
@@ -35,8 +40,7 @@ class LocalCluster(RunningCluster):
         return (self.directory / "api-key").read_text().strip()
 
     def fetch_text(self, path: str) -> str:
-        with urllib.request.urlopen(self.url + path, timeout=TIMEOUT_SECONDS) as response:
-            return str(response.read().decode())
+        return fetch_text(self.url + path)
 
     def fetch_overview(self) -> Any:
         return json.loads(self.fetch_text("/overview.json"))
@@ -44,7 +48,12 @@ class LocalCluster(RunningCluster):
 
 @contextmanager
 def run_cluster(
-    directory: Path, step_count: int, *options: str, serving_config: str = "", rotation_interval: str = "2s"
+    directory: Path,
+    step_count: int,
+    *options: str,
+    serving_config: str = "",
+    rotation_interval: str = "2s",
+    expects_exit: bool = False,
 ) -> Iterator[LocalCluster]:
     """Starts three stages of a small model, and yields once a step is saved and the API key exists."""
     config_file = directory / "config.toml"
@@ -56,7 +65,9 @@ def run_cluster(
         cluster.wait_until("the API key", cluster.read_api_key)
         cluster.wait_until("a saved step", lambda: cluster.fetch_overview()["saved_step"] >= min(step_count, 1))
         yield cluster
-        assert cluster.supervisor.poll() is None, f"`local` exited early:\n{cluster.read_output()[-2000:]}"
+        assert expects_exit or cluster.supervisor.poll() is None, (
+            f"`local` exited early:\n{cluster.read_output()[-2000:]}"
+        )
         processes = [cluster.supervisor, *cluster.restarted_processes]
         for process in processes:
             process.terminate()

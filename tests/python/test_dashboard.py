@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import shutil
 import signal
 import threading
 import urllib.request
@@ -14,7 +13,7 @@ from typing import Any
 
 import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_cluster
-from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
+from playwright.sync_api import Browser, Page, Route, expect
 from running_cluster import query_status, run_command
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -26,14 +25,6 @@ expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     with run_cluster(tmp_path_factory.mktemp("cluster"), step_count=1_000_000) as running:
         yield running
-
-
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    executable = os.environ.get("CHROMIUM_BINARY") or shutil.which("chromium")
-    assert executable, "chromium is not on PATH and CHROMIUM_BINARY is not set"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable)
 
 
 @pytest.fixture
@@ -79,7 +70,7 @@ def test_healthy_run(page: Page) -> None:
     expect(page.locator("#contributors tr")).to_have_count(9)
     expect(page.locator("#epoch")).to_have_text(re.compile(r"^[1-9]"))
     for curve in ["#loss-chart polyline.training", "#loss-chart polyline.validation", "#throughput-chart polyline"]:
-        expect(page.locator(curve)).to_have_attribute("points", re.compile(r"^[\d.,]+( [\d.,]+)+$"))
+        expect(page.locator(curve).last).to_have_attribute("points", re.compile(r"^[\d.,]+( [\d.,]+)+$"))
     page.get_by_label("Find an identity").fill(page.locator("#contributors tr").last.get_attribute("title") or "")
     expect(page.locator("#contributors tr")).to_have_count(1)
 
@@ -149,9 +140,32 @@ def test_narrow_viewport_clips_nothing(page: Page, overview: Any) -> None:
     page.set_viewport_size({"width": 375, "height": 700})
     overview["stages"] *= 11
     overview["contributors"][0].update(training_tokens=888e9, served_tokens=8.88e6, share=1)
+    overview["wait_reasons"] = [
+        f"this node cannot connect to replica {'a' * 64} of stage {index}" for index in range(9)
+    ]
+    overview["activity"] = overview["wait_reasons"][0]
     expect(page.locator("#stages .stage")).to_have_count(33)
-    for element in page.locator("html, #stages, .scroll").all():
+    page.get_by_text("6 more").click()
+    expect(page.locator("#wait-reasons li").last).to_be_visible()
+    for element in page.locator("html, #stages, .scroll, #wait-reasons").all():
         assert element.evaluate("element => element.scrollWidth - element.clientWidth") == 0
+    assert page.locator("#wait-reasons").evaluate("element => element.scrollHeight - element.clientHeight") == 0
+
+
+def test_keyboard_reaches_prompt_and_keeps_focus(page: Page, overview: Any, cluster: LocalCluster) -> None:
+    overview["stages"] *= 11
+    cells = page.locator("#stages .member")
+    expect(cells).to_have_count(99)
+    cells.first.press("End")
+    page.keyboard.press("ArrowLeft")
+    expect(cells.nth(97)).to_be_focused()
+    for _ in ["search field", "credit table", "prompt"]:
+        page.keyboard.press("Tab")
+    expect(page.get_by_label("Prompt")).to_be_focused()
+    page.get_by_label("API key").fill(cluster.read_api_key())
+    page.get_by_role("button", name="Generate").press("Enter")
+    expect(page.locator("#answer-detail")).to_contain_text("Finished")
+    expect(page.get_by_role("button", name="Generate")).to_be_focused()
 
 
 def read_luminance(page: Page, selector: str, property_name: str) -> float:
@@ -212,20 +226,18 @@ def test_missing_stage(page: Page, cluster: LocalCluster) -> None:
     nodes = cluster.kill_stage(1)
     expect(page.locator("#wait-reasons")).to_contain_text("stage 1")
     expect(page.locator("#stages .stage").nth(1)).to_have_class(re.compile("blocked"))
-    expect(page.locator("#bottleneck")).to_contain_text("stage 1, which has 0 of the 2 replicas")
+    expect(page.locator("#bottleneck")).to_contain_text("stage 1, which has 0 of the 2 voting replicas")
     submit_prompt(page, cluster.read_api_key(), "The")
-    expect(page.locator("#answer-detail")).to_contain_text("Incomplete")
+    expect(page.locator("#answer-detail")).to_have_text(
+        "Incomplete: the model is temporarily unavailable; try again later"
+    )
     cluster.restart_nodes(nodes)
     expect(page.locator("#run-state")).to_have_text("Training")
     expect(page.locator("#stages .member.available")).to_have_count(9)
 
 
-@pytest.mark.parametrize("signal_numbers", [[signal.SIGTERM], [signal.SIGTERM, signal.SIGINT]])
-def test_stop_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalCluster, signal_numbers: list[int]) -> None:
-    previous_overview = cluster.fetch_overview()
-    gateway = next(node for node in cluster.read_nodes() if node["identity"] == previous_overview["identity"])
-    gateway_pid = query_status(Path(gateway["data_dir"]))["pid"]
-    body = {"prompt": "The", "stream": True, "max_tokens": previous_overview["context_length"] - 3}
+def assert_signals_end_streams_with_error(cluster: LocalCluster, pid: int, signal_numbers: list[int]) -> None:
+    body = {"prompt": "The", "stream": True, "max_tokens": cluster.fetch_overview()["context_length"] - 3}
     headers = {"Authorization": f"Bearer {cluster.read_api_key()}", "Content-Type": "application/json"}
     last_events: list[str] = []
     stream_opened = threading.Event()
@@ -249,11 +261,25 @@ def test_stop_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalClus
             assert stream_opened.wait(TIMEOUT_SECONDS), "no stream was opened after a complete one"
         finally:
             for signal_number in signal_numbers:
-                os.kill(gateway_pid, signal_number)
+                os.kill(pid, signal_number)
         for client in clients:
             client.result()
     assert all(event == "data: [DONE]" or event.startswith('data: {"error"') for event in last_events)
     assert any("shutting down" in event for event in last_events)
+
+
+def test_interrupted_local_ends_streams_with_an_error(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, step_count=1, expects_exit=True) as cluster:
+        assert_signals_end_streams_with_error(cluster, cluster.supervisor.pid, [signal.SIGINT])
+        assert cluster.supervisor.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.parametrize("signal_numbers", [[signal.SIGTERM], [signal.SIGTERM, signal.SIGINT]])
+def test_stop_ends_streams_with_an_error_and_keeps_the_curves(cluster: LocalCluster, signal_numbers: list[int]) -> None:
+    previous_overview = cluster.fetch_overview()
+    gateway = next(node for node in cluster.read_nodes() if node["identity"] == previous_overview["identity"])
+    gateway_pid = query_status(Path(gateway["data_dir"]))["pid"]
+    assert_signals_end_streams_with_error(cluster, gateway_pid, signal_numbers)
 
     cluster.wait_until("the gateway's exit", lambda: not Path(f"/proc/{gateway_pid}/exe").exists())
     cluster.restart_nodes([gateway])

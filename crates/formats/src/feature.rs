@@ -66,6 +66,8 @@ pub enum Feature {
     VersionChecksums,
     /// With `training.verify_work`, replicas recompute samples of each other's results, and the ledger records verdicts.
     VerifiedWork,
+    /// The coordinator answers requests for each stage's gradient norm and progress.
+    StageMetrics,
 }
 
 impl Feature {

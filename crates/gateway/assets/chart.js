@@ -24,10 +24,15 @@ function createScale(ticks, start, end) {
   return (value) => start + ((value - ticks[0]) / (ticks.at(-1) - ticks[0])) * (end - start);
 }
 
-// Draws `curves`, an object that maps a CSS class to an array of [step, value].
+// Divides an array of [step, value] into segments that span none of `gapSteps`.
+export function splitCurve(points, gapSteps) {
+  return [...Map.groupBy(points, ([step]) => gapSteps.findLastIndex((gapStep) => gapStep <= step)).values()];
+}
+
+// Draws `curves`, an object that maps a CSS class to segments. Each is an array of [step, value] and ends in a dot.
 export function drawChart(svg, curves, { includesZero = false } = {}) {
   const { width, height } = svg.getBoundingClientRect();
-  const points = Object.values(curves).flat();
+  const points = Object.values(curves).flat(2);
   svg.replaceChildren();
   if (points.length === 0) {
     appendShape(svg, "text", { x: width / 2, y: height / 2, "text-anchor": "middle" }, "No steps observed yet");
@@ -48,10 +53,12 @@ export function drawChart(svg, curves, { includesZero = false } = {}) {
     const label = `${index === 0 ? "step " : ""}${tickFormat.format(tick)}`;
     appendShape(svg, "text", { x: getX(tick), y: height - 3, "text-anchor": "middle" }, label);
   });
-  for (const [className, curve] of Object.entries(curves).filter(([, curve]) => curve.length > 0)) {
-    const coordinates = curve.map(([step, value]) => [getX(step), getY(value)]);
-    const [cx, cy] = coordinates.at(-1);
-    appendShape(svg, "polyline", { class: className, points: coordinates.join(" ") });
-    appendShape(svg, "circle", { class: className, cx, cy, r: 3 });
+  for (const [className, segments] of Object.entries(curves)) {
+    for (const segment of segments) {
+      const coordinates = segment.map(([step, value]) => [getX(step), getY(value)]);
+      const [cx, cy] = coordinates.at(-1);
+      appendShape(svg, "polyline", { class: className, points: coordinates.join(" ") });
+      appendShape(svg, "circle", { class: className, cx, cy, r: 3 });
+    }
   }
 }

@@ -1,7 +1,8 @@
 // Polls overview.json and renders it.
 
-import { drawChart } from "./chart.js";
+import { drawChart, splitCurve } from "./chart.js";
 import { createElement, getElement, updateChildren, updateText } from "./dom.js";
+import { updateTabStops } from "./focus.js";
 import { formatCompact, formatDuration, formatInteger, formatPercent } from "./format.js";
 import { getIdentityFilter, renderIdentity } from "./identity.js";
 import { renderPromptForm } from "./prompt.js";
@@ -11,10 +12,17 @@ const POLL_INTERVAL_MILLISECONDS = 1000;
 const FETCH_TIMEOUT_MILLISECONDS = 10000;
 const MAX_CONTRIBUTOR_ROW_COUNT = 100;
 const IDENTITY_PREFIX_LENGTH = 8;
+const VISIBLE_NOTICE_COUNT = 3;
 
 function renderNotices(id, notices) {
   const items = notices.map((notice) => createElement("li", {}, notice));
-  updateChildren(getElement(id), items);
+  const [visibleList, details, summary, collapsedList] = getElement(id).querySelectorAll("ul, details, summary");
+  const collapsedItems = items.splice(VISIBLE_NOTICE_COUNT);
+  getElement(id).hidden = items.length === 0;
+  details.hidden = collapsedItems.length === 0;
+  updateChildren(visibleList, items);
+  updateChildren(summary, [new Text(`${collapsedItems.length} more`)]);
+  updateChildren(collapsedList, collapsedItems);
 }
 
 function renderState(state, reasons) {
@@ -35,22 +43,32 @@ function renderTile(id, value, detail) {
   getElement(`${id}-detail`).textContent = detail;
 }
 
+function describeRemainingTime(overview) {
+  const { saved_step: step, total_steps: totalSteps, time_limit_seconds: limitSeconds } = overview;
+  const rate = overview.history.tokens_per_second;
+  if (step >= totalSteps && step > 0) return "training has ended";
+  if (rate <= 0 || overview.wait_reasons.length > 0) return "no estimate";
+  const remainingSeconds = (((totalSteps - step) / step) * overview.saved_tokens) / rate;
+  return limitSeconds !== null && limitSeconds < remainingSeconds
+    ? `about ${formatDuration(limitSeconds)} to the time limit`
+    : `about ${formatDuration(remainingSeconds)} to the last step`;
+}
+
+function describeStepProgress({ stages }) {
+  const sum = stages.reduce((sum, { step_progress: { forward, backward } }) => sum + forward + backward, 0);
+  return sum > 0 ? `; ${Math.floor((50 * sum) / stages.length)}% of the next step's passes` : "";
+}
+
 function renderTiles(overview) {
   const { saved_step: step, total_steps: totalSteps, saved_tokens: tokens, validation, history } = overview;
-  renderTile("saved-step", formatInteger(step), `of ${formatInteger(totalSteps)}; ${formatCompact(tokens)} tokens`);
+  const totals = `of ${formatInteger(totalSteps)}; ${formatCompact(tokens)} tokens`;
+  renderTile("saved-step", formatInteger(step), totals + describeStepProgress(overview));
   const validationText = validation
-    ? `validation ${validation.loss.toFixed(3)} at step ${formatInteger(validation.step)}`
+    ? `validation ${validation.loss.toFixed(3)} at step ${formatInteger(validation.step)}, ` +
+      `on ${formatCompact(validation.token_count)} tokens`
     : "not validated yet";
   renderTile("loss", overview.training_loss?.toFixed(3) ?? "–", validationText);
-  const rate = history.tokens_per_second;
-  const remainingSeconds = (((totalSteps - step) / step) * tokens) / rate;
-  const hasEstimate = rate > 0 && overview.wait_reasons.length === 0;
-  const idleText = step >= totalSteps && step > 0 ? "training has ended" : "no estimate";
-  renderTile(
-    "throughput",
-    formatInteger(rate),
-    hasEstimate ? `about ${formatDuration(remainingSeconds)} to the last step` : idleText,
-  );
+  renderTile("throughput", formatInteger(history.tokens_per_second), describeRemainingTime(overview));
   const schedule = `age ${formatDuration(history.epoch_age_seconds)} of ${formatDuration(overview.rotation_interval_seconds)}`;
   const rotation = overview.pending_epoch === null ? schedule : `rotating to epoch ${overview.pending_epoch}`;
   renderTile(
@@ -84,16 +102,25 @@ function renderTables({ join_queue: joiners, contributors }) {
   ]);
   const matchingRows = rows.filter(([, identity]) => identity.startsWith(filter)).slice(0, MAX_CONTRIBUTOR_ROW_COUNT);
   renderTable("contributors", matchingRows, filter ? "No credit is listed for this key" : "No credit yet");
+  updateTabStops();
+}
+
+function renderCharts({ history }) {
+  drawChart(getElement("loss-chart"), {
+    training: splitCurve(history.training_loss, history.gap_steps),
+    validation: splitCurve(history.validation_loss, []),
+    "other-validation": history.other_validation_loss.map((point) => [point]),
+  });
+  const throughput = splitCurve(history.throughput, history.gap_steps);
+  drawChart(getElement("throughput-chart"), { training: throughput }, { includesZero: true });
 }
 
 function renderOverview(overview) {
-  const { training_loss: training, validation_loss: validation, throughput } = overview.history;
   renderState(describeState(overview), overview.wait_reasons);
   getElement("activity").textContent = overview.activity && `This node: ${overview.activity}`;
   renderNotices("warnings", overview.warnings);
   renderTiles(overview);
-  drawChart(getElement("loss-chart"), { training, validation });
-  drawChart(getElement("throughput-chart"), { training: throughput }, { includesZero: true });
+  renderCharts(overview);
   renderStages(overview);
   renderTables(overview);
   renderIdentity(overview);

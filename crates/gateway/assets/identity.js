@@ -10,6 +10,7 @@ export const getIdentityFilter = () => filterInput.value.trim().toLowerCase();
 function describeWork(member, overview) {
   if (overview.is_availability_unknown) return "state unknown. No work: no coordinator is reachable";
   if (member.state === "learner") return "catching up. No work until it has fetched the stage and is a replica";
+  if (member.is_quarantined) return "quarantined. It votes, but gets no work while it is slow or has broken links";
   if (member.state === "unavailable") return "unavailable. No work: it is unreachable or behind the saved step";
   if (!overview.is_initialized) return "available. No work: the run is forming";
   if (overview.saved_step >= overview.total_steps) return "available. Training has ended";
@@ -20,25 +21,39 @@ function describeWork(member, overview) {
   return `available. Microbatches in the next step: ${member.microbatch_count}`;
 }
 
+function describeFormerMember({ stage_index: stageIndex, is_removed: isRemoved, suspension_end_epoch: endEpoch }) {
+  if (isRemoved) return `Removed from stage ${stageIndex}. This identity cannot return.`;
+  if (endEpoch !== null) return `Stage ${stageIndex}, suspended for invalid results. It can return in epoch ${endEpoch}.`;
+  return `Stage ${stageIndex}, offline. It can return to this stage: start its node with the same data directory.`;
+}
+
 function describeMembership(identity, overview) {
   for (const [stageIndex, stage] of overview.stages.entries()) {
     const member = stage.members.find((member) => member.identity === identity);
-    if (member) return `Stage ${stageIndex}, ${describeWork(member, overview)}.`;
+    const note = member?.is_open ? " It is an open member, which computes but does not vote." : "";
+    if (member) return `Stage ${stageIndex}, ${describeWork(member, overview)}.${note}`;
+    const machineCount = stage.members.filter((member) => member.operator === identity).length;
+    if (machineCount > 0) return `An operator of stage ${stageIndex}. Machines: ${machineCount}.`;
   }
   const queueIndex = overview.join_queue.findIndex((joiner) => joiner.identity === identity);
   if (queueIndex >= 0) return `Position ${queueIndex + 1} in the join queue. No work until it is admitted.`;
-  return "No work: it is not a member of a stage.";
+  const formerMember = overview.former_members.find((member) => member.identity === identity);
+  return formerMember ? describeFormerMember(formerMember) : "No work: no stage lists a machine of this identity.";
 }
 
-function describeCredit(identity, { contributors }) {
-  const credit = contributors.find((contributor) => contributor.identity === identity);
+const listMembers = (overview) => overview.stages.flatMap((stage) => stage.members);
+
+function describeCredit(identity, overview) {
+  const operator = listMembers(overview).find((member) => member.identity === identity)?.operator;
+  const credit = overview.contributors.find((contributor) => contributor.identity === (operator ?? identity));
   if (!credit) return "No credit is listed.";
   const [trained, served] = [credit.training_tokens, credit.served_tokens].map(formatCompact);
-  return `Credit: ${trained} tokens trained, ${served} served, a share of ${formatPercent(credit.share)}.`;
+  const label = operator ? "Its operator's credit" : "Credit";
+  return `${label}: ${trained} tokens trained, ${served} served, a share of ${formatPercent(credit.share)}.`;
 }
 
 function findIdentities(prefix, overview) {
-  const members = overview.stages.flatMap((stage) => stage.members);
+  const members = [...listMembers(overview), ...overview.former_members];
   const entries = [overview, ...members, ...overview.join_queue, ...overview.contributors];
   return [...new Set(entries.map((entry) => entry.identity))].filter((identity) => identity.startsWith(prefix));
 }

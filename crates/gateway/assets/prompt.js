@@ -29,10 +29,11 @@ async function readErrorMessage(response) {
   return body?.error?.message ?? `the server returned HTTP status ${response.status}`;
 }
 
+// The `disabled` attribute would take the focus from the button that was just pressed.
 function setAbortController(controller) {
   abortController = controller;
-  fields.generate.disabled = controller !== null;
-  fields.stop.disabled = controller === null;
+  fields.generate.ariaDisabled = controller !== null;
+  fields.stop.ariaDisabled = controller === null;
 }
 
 async function* readEvents(response) {
@@ -72,10 +73,11 @@ async function streamAnswer(signal) {
   throw new Error("the connection closed before the answer was complete");
 }
 
-fields.stop.addEventListener("click", () => abortController.abort());
+fields.stop.addEventListener("click", () => abortController?.abort());
 
 getElement("prompt-form").addEventListener("submit", async (event) => {
   event.preventDefault();
+  if (abortController) return;
   setAbortController(new AbortController());
   answer.textContent = "";
   Object.assign(detail, { className: "muted", textContent: "Waiting for the first token" });

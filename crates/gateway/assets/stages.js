@@ -6,11 +6,12 @@ const MEMBER_STATE_ORDER = ["available", "learner", "unavailable"];
 
 function createMember(member, isUnknown) {
   const state = isUnknown ? "unknown" : member.state;
+  const labels = [state, member.is_coordinator && state === "available" && "coordinator", member.is_open && "open"];
   return createElement("button", {
-    className: `member ${state}${member.is_coordinator && state === "available" ? " coordinator" : ""}`,
+    className: ["member", ...labels.filter(Boolean)].join(" "),
     name: "identity",
     value: member.identity,
-    title: `${member.identity}\n${state}`,
+    title: `${member.identity}\n${labels.filter(Boolean).join(", ")}`,
   });
 }
 
@@ -19,7 +20,13 @@ function createStage(stage, stageIndex, { bottleneck, is_availability_unknown: i
   const members = stage.members.toSorted((first, second) => getRank(first) - getRank(second));
   const availableCount = isUnknown ? "?" : members.filter((member) => member.state === "available").length;
   const spareCount = stage.available_quorum_replica_count - stage.quorum_size;
-  const title = `stage ${stageIndex}: ${availableCount} replicas available; a save needs ${stage.quorum_size}`;
+  const voteCount = isUnknown ? "?" : stage.available_quorum_replica_count;
+  const title = [
+    `Stage ${stageIndex}`,
+    `Available replicas: ${availableCount}`,
+    `Votes, one for each vetted operator: ${voteCount}; a save needs ${stage.quorum_size}`,
+    `Gradient norm: ${stage.gradient_norm?.toPrecision(3) ?? "unknown"}`,
+  ].join("\n");
   const element = createElement(
     "div",
     { className: "stage", title },

@@ -6,6 +6,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 const MAX_POINT_COUNT: usize = 512;
+const MAX_GAP_COUNT: usize = 64;
 
 /// Points of `(step, value)`. When it is full, every second point is dropped and later points are spaced as widely.
 #[derive(Clone, Default, Serialize)]
@@ -50,10 +51,35 @@ impl<'de> Deserialize<'de> for Curve {
 pub(crate) struct Curves {
     pub(crate) training_loss: Curve,
     pub(crate) validation_loss: Curve,
+    /// Validations on other tokens than the periodic ones, such as the final one of `local`.
+    #[serde(default)]
+    pub(crate) other_validation_loss: Curve,
     pub(crate) throughput: Curve,
+    /// The first step of each range that this node has not observed, in ascending order.
+    #[serde(default)]
+    pub(crate) gap_steps: Vec<u64>,
 }
 
 impl Curves {
+    /// Records a gap, and returns true, if steps are missing between the last point and `saved_step`.
+    pub(crate) fn mark_gap_before(&mut self, saved_step: u64) -> bool {
+        let next_step = self.training_loss.points.last().map(|(step, _)| step.saturating_add(1));
+        let Some(gap_step) = next_step.filter(|step| *step < saved_step) else { return false };
+        self.gap_steps.retain(|step| *step < gap_step);
+        self.gap_steps.push(gap_step);
+        self.gap_steps.drain(..self.gap_steps.len().saturating_sub(MAX_GAP_COUNT));
+        true
+    }
+
+    /// Removes what a rollback to `saved_step` has undone.
+    pub(crate) fn truncate_after(&mut self, saved_step: u64) {
+        let Self { training_loss, validation_loss, other_validation_loss, throughput, gap_steps } = self;
+        for curve in [training_loss, validation_loss, other_validation_loss, throughput] {
+            curve.points.retain(|(step, _)| *step <= saved_step);
+        }
+        gap_steps.retain(|step| *step <= saved_step);
+    }
+
     /// Returns empty curves if `path` is missing or corrupt, because only the dashboard depends on them.
     pub(crate) fn read_file(path: &Path) -> Self {
         std::fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)).unwrap_or_else(|error| {
@@ -65,7 +91,8 @@ impl Curves {
     }
 
     pub(crate) fn count_points(&self) -> usize {
-        self.training_loss.points.len() + self.validation_loss.points.len() + self.throughput.points.len()
+        let curves = [&self.training_loss, &self.validation_loss, &self.other_validation_loss, &self.throughput];
+        curves.iter().map(|curve| curve.points.len()).sum()
     }
 
     /// Replaces `path` atomically.

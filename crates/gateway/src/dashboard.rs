@@ -21,12 +21,13 @@ use crate::overview::Overview;
 const CURVES_WRITE_INTERVAL: Duration = Duration::from_secs(2);
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, content type and contents of each file of the dashboard.
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("../assets/dashboard.css")),
     ("/dashboard.js", JAVASCRIPT, include_str!("../assets/dashboard.js")),
     ("/chart.js", JAVASCRIPT, include_str!("../assets/chart.js")),
     ("/dom.js", JAVASCRIPT, include_str!("../assets/dom.js")),
+    ("/focus.js", JAVASCRIPT, include_str!("../assets/focus.js")),
     ("/format.js", JAVASCRIPT, include_str!("../assets/format.js")),
     ("/identity.js", JAVASCRIPT, include_str!("../assets/identity.js")),
     ("/stages.js", JAVASCRIPT, include_str!("../assets/stages.js")),

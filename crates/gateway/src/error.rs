@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 
 use crate::backend::Refusal;
 
+const UNAVAILABLE_MESSAGE: &str = "the model is temporarily unavailable; try again later";
+
 /// An error response, or the last event of a failed stream.
 #[derive(Debug)]
 pub(crate) struct ApiError {
@@ -14,11 +16,13 @@ pub(crate) struct ApiError {
     code: &'static str,
     parameter: Option<String>,
     message: String,
+    /// The cause in the terms of the run's operators, which `message` avoids.
+    detail: Option<String>,
 }
 
 impl ApiError {
     pub(crate) fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
-        Self { status, code, parameter: None, message: message.to_string() }
+        Self { status, code, parameter: None, message: message.to_string(), detail: None }
     }
 
     /// Creates a 400 error about one request parameter.
@@ -34,8 +38,9 @@ impl ApiError {
         Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", error)
     }
 
-    pub(crate) fn from_unavailable(message: impl ToString) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable", message)
+    pub(crate) fn from_unavailable(cause: impl ToString) -> Self {
+        let error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable", UNAVAILABLE_MESSAGE);
+        Self { detail: Some(cause.to_string()), ..error }
     }
 
     /// Whether an immediate retry of the same request would get the same error.
@@ -51,7 +56,12 @@ impl ApiError {
             status if status.is_server_error() => "server_error",
             _ => "invalid_request_error",
         };
-        json!({"error": {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}})
+        let mut error =
+            json!({"message": self.message, "type": error_type, "param": self.parameter, "code": self.code});
+        if let Some(detail) = &self.detail {
+            error["detail"] = json!(detail);
+        }
+        json!({"error": error})
     }
 }
 

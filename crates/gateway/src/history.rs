@@ -9,6 +9,10 @@ use crate::overview::Overview;
 
 /// Throughput is averaged over at least this long, so that it does not depend on when overviews arrive.
 const THROUGHPUT_WINDOW_SECONDS: f64 = 10.0;
+/// A node that was stopped, or had no coordinator, for this long may have missed saves.
+const INTERRUPTION_SECONDS: f64 = 3.0;
+/// For this long after an interruption, a jump of the saved step shows the ledger catching up, not training.
+const CATCH_UP_SECONDS: f64 = 2.0;
 
 /// What this node has observed.
 #[derive(Default, Serialize)]
@@ -17,7 +21,7 @@ pub(crate) struct History {
     pub(crate) curves: Curves,
     /// The current rate. It falls to zero while no step is saved.
     pub(crate) tokens_per_second: f64,
-    /// The time since the current epoch was first observed.
+    /// The epoch's age according to the ledger, or else the time since it was first observed.
     pub(crate) epoch_age_seconds: f64,
     /// The observation time and saved tokens of recent saves.
     #[serde(skip)]
@@ -26,6 +30,11 @@ pub(crate) struct History {
     saved_tokens: Option<u64>,
     #[serde(skip)]
     epoch_start: (u64, f64),
+    /// The time of the last overview with a reachable coordinator.
+    #[serde(skip)]
+    contact_time: Option<f64>,
+    #[serde(skip)]
+    catch_up_deadline: f64,
 }
 
 impl History {
@@ -34,18 +43,32 @@ impl History {
         if !overview.is_initialized {
             return;
         }
+        if self.contact_time.map_or(self.curves.count_points() > 0, |time| now - time > INTERRUPTION_SECONDS) {
+            self.catch_up_deadline = now + CATCH_UP_SECONDS;
+        }
+        if !overview.is_availability_unknown {
+            self.contact_time = Some(now);
+        }
         if self.epoch_start.0 != overview.epoch {
             self.epoch_start = (overview.epoch, now);
         }
-        self.epoch_age_seconds = now - self.epoch_start.1;
+        self.epoch_age_seconds = overview.epoch_age_seconds.unwrap_or(now - self.epoch_start.1);
+        if now < self.catch_up_deadline && self.curves.mark_gap_before(overview.saved_step) {
+            self.recent_saves.clear();
+            self.saved_tokens = None;
+            return;
+        }
         if let Some(loss) = overview.training_loss {
             self.curves.training_loss.add_point(overview.saved_step, loss.into());
         }
-        if let Some(validation) = overview.validation {
-            self.curves.validation_loss.add_point(validation.step, validation.loss);
+        if let Some(validation) = overview.validation.filter(|validation| validation.step <= overview.saved_step) {
+            let Curves { validation_loss, other_validation_loss, .. } = &mut self.curves;
+            let curve = if validation.is_periodic { validation_loss } else { other_validation_loss };
+            curve.add_point(validation.step, validation.loss);
         }
         // After a rollback, the earlier token counts are not comparable.
         if self.saved_tokens > Some(overview.saved_tokens) {
+            self.curves.truncate_after(overview.saved_step);
             self.recent_saves.clear();
         }
         // The first overview does not say when its step was saved, so it cannot start a measurement.
@@ -82,6 +105,33 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn missed_steps_leave_a_gap_and_no_outlier() {
+        // The node is disconnected from second 20 to 80, and then its ledger catches up in two parts.
+        let mut history = History::default();
+        for second in 1..120 {
+            let saved_step = match second {
+                20..80 => 19,
+                80 => 25,
+                _ => second,
+            };
+            let overview = Overview {
+                saved_step,
+                saved_tokens: saved_step * 100,
+                total_steps: 999,
+                training_loss: Some(1.0),
+                is_initialized: true,
+                is_availability_unknown: (20..80).contains(&second),
+                ..Default::default()
+            };
+            history.record_overview(second as f64, &overview);
+        }
+        assert_eq!(history.curves.gap_steps, [20]);
+        let points: Vec<(u64, f64)> = serde_json::from_value(serde_json::json!(history.curves.throughput)).unwrap();
+        assert!(points.iter().all(|(step, rate)| *rate == 100.0 && !(20..80).contains(step)), "{points:?}");
+        assert_eq!(points.last(), Some(&(119, 100.0)));
+    }
 
     #[test]
     fn throughput_excludes_a_pause() {

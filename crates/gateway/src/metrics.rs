@@ -57,29 +57,48 @@ impl Metrics {
                 collectors.push(Box::new(gauge));
             }
         }
-        let members = GaugeVec::new(opts!("stage_members", "Members of each stage by state."), &["stage", "state"])?;
-        let quorum_sizes =
-            GaugeVec::new(opts!("stage_quorum_size", "Available vetted replicas that a save needs."), &["stage"])?;
-        let vetted_counts =
-            GaugeVec::new(opts!("stage_available_quorum_replicas", "Available vetted replicas."), &["stage"])?;
-        for (stage_index, stage) in overview.stages.iter().enumerate() {
-            let stage_label = stage_index.to_string();
-            quorum_sizes.with_label_values(&[&stage_label]).set(stage.quorum_size as f64);
-            vetted_counts.with_label_values(&[&stage_label]).set(stage.available_quorum_replica_count as f64);
-            for (state, state_label) in [
-                (MemberState::Available, "available"),
-                (MemberState::Unavailable, "unavailable"),
-                (MemberState::Learner, "learner"),
-            ] {
-                let member_count = stage.members.iter().filter(|member| member.state == state).count();
-                members.with_label_values(&[stage_label.as_str(), state_label]).set(member_count as f64);
-            }
-        }
-        collectors.extend([Box::new(members) as Box<dyn Collector>, Box::new(quorum_sizes), Box::new(vetted_counts)]);
+        collectors.extend(create_labeled_gauges(overview)?.map(|gauge| Box::new(gauge) as Box<dyn Collector>));
         let registry = Registry::new_custom(Some("shapeshift".to_owned()), None)?;
         collectors.into_iter().try_for_each(|collector| registry.register(collector))?;
         TextEncoder::new().encode_to_string(&registry.gather())
     }
+}
+
+fn create_labeled_gauges(overview: &Overview) -> prometheus::Result<[GaugeVec; 7]> {
+    let create_gauge = |name: &str, help: &str, labels: &[&str]| GaugeVec::new(opts!(name, help), labels);
+    let members = create_gauge("stage_members", "Members of each stage by state.", &["stage", "state"])?;
+    let quorum_sizes = create_gauge("stage_quorum_size", "Available vetted replicas that a save needs.", &["stage"])?;
+    let vetted_counts = create_gauge("stage_available_quorum_replicas", "Available vetted replicas.", &["stage"])?;
+    let gradient_norms = create_gauge("stage_gradient_norm", "L2 norm of the gradient before clipping.", &["stage"])?;
+    let progress =
+        create_gauge("stage_step_progress", "Finished fraction of the next step's passes.", &["stage", "pass"])?;
+    for (stage_index, stage) in overview.stages.iter().enumerate() {
+        let stage_label = &*stage_index.to_string();
+        quorum_sizes.with_label_values(&[stage_label]).set(stage.quorum_size as f64);
+        vetted_counts.with_label_values(&[stage_label]).set(stage.available_quorum_replica_count as f64);
+        progress.with_label_values(&[stage_label, "forward"]).set(stage.step_progress.forward);
+        progress.with_label_values(&[stage_label, "backward"]).set(stage.step_progress.backward);
+        if let Some(norm) = stage.gradient_norm {
+            gradient_norms.with_label_values(&[stage_label]).set(norm.into());
+        }
+        for (state, state_label) in [
+            (MemberState::Available, "available"),
+            (MemberState::Unavailable, "unavailable"),
+            (MemberState::Learner, "learner"),
+        ] {
+            let member_count = stage.members.iter().filter(|member| member.state == state).count();
+            members.with_label_values(&[stage_label, state_label]).set(member_count as f64);
+        }
+    }
+    let learning_rates = create_gauge("learning_rate", "The next step's rate by group of parameters.", &["group"])?;
+    for (group, rate) in &overview.learning_rates {
+        learning_rates.with_label_values(&[group]).set((*rate).into());
+    }
+    let validation_loss = create_gauge("validation_loss", "Nats per validation token.", &["tokens"])?;
+    if let Some(validation) = overview.validation {
+        validation_loss.with_label_values(&[validation.token_count.to_string()]).set(validation.loss);
+    }
+    Ok([members, quorum_sizes, vetted_counts, gradient_norms, progress, learning_rates, validation_loss])
 }
 
 /// Lists the name, help text and value of each unlabeled metric that has a value.
@@ -93,7 +112,7 @@ fn list_values(overview: &Overview, history: &History) -> Vec<(&'static str, &'s
         ("paused", "1 if training is paused.", overview.is_paused.into()),
         ("wait_reasons", "Reasons for which the run is not making progress.", overview.wait_reasons.len() as f64),
         ("epoch", "The epoch of the last saved version.", overview.epoch as f64),
-        ("epoch_age_seconds", "Time since this node first saw the epoch.", history.epoch_age_seconds),
+        ("epoch_age_seconds", "Time since the epoch began.", history.epoch_age_seconds),
         ("rotations_total", "Committed rotations.", overview.rotation_count as f64),
         ("rotation_in_progress", "1 during a rotation.", overview.pending_epoch.is_some().into()),
         ("join_queue_length", "Identities that wait for their stage.", overview.join_queue.len() as f64),
@@ -107,6 +126,5 @@ fn list_values(overview: &Overview, history: &History) -> Vec<(&'static str, &'s
     values.extend(
         overview.training_loss.map(|loss| ("training_loss", "Nats per token in the last saved step.", loss.into())),
     );
-    values.extend(overview.validation.map(|result| ("validation_loss", "Nats per validation token.", result.loss)));
     values
 }

@@ -1,5 +1,7 @@
 //! The public state of a run. The dashboard and `/metrics` show it to anyone, so it must hold no secrets.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
 /// One node's view of its run.
@@ -29,8 +31,14 @@ pub struct Overview {
     pub training_loss: Option<f32>,
     /// The latest validation result.
     pub validation: Option<Validation>,
+    /// The next step's learning rate for each group of parameters.
+    pub learning_rates: BTreeMap<&'static str, f32>,
+    /// The time after which `local` ends training even if steps remain.
+    pub time_limit_seconds: Option<f64>,
     /// The epoch of the last saved version.
     pub epoch: u64,
+    /// The time since the start of `epoch`, once the ledger has recorded that.
+    pub epoch_age_seconds: Option<f64>,
     /// The epoch of the rotation in progress.
     pub pending_epoch: Option<u64>,
     /// The number of committed rotations.
@@ -45,6 +53,8 @@ pub struct Overview {
     pub bottleneck: Option<Bottleneck>,
     /// The identities that wait for their stage, next first.
     pub join_queue: Vec<Joiner>,
+    /// The members that have most recently lost access to their stage.
+    pub former_members: Vec<FormerMember>,
     /// The contributors with the most credit, in descending order.
     pub contributors: Vec<Contributor>,
     /// This node's counters.
@@ -58,11 +68,25 @@ pub struct Validation {
     pub step: u64,
     /// The loss in nats per token.
     pub loss: f64,
+    /// The number of scored tokens. Losses are comparable only if it is equal.
+    pub token_count: u64,
+    /// Whether these are the tokens of the periodic validation.
+    pub is_periodic: bool,
+}
+
+/// The fractions of the oldest unsaved step's microbatches that have finished each pass in one stage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct StepProgress {
+    pub forward: f64,
+    pub backward: f64,
 }
 
 /// One stage and its members.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct StageOverview {
+    /// The L2 norm, before clipping, of the gradient of a recently saved step.
+    pub gradient_norm: Option<f32>,
+    pub step_progress: StepProgress,
     /// Whether only vetted identities may hold the stage.
     pub is_guarded: bool,
     /// The number of available replicas that a save needs.
@@ -78,12 +102,31 @@ pub struct StageOverview {
 pub struct MemberOverview {
     /// The public key in hexadecimal.
     pub identity: String,
+    /// The key that earns its credit, unless that is `identity`.
+    pub operator: Option<String>,
     /// Its part in the stage.
     pub state: MemberState,
+    /// Whether it is not vetted, and so counts toward no quorum.
+    pub is_open: bool,
+    /// Whether it is unavailable for work but still votes.
+    pub is_quarantined: bool,
     /// Whether it leads the ledger's consensus group.
     pub is_coordinator: bool,
     /// Its share of the next step.
     pub microbatch_count: u32,
+}
+
+/// A member that was evicted, suspended or removed.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct FormerMember {
+    /// The public key in hexadecimal.
+    pub identity: String,
+    /// The only stage to which it can return.
+    pub stage_index: usize,
+    /// Whether it can never return.
+    pub is_removed: bool,
+    /// The first epoch in which it may return, if that is in the future.
+    pub suspension_end_epoch: Option<u64>,
 }
 
 /// A member's part in its stage.

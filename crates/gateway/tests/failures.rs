@@ -23,6 +23,13 @@ impl Server {
     }
 }
 
+/// Returns the text that names the cause of `error`. The message of a 503 must not, because it is for customers.
+fn get_cause(error: &serde_json::Value) -> &str {
+    let is_unavailable = error["code"] == "service_unavailable";
+    assert_eq!(error["message"] == "the model is temporarily unavailable; try again later", is_unavailable);
+    error[if is_unavailable { "detail" } else { "message" }].as_str().unwrap()
+}
+
 #[tokio::test]
 async fn refusal_is_an_http_error_even_for_a_stream() {
     for (refusal, expected_status, expected_header) in [
@@ -34,7 +41,7 @@ async fn refusal_is_an_http_error_even_for_a_stream() {
         let backend = ScriptedBackend { script: vec![Err(refusal)], ..Default::default() };
         let server = Server::start_gateway(backend, GatewayConfig::default()).await;
         let response = server.post_json("/v1/completions", json!({"prompt": "a", "stream": true})).await;
-        assert_eq!((response.status, &response.parse_json()["error"]["message"]), (expected_status, &json!("reason")));
+        assert_eq!((response.status, get_cause(&response.parse_json()["error"])), (expected_status, "reason"));
         assert!(response.headers.contains(expected_header), "{}", response.headers);
         assert_eq!(server.wait_for_outcomes().await, [Outcome::Failed { token_count: 0 }]);
     }
@@ -74,7 +81,7 @@ async fn interrupted_answer_is_never_reported_as_complete() {
         let (events, is_done) = response.parse_events();
         assert_eq!((events.len(), is_done), (3, false));
         assert!(events.iter().all(|event| event["choices"][0]["finish_reason"].is_null()));
-        assert!(events[2]["error"]["message"].as_str().unwrap().contains(expected_message));
+        assert!(get_cause(&events[2]["error"]).contains(expected_message));
         assert_eq!(server.wait_for_outcomes().await, [expected_outcome; 2]);
     }
 }

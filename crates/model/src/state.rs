@@ -26,6 +26,8 @@ pub struct StageState {
     interior_digest: [u8; 32],
     /// This replica's rounding errors from the update that led to this version. It is in no digest and no snapshot.
     pub(crate) residual: OnceLock<Residual>,
+    /// The L2 norm, before clipping, of the gradient in the last update. It is in no digest and no snapshot.
+    pub gradient_norm: Option<f32>,
 }
 
 impl StageState {
@@ -71,6 +73,7 @@ impl StageState {
             data_seed,
             interior_digest,
             residual: OnceLock::new(),
+            gradient_norm: None,
         }
     }
 

@@ -1,5 +1,8 @@
 //! One optimizer step, applied matrix by matrix while the rest of its gradient is still in transit.
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::digest::{MatrixDigest, compute_matrix_digest};
@@ -21,6 +24,7 @@ pub struct PartialUpdate {
     data_seed: [u8; 32],
     /// One for each matrix that is updated.
     matrix_digests: Vec<MatrixDigest>,
+    gradient_norms: Mutex<BTreeMap<usize, f64>>,
 }
 
 impl PartialUpdate {
@@ -56,6 +60,7 @@ impl PartialUpdate {
             optimizer,
             data_seed: parent.get_data_seed(),
             matrix_digests: Vec::new(),
+            gradient_norms: Mutex::default(),
         })
     }
 
@@ -74,13 +79,18 @@ impl PartialUpdate {
         encoded_prefix: &[u8],
         apply_update: impl Fn(MatrixUpdate) -> Result<(), E> + Sync,
     ) -> Result<(), E> {
-        let Self { config, codec, learning_rate_scale, weights, optimizer, matrix_digests, .. } = self;
+        let Self { config, codec, learning_rate_scale, weights, optimizer, matrix_digests, gradient_norms, .. } = self;
         let (layout, values) = weights.split_mut();
         let block_count = codec.count_blocks(encoded_prefix);
         let covered_count = codec.list_matrix_ends(layout).partition_point(|end| *end <= block_count);
         let (matrices, finished_count) = (&layout.get_trainable_matrices()[..covered_count], matrix_digests.len());
         let mut subspaces = optimizer.subspaces.iter_mut();
-        let step = Step { config, learning_rate_scale: *learning_rate_scale, update_count: optimizer.update_count };
+        let step = Step {
+            config,
+            learning_rate_scale: *learning_rate_scale,
+            gradient_norms,
+            update_count: optimizer.update_count,
+        };
         let get_lengths = || matrices.iter().map(|matrix| matrix.get_range().len());
         (
             matrices,
@@ -117,6 +127,9 @@ impl PartialUpdate {
     pub fn finish(mut self, encoded_gradient: &[u8]) -> Result<StageState, ModelError> {
         self.codec.check_whole_length(encoded_gradient)?;
         self.apply_prefix(encoded_gradient)?;
-        Ok(StageState::from_hashed_parts(self.weights, None, self.optimizer, self.data_seed, self.matrix_digests))
+        let mut state =
+            StageState::from_hashed_parts(self.weights, None, self.optimizer, self.data_seed, self.matrix_digests);
+        state.gradient_norm = Some(self.gradient_norms.into_inner().into_values().fold(0.0, f64::hypot) as f32);
+        Ok(state)
     }
 }

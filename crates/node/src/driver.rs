@@ -27,6 +27,7 @@ use crate::handle::{Command, NodeHandle, NodeMetrics, NodeStatus};
 use crate::history::HistoryWriter;
 use crate::machine_claim::build_machine_claim;
 use crate::memory::{MemoryBudget, get_memory_budget_bytes};
+use crate::overview::OverviewState;
 use crate::recording::Recorder;
 use crate::resources::get_peak_memory_bytes;
 use crate::run_log::{RunLog, log_event};
@@ -34,6 +35,7 @@ use crate::serving::Inference;
 use crate::settings::NodeSettings;
 use crate::spool::{LimitedSpool, TRANSFER_MEMORY_BYTES};
 use crate::stage_zero::StageZero;
+use crate::tensorboard::TensorBoardLog;
 use crate::transport::{Transport, decode_protocol_message};
 
 /// Link statistics and addresses are sampled on the first tick after this interval.
@@ -57,6 +59,7 @@ pub(crate) struct Driver {
     pub history: HistoryWriter,
     pub breakpoints: Breakpoints,
     pub recorder: Option<Recorder>,
+    pub tensorboard: Option<TensorBoardLog>,
     pub addresses: Vec<String>,
     pub state: DriverState,
 }
@@ -66,6 +69,7 @@ pub(crate) struct Driver {
 pub(crate) struct DriverState {
     pub stage_zero: Option<StageZero>,
     pub failure: Option<NodeError>,
+    pub overview: OverviewState,
     incompatibility: Option<String>,
     malformed_message_count: u64,
     link_sample_time: Option<Instant>,
@@ -165,6 +169,10 @@ impl Driver {
             self.handle_input(links);
             self.update_memory_limits();
             self.state.run_log.handle_tick(&self.node, self.identity);
+            self.tensorboard.iter_mut().for_each(|log| log.sample_status(&self.node));
+            if self.tensorboard.is_some() || self.settings.http.is_some() {
+                self.handle_input(Input::RefreshStageMetrics);
+            }
             if let Some(ledger) = self.node.get_ledger() {
                 self.transport.network.require_protocol_version(ledger.get_protocol_version());
             }
@@ -227,6 +235,9 @@ impl Driver {
 
     pub fn record_event(&mut self, event: shapeshift_protocol::Event) {
         log_event(&event);
+        if let Some((log, ledger)) = self.tensorboard.as_mut().zip(self.node.get_ledger()) {
+            log.record_event(&event, ledger);
+        }
         self.history.append_event(event);
     }
 

@@ -32,6 +32,7 @@ mod spool;
 mod stage_zero;
 mod start;
 mod stopped;
+mod tensorboard;
 mod transport;
 
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};

@@ -1,21 +1,57 @@
 //! Builds the public overview that the dashboard and `/metrics` show.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
 use shapeshift_gateway::overview::{
-    Bottleneck, Contributor, Joiner, MemberOverview, MemberState, NodeCounters, Overview, StageOverview, Validation,
+    Bottleneck, Contributor, FormerMember, Joiner, MemberOverview, MemberState, NodeCounters, Overview, StageOverview,
+    StepProgress, Validation,
 };
+use shapeshift_protocol::ledger::admission::AdmissionStatus;
 use shapeshift_protocol::ledger::{Ledger, StageLoad};
 use shapeshift_protocol::status::{MemberStatus, StageStatus, Status};
 
 use crate::handle::NodeStatus;
+use crate::history::get_unix_seconds;
 
 /// Credit outlives membership, so the list would grow for the whole run. `shapeshift usage` prints all of it.
 const MAX_CONTRIBUTOR_COUNT: usize = 1000;
+const MAX_FORMER_MEMBER_COUNT: usize = 1000;
+/// Peers send several heartbeats in this time.
+const ISOLATION_THRESHOLD: Duration = Duration::from_secs(5);
+const ISOLATION_REASON: &str =
+    "this node receives nothing from any peer, so the figures below may be outdated; check its network connection";
+
+/// What an overview needs besides the status and the ledger.
+#[derive(Default)]
+pub(crate) struct OverviewState {
+    /// When `local` will end training.
+    training_deadline: Option<Instant>,
+    /// The number of received bytes, and when it last changed.
+    last_receipt: Option<(u64, Instant)>,
+}
+
+impl OverviewState {
+    pub fn set_time_limit(&mut self, limit: Option<Duration>) {
+        self.training_deadline = limit.and_then(|limit| Instant::now().checked_add(limit));
+    }
+
+    pub fn create_overview(&mut self, status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
+        let (mut overview, now) = (describe_run(status, ledger), Instant::now());
+        overview.time_limit_seconds = self.training_deadline.map(|deadline| (deadline - now).as_secs_f64());
+        self.last_receipt.take_if(|(byte_count, _)| *byte_count != overview.node.downlink_bytes);
+        let (_, receipt_time) = *self.last_receipt.get_or_insert((overview.node.downlink_bytes, now));
+        if overview.is_availability_unknown && now - receipt_time > ISOLATION_THRESHOLD {
+            overview.wait_reasons.insert(0, ISOLATION_REASON.into());
+            (overview.activity, overview.bottleneck) = ("disconnected from all peers".into(), None);
+        }
+        overview
+    }
+}
 
 /// Selects what anyone may see: no addresses, invitations, API keys or account names.
-pub(crate) fn create_overview(
-    NodeStatus { identity, status, metrics, .. }: NodeStatus,
-    ledger: Option<&Ledger>,
-) -> Overview {
+fn describe_run(NodeStatus { identity, status, metrics, .. }: NodeStatus, ledger: Option<&Ledger>) -> Overview {
     let node = NodeCounters {
         uplink_bytes: metrics.uplink_bytes,
         downlink_bytes: metrics.downlink_bytes,
@@ -53,10 +89,11 @@ pub(crate) fn create_overview(
         total_steps: status.total_steps,
         is_paused: status.is_paused,
         training_loss: status.training_loss,
-        validation: status
-            .serving
-            .validation
-            .map(|result| Validation { step: result.position.step, loss: result.loss }),
+        validation: describe_validation(ledger),
+        learning_rates: list_learning_rates(ledger, status.saved_step + 1),
+        time_limit_seconds: None,
+        epoch_age_seconds: ledger.get_epoch_start().map(|start| (get_unix_seconds() - start.as_secs_f64()).max(0.0)),
+        former_members: list_former_members(ledger),
         epoch: status.epoch,
         pending_epoch: status.pending_epoch,
         rotation_count: status.rotation_count,
@@ -74,22 +111,73 @@ pub(crate) fn create_overview(
     }
 }
 
+/// Returns the learning rate of each group of parameters in `step`.
+pub(crate) fn list_learning_rates(ledger: &Ledger, step: u64) -> BTreeMap<&'static str, f32> {
+    let (config, scale) = (&ledger.get_config().optimizer, ledger.get_learning_rate_scale(step));
+    let peak_rates = [
+        ("muon", config.muon_learning_rate),
+        ("boundary", config.boundary_learning_rate),
+        ("embedding", config.embedding_learning_rate),
+        ("head", config.head_learning_rate),
+    ];
+    peak_rates.map(|(group, peak_rate)| (group, peak_rate * scale)).into()
+}
+
+fn describe_validation(ledger: &Ledger) -> Option<Validation> {
+    let (result, config) = (ledger.serving.validation?, ledger.get_config());
+    let periodic_token_count = config.serving.validation_tokens.next_multiple_of(config.model.sequence_length);
+    Some(Validation {
+        step: result.position.step,
+        loss: result.loss,
+        token_count: result.token_count,
+        is_periodic: result.token_count == periodic_token_count as u64,
+    })
+}
+
+/// Lists those that left last.
+fn list_former_members(ledger: &Ledger) -> Vec<FormerMember> {
+    let records = ledger.admission.records.iter();
+    let mut records = Vec::from_iter(
+        records.filter(|(_, record)| matches!(record.status, AdmissionStatus::Inactive | AdmissionStatus::Removed)),
+    );
+    records.sort_by_key(|(_, record)| Reverse(record.exposure.last().map(|interval| interval.last_epoch)));
+    let members = records.into_iter().take(MAX_FORMER_MEMBER_COUNT).filter_map(|(member_id, record)| {
+        let member = ledger.members.get(member_id)?;
+        Some(FormerMember {
+            identity: member.public_key.to_string(),
+            stage_index: member.stage_index,
+            is_removed: record.status == AdmissionStatus::Removed,
+            suspension_end_epoch: ledger.get_suspension_end(*member_id),
+        })
+    });
+    members.collect()
+}
+
 fn describe_stage(stage: &StageStatus, status: &Status, ledger: &Ledger) -> StageOverview {
     let describe_member = |member: &MemberStatus| {
+        let member_id = ledger.find_member_id(&member.identity)?;
         let state = match member {
             MemberStatus { is_replica: true, is_available: true, .. } => MemberState::Available,
             MemberStatus { is_replica: true, .. } => MemberState::Unavailable,
-            _ if ledger.admission.is_active(ledger.find_member_id(&member.identity)?) => MemberState::Learner,
+            _ if ledger.admission.is_active(member_id) => MemberState::Learner,
             _ => return None,
         };
         Some(MemberOverview {
             identity: member.identity.to_string(),
+            operator: ledger.get_operator(member_id).filter(|key| *key != member.identity).map(|key| key.to_string()),
             state,
+            is_open: !ledger.is_quorum_member(member_id),
+            is_quarantined: member.quarantine.is_some(),
             is_coordinator: status.coordinator == Some(member.identity),
             microbatch_count: member.microbatch_count,
         })
     };
+    // A repair repeats passes, and the last stage runs both passes in its backward job.
+    let get_fraction = |count: u32| (f64::from(count) / f64::from(ledger.get_config().get_microbatch_count())).min(1.0);
+    let [forward, backward] = stage.metrics.pass_counts.map_or([0; 2], |counts| counts.1).map(get_fraction);
     StageOverview {
+        gradient_norm: stage.metrics.gradient_norm.map(|(_, norm)| norm),
+        step_progress: StepProgress { forward: forward.max(backward), backward },
         is_guarded: stage.guarded,
         quorum_size: ledger.get_quorum_size(stage.stage_index),
         available_quorum_replica_count: stage.available_quorum_replica_count,
@@ -104,7 +192,7 @@ fn find_bottleneck(stages: &[StageOverview], loads: &[StageLoad]) -> Option<Bott
         (available_count < stage.quorum_size).then_some((available_count, stage_index, stage.quorum_size))
     });
     if let Some((available_count, stage_index, quorum_size)) = blocked_stages.min() {
-        let reason = format!("which has {available_count} of the {quorum_size} replicas that a save needs");
+        let reason = format!("which has {available_count} of the {quorum_size} voting replicas that a save needs");
         return Some(Bottleneck { stage_index, reason });
     }
     let (stage_index, load) = loads.iter().enumerate().max_by_key(|(_, load)| load.milliseconds)?;
@@ -133,10 +221,9 @@ mod tests {
     fn blocked_stage_takes_precedence_over_the_slowest() {
         let find_index = |replica_counts: [usize; 3], milliseconds: &[u32]| {
             let stages = replica_counts.map(|count| StageOverview {
-                is_guarded: false,
                 quorum_size: 2,
                 available_quorum_replica_count: count,
-                members: Vec::new(),
+                ..StageOverview::default()
             });
             let loads: Vec<_> =
                 milliseconds.iter().map(|&milliseconds| StageLoad { milliseconds, is_compute_bound: true }).collect();

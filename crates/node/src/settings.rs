@@ -35,6 +35,9 @@ pub struct NodeSettings {
     pub is_relay_only: bool,
     /// Where to serve the API and the dashboard.
     pub http: Option<SocketAddr>,
+    /// Where to write TensorBoard event files.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tensorboard_directory: Option<PathBuf>,
     /// A prepared dataset that the node only reads. `None` makes a replica of stage 0 fetch its own copy.
     pub dataset_directory: Option<PathBuf>,
     /// The URL of a prepared dataset, from which a replica of stage 0 reads what it lacks.

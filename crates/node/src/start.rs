@@ -29,6 +29,7 @@ use crate::protocol_version::get_max_protocol_version;
 use crate::recording::Recorder;
 use crate::serving::Inference;
 use crate::settings::NodeSettings;
+use crate::tensorboard::TensorBoardLog;
 use crate::transport::{Transport, list_addresses};
 
 const MESSAGE_QUEUE_CAPACITY: usize = 4096;
@@ -116,6 +117,7 @@ impl StartedNode {
             storage: storage.map_err(NodeError::Thread)?,
             breakpoints: supervision.breakpoints,
             recorder: supervision.recording_byte_limit.map(|limit| Recorder::open(&directory, limit)).transpose()?,
+            tensorboard: settings.tensorboard_directory.clone().map(TensorBoardLog::open).transpose()?,
             directory,
             settings,
             handle,

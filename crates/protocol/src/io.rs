@@ -116,6 +116,8 @@ pub enum Input {
     },
     /// Starts to confirm the present ledger. `Status::confirmed_ledger_index` shows the result.
     ConfirmLedger,
+    /// Requests the stages' metrics, which a later status shows, unless they were requested recently.
+    RefreshStageMetrics,
     /// Hands this node's work to its peers. `Output::Exit` follows within a few seconds.
     Leave,
 }

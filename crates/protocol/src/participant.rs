@@ -20,8 +20,8 @@ use self::fork_survey::ForkSurvey;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, StageGroup, StandbyLinks, StandbyReports,
-    Subscribers, WitnessSurvey, describe_handover_wait, send_proposals,
+    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, StageGroup, StandbyLinks,
+    StandbyReports, Subscribers, WitnessSurvey, describe_handover_wait, send_proposals,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
@@ -90,6 +90,7 @@ pub(crate) struct Participant {
     /// The number of committed rotations, and when this process saw it change.
     last_rotation: (Option<u64>, Instant),
     delay_monitor: DelayMonitor,
+    metrics_poller: MetricsPoller,
     clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
     has_exited: bool,
@@ -137,6 +138,7 @@ impl Participant {
             contact_time: environment.now,
             last_rotation: (None, environment.now),
             delay_monitor: DelayMonitor::default(),
+            metrics_poller: MetricsPoller::default(),
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
             has_exited: false,
@@ -232,6 +234,11 @@ impl Participant {
             Input::SubmitProposal(proposal) => self.admission.submit_proposal(context, proposal),
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
+            Input::RefreshStageMetrics => {
+                if let Some(announcement) = self.group.announcements.get_announcement() {
+                    self.metrics_poller.send_due_request(context, announcement.member_id);
+                }
+            }
             Input::ConfirmLedger => context.environment.confirmation.is_requested = true,
             Input::Links { .. } | Input::MemoryLimits(_) | Input::AddressesChanged(_) => {}
         }

@@ -14,7 +14,7 @@ use crate::event::QuarantineCause;
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::ledger::serving::Validation;
-use crate::message::ExpiryNotice;
+use crate::message::{ExpiryNotice, StageMetrics};
 use crate::version::Position;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -109,6 +109,9 @@ pub struct StageStatus {
     pub available_quorum_replica_count: usize,
     pub guarded: bool,
     pub members: Vec<MemberStatus>,
+    /// Empty unless this node exports metrics.
+    #[serde(skip)]
+    pub metrics: StageMetrics,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -199,6 +202,7 @@ fn get_stage_status(ledger: &Ledger, stage_index: usize, members: Vec<MemberStat
         available_quorum_replica_count: ledger.count_available_quorum_replicas(stage_index),
         guarded: ledger.get_config().placement.is_guarded(stage_index, ledger.get_stage_count()),
         members,
+        metrics: StageMetrics::default(),
     }
 }
 

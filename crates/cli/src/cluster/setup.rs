@@ -14,8 +14,8 @@ use shapeshift_protocol::RunConfig;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::ledger::admission::MINIMUM_VOTER_COUNT;
 use shapeshift_testbed::cluster::{
-    Cluster, ClusterDirectory, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION, MAX_NODE_COUNT, Manifest, NodeRecord,
-    choose_loopback_address, count_nodes, has_emulated_links, list_free_ports,
+    Cluster, ClusterDirectory, ClusterOutputs, DEFAULT_DATA_DIRECTORY, FORMAT_VERSION, MAX_NODE_COUNT, Manifest,
+    NodeRecord, choose_loopback_address, count_nodes, has_emulated_links, list_free_ports,
 };
 use shapeshift_testbed::scenario::{Scenario, UniformLink};
 
@@ -59,6 +59,9 @@ pub struct ClusterOptions {
     /// Serve the API and the dashboard. DIR/api-key then holds a key.
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub http: Option<SocketAddr>,
+    /// Write the run's losses, learning rates and gradient norms to this directory, for TensorBoard.
+    #[arg(long, value_name = "DIR")]
+    tensorboard: Option<PathBuf>,
     #[command(flatten)]
     device: DeviceOption,
     /// A model to serve without training, with its configuration.
@@ -75,10 +78,23 @@ impl ClusterOptions {
         stages: Pipeline,
         link: Option<UniformLink>,
     ) -> Self {
-        let (run, import, scenario, seed, http, device) = Default::default();
+        let (run, import, scenario, seed, http, tensorboard, device) = Default::default();
         let (import_options, trained_model) =
             (ImportOptions { context_length: None }, Some(Box::new((config, stages))));
-        Self { data_dir, run, corpus, import, import_options, scenario, link, seed, http, device, trained_model }
+        Self {
+            data_dir,
+            run,
+            corpus,
+            import,
+            import_options,
+            scenario,
+            link,
+            seed,
+            http,
+            tensorboard,
+            device,
+            trained_model,
+        }
     }
 
     /// Whether no option says what to train for how long.
@@ -144,7 +160,9 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
         founders: Founders::open(&directory.0)?,
         vetted_signer: None,
     });
-    Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, options.http, device, host)
+    let tensorboard_directory = options.tensorboard.as_ref().map(std::path::absolute).transpose()?;
+    let outputs = ClusterOutputs { http: options.http, tensorboard_directory };
+    Cluster::open(directory, [supervisor_lock, directory_lock], genesis, scenario, outputs, device, host)
 }
 
 /// Deletes what an interrupted or failed creation left. No node has run in such a directory.

@@ -53,35 +53,41 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(async {
         let mut signals = StopSignals::register()?;
         let mut supervisor = Supervisor::start(cluster)?;
-        let mut is_training = false;
-        let training = async {
-            prepare_run(&mut supervisor, &arguments).await?;
-            is_training = true;
-            run_training(&mut supervisor, &arguments).await
-        };
-        signals.run_until_signal(training).await.transpose()?;
-        if let Some(signal) =
-            signals.get_received_signal().filter(|_| !(is_training && supervisor.has_saved_last_step()))
-        {
-            crate::target::wait_for_charges(&supervisor.cluster.directory.0).await;
-            check_divergence(&mut supervisor, &arguments).await?;
-            let message = format!("stopped by {signal} before the last step; the same command resumes the run");
-            // With --keep-running a signal is the regular way to stop.
-            ensure!(arguments.keep_running, message);
-            supervisor.display.show_message(&message);
-            return Ok(());
-        }
-        check_divergence(&mut supervisor, &arguments).await?;
-        finish_training(&mut supervisor, &arguments, &mut signals).await?;
-        if let Some(signal) = signals.get_received_signal() {
-            supervisor.display.show_message(&format!("Stopped by {signal} after the last step"));
-        } else if arguments.keep_running {
-            supervisor.display.show_message("Rotating and serving until SIGINT or SIGTERM");
-            supervisor.supervise_during(signals.wait_for_signal()).await?;
-        }
-        crate::target::wait_for_charges(&supervisor.cluster.directory.0).await;
-        Ok(())
+        let result = supervise_run(&mut supervisor, &arguments, &mut signals).await;
+        supervisor.stop_gateways().await;
+        result
     })
+}
+
+async fn supervise_run(
+    supervisor: &mut Supervisor,
+    arguments: &Arguments,
+    signals: &mut StopSignals,
+) -> anyhow::Result<()> {
+    let mut is_training = false;
+    let training = async {
+        prepare_run(supervisor, arguments).await?;
+        is_training = true;
+        run_training(supervisor, arguments).await
+    };
+    signals.run_until_signal(training).await.transpose()?;
+    if let Some(signal) = signals.get_received_signal().filter(|_| !(is_training && supervisor.has_saved_last_step())) {
+        check_divergence(supervisor, arguments).await?;
+        let message = format!("stopped by {signal} before the last step; the same command resumes the run");
+        // With --keep-running a signal is the regular way to stop.
+        ensure!(arguments.keep_running, message);
+        supervisor.display.show_message(&message);
+        return Ok(());
+    }
+    check_divergence(supervisor, arguments).await?;
+    finish_training(supervisor, arguments, signals).await?;
+    if let Some(signal) = signals.get_received_signal() {
+        supervisor.display.show_message(&format!("Stopped by {signal} after the last step"));
+    } else if arguments.keep_running {
+        supervisor.display.show_message("Rotating and serving until SIGINT or SIGTERM");
+        supervisor.supervise_during(signals.wait_for_signal()).await?;
+    }
+    Ok(())
 }
 
 /// Writes the report and fails if the run has paused itself.

@@ -70,6 +70,9 @@ pub struct Arguments {
     /// Serve the dashboard and metrics, and on a node of stage 0 the API.
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     http: Option<SocketAddr>,
+    /// Write the run's losses, learning rates and gradient norms to this directory, for TensorBoard.
+    #[arg(long, value_name = "DIR")]
+    tensorboard: Option<PathBuf>,
     #[command(flatten)]
     device: DeviceOption,
     /// This machine's region, as the collective names it, such as europe. The draw prefers a stage that lacks it.
@@ -111,6 +114,9 @@ impl Arguments {
         settings.region = self.region.clone().or(settings.region.take());
         settings.uplink_bits_per_second = self.uplink.map(|rate| rate.0).or(settings.uplink_bits_per_second);
         settings.http = self.http.or(settings.http);
+        if let Some(path) = &self.tensorboard {
+            settings.tensorboard_directory = Some(std::path::absolute(path)?);
+        }
         settings.device = self.device.check_selection()?.unwrap_or(settings.device);
         if !self.advertise.is_empty() {
             settings.advertise.clone_from(&self.advertise);
@@ -191,6 +197,10 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     let lock = lock_directory(&directory.0)?;
     // A stored --http that cannot be bound would also fail every later start.
     arguments.http.map(check_http_address).transpose()?;
+    if let Some(path) = &arguments.tensorboard {
+        let result = std::fs::create_dir_all(path).and_then(|()| tempfile::tempfile_in(path));
+        result.with_context(|| format!("cannot write to --tensorboard {}", path.display()))?;
+    }
     if !key_path.exists() {
         write_key(&key_path, &options.secret_key)?;
     }

@@ -68,12 +68,17 @@ impl Backend for ScriptedBackend {
 
 fn create_overview() -> Overview {
     let member = MemberOverview {
+        operator: None,
+        is_open: false,
+        is_quarantined: false,
         identity: "ab".into(),
         state: MemberState::Learner,
         is_coordinator: false,
         microbatch_count: 0,
     };
     let stages = vec![StageOverview {
+        gradient_norm: Some(0.5),
+        step_progress: Default::default(),
         is_guarded: true,
         quorum_size: 2,
         available_quorum_replica_count: 1,

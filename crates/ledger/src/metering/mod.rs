@@ -95,7 +95,7 @@ pub enum MeteringError {
     CapacityExceeded,
     /// The balance and the quota would cover the request without the member's other reservations.
     #[error(
-        "the member's requests in progress hold {reserved_amount} of its balance and {reserved_tokens} tokens of its quota"
+        "the account's requests in progress hold {reserved_amount} of its balance and {reserved_tokens} tokens of its quota"
     )]
     FundsReserved { reserved_amount: u64, reserved_tokens: u64 },
     /// An attempt under the same idempotency key uses a step that this one cannot get.

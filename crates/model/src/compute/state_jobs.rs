@@ -49,6 +49,8 @@ pub struct DerivedState {
     pub bases: Option<EncodedBases>,
     /// After an update, the concatenated shards from which the state was computed. Otherwise empty.
     pub gradient: Bytes,
+    /// See [`StageState::gradient_norm`].
+    pub gradient_norm: Option<f32>,
 }
 
 /// Encodes a state as a `safetensors` file, with `step` and `epoch` as metadata.

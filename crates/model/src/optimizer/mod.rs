@@ -5,6 +5,9 @@ mod kernels;
 mod newton_schulz;
 mod orthogonalization;
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use shapeshift_kernels::run_vectorized;
 
 use crate::codec::whitened::Subspace;
@@ -55,6 +58,8 @@ impl OptimizerState {
 pub(crate) struct Step<'a> {
     pub(crate) config: &'a OptimizerConfig,
     pub(crate) learning_rate_scale: f32,
+    /// Receives the norm of each matrix's gradient before clipping, by the matrix's offset.
+    pub(crate) gradient_norms: &'a Mutex<BTreeMap<usize, f64>>,
     pub(crate) update_count: u64,
 }
 
@@ -83,7 +88,7 @@ impl MatrixUpdate<'_> {
         if is_muon {
             step.apply_muon(&HostKernels, matrix, weights, gradient, momentum);
         } else {
-            step.clip_gradient(&HostKernels, gradient);
+            step.clip_gradient(&HostKernels, matrix, gradient);
             step.apply_adam(matrix, weights, gradient, momentum, second_moments);
         }
     }
@@ -101,9 +106,10 @@ impl MatrixUpdate<'_> {
 }
 
 impl Step<'_> {
-    fn clip_gradient<K: MuonKernels>(&self, kernels: &K, gradient: &mut K::Values) {
+    fn clip_gradient<K: MuonKernels>(&self, kernels: &K, matrix: &MatrixLayout, gradient: &mut K::Values) {
         let (norm, max_norm) =
             (kernels.compute_squared_norm(gradient).sqrt(), f64::from(self.config.max_gradient_norm));
+        self.gradient_norms.lock().insert(matrix.offset, norm);
         if norm > max_norm {
             kernels.scale_values(gradient, (max_norm / norm) as f32);
         }
@@ -117,7 +123,7 @@ impl Step<'_> {
         gradient: &mut K::Values,
         momentum: &mut K::Momentum,
     ) {
-        self.clip_gradient(kernels, gradient);
+        self.clip_gradient(kernels, matrix, gradient);
         let stale_gradient = (self.config.is_stale && self.config.stale_gradient_weight != 1.0).then(|| {
             let mut copy = kernels.create_zeros_like(gradient);
             kernels.add_scaled(&mut copy, 1.0, gradient);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shapeshift_model::{
     CodecConfig, GradientAccumulator, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, PartialUpdate,
-    StageInput, StageState,
+    StageInput, StageState, compute_squared_norm,
 };
 
 use crate::fixtures::{create_batch, create_config, create_gradient, list_configs, train_stages};
@@ -25,8 +25,25 @@ fn give_same_update_for_any_prefixes() {
                 let actual = update.finish(&gradient).unwrap();
                 let restored = StageState::from_safetensors(&config, stage_index, &actual.to_safetensors(2, 0));
                 assert_eq!([actual.get_digest(), restored.unwrap().get_digest()], [expected.get_digest(); 2]);
+                assert_eq!(actual.gradient_norm, expected.gradient_norm);
             }
         }
+    }
+}
+
+#[test]
+fn report_gradient_norm_before_clipping() {
+    let (optimizer, codec_config) = (OptimizerConfig::default(), CodecConfig::default());
+    let config = create_config();
+    for (stage_index, state) in train_stages(&config, 1).iter().enumerate() {
+        let (codec, mut gradient) =
+            (GradientCodec::new(&config, stage_index, &codec_config), create_gradient(state, 1));
+        let encoded_gradient = codec.encode(&gradient, 0..codec.get_block_count());
+        let norm =
+            state.apply_update(&optimizer, &codec_config, 0.5, &encoded_gradient).unwrap().gradient_norm.unwrap();
+        let expected_norm = compute_squared_norm(gradient.as_mut_slice()).sqrt() as f32;
+        assert!(expected_norm > 10.0 * optimizer.max_gradient_norm);
+        assert!((norm / expected_norm - 1.0).abs() < 1e-2, "norm={norm}, expected_norm={expected_norm}");
     }
 }
 

@@ -40,4 +40,9 @@ pub enum ControlRequest {
     /// Answered by `true` once the node's ledger has every entry that was committed before the request, or by `false`
     /// after the timeout.
     SynchronizeLedger(std::time::Duration),
+    /// Tells the dashboard after how long `local` will end training. Answered by `()`.
+    SetTimeLimit(Option<std::time::Duration>),
+    /// Ends the answers in progress with an error. Answered by `()` once the HTTP server has stopped and its charges
+    /// are committed.
+    StopHttp,
 }

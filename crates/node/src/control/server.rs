@@ -50,6 +50,14 @@ async fn serve_request(connection: &mut Connection, handle: &NodeHandle, inferen
             inference.wait_for_charges().await;
             write_reply(connection, Ok(())).await
         }
+        ControlRequest::SetTimeLimit(limit) => {
+            let reply = handle.call_driver(move |driver| driver.state.overview.set_time_limit(limit));
+            write_reply(connection, reply.await).await
+        }
+        ControlRequest::StopHttp => {
+            inference.stop_http_and_settle().await;
+            write_reply(connection, Ok(())).await
+        }
         ControlRequest::SynchronizeLedger(timeout) => {
             let reply = tokio::time::timeout(timeout, synchronize_ledger(handle)).await;
             write_reply(connection, reply.unwrap_or(Ok(false))).await

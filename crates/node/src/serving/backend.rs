@@ -21,11 +21,10 @@ use shapeshift_protocol::version::Position;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::Inference;
 use super::replay::ReplayCache;
+use super::{Inference, SETTLEMENT_TIMEOUT};
 use crate::driver::Driver;
 use crate::error::NodeError;
-use crate::overview::create_overview;
 
 /// The name under which the run's model is listed.
 const MODEL_NAME: &str = "shapeshift";
@@ -76,6 +75,15 @@ impl Inference {
         crate::dataset::run_blocking(move || drop(thread.join())).await;
     }
 
+    /// Like [`Self::stop_http`], and then waits for the lease update that carries the last charges.
+    pub async fn stop_http_and_settle(self: &Arc<Self>) {
+        if self.http_thread.lock().is_some() {
+            self.stop_http().await;
+            let mut barrier = self.submit_request(ServingRequest::Synchronize);
+            let _ = tokio::time::timeout(SETTLEMENT_TIMEOUT, barrier.receive_response()).await;
+        }
+    }
+
     async fn serve_http(self: Arc<Self>, listener: TcpListener, curves_path: PathBuf) {
         let (sender, overview) = watch::channel(Overview::default());
         let backend = Arc::new(ClusterBackend {
@@ -86,7 +94,7 @@ impl Inference {
         });
         let read_state = |driver: &mut Driver| {
             let status = driver.get_status();
-            create_overview(status, driver.node.get_ledger())
+            driver.state.overview.create_overview(status, driver.node.get_ledger())
         };
         let refresh_snapshot = async {
             while let Ok(overview) = self.handle.call_driver(read_state).await {

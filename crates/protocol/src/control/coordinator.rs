@@ -18,7 +18,7 @@ use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::ConsensusRequest;
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
-use crate::message::StageReport;
+use crate::message::{StageMetrics, StageReport};
 use crate::planning::Planner;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 use crate::version::Position;
@@ -91,6 +91,12 @@ impl Coordinator {
             self.certificates.add_certificate(ledger, stage_index, certificate);
         }
         self.membership.record_report(ledger, stage_index, ReceivedReport { lead_id, time, report });
+    }
+
+    pub fn list_stage_metrics(&self, context: &Context) -> Vec<StageMetrics> {
+        let mut stages = vec![StageMetrics::default(); context.ledger.get_stage_count()];
+        self.membership.get_reports(context.now).for_each(|(index, received)| stages[index] = received.report.metrics);
+        stages
     }
 
     pub fn queue_commands(&mut self, commands: impl IntoIterator<Item = Command>) {

@@ -21,6 +21,7 @@ mod relay;
 mod responsiveness;
 mod schedule;
 mod stage_group;
+mod stage_metrics;
 mod stage_summary;
 mod standby_links;
 mod succession;
@@ -41,6 +42,7 @@ pub(crate) use self::handover::describe_handover_wait;
 pub(crate) use self::outage::{describe_broken_links, describe_outage, describe_quarantine};
 pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
 pub(crate) use self::stage_group::StageGroup;
+pub(crate) use self::stage_metrics::MetricsPoller;
 pub(crate) use self::standby_links::StandbyLinks;
 pub(crate) use self::witnesses::WitnessSurvey;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::seq::SliceRandom;
 
+use super::stage_metrics::combine_member_metrics;
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::message::{MemberReport, MemberSummary, SeedName, StageReport, VersionCertificate};
@@ -45,6 +46,7 @@ pub(super) fn summarize_stage(context: &mut Context, view: &StageView) -> StageR
         margin_milliseconds: context.environment.timeout_margin.as_millis() as u16,
         silent_members: view.silent_members.clone(),
         slow_members: view.slow_members.clone(),
+        metrics: combine_member_metrics(ledger, view),
         ..StageReport::default()
     };
     let mut replica_reports = Vec::new();

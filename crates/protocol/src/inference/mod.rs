@@ -131,7 +131,7 @@ pub enum ServingError {
     InvalidRequest(String),
     #[error(transparent)]
     Metering(#[from] MeteringError),
-    #[error("the member's {request_count} requests in progress exceed its share of the gateway")]
+    #[error("the account has {request_count} requests in progress, which is its limit at the present load")]
     MemberLimit { request_count: usize },
     #[error("the gateway is at capacity with {request_count} requests in progress")]
     Overloaded { request_count: usize },

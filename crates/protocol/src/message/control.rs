@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{PassCounts, StageMetrics};
 use crate::encoding::is_default;
 use crate::identity::Signature;
 use crate::ledger::{Command, MemberId, Registration};
@@ -31,6 +32,10 @@ pub enum ControlMessage {
     RelayedReply { lead_id: MemberId },
     /// From a voter to the coordinator.
     RelayedProposals { proposer: MemberId, commands: Vec<Command> },
+    /// From a node that exports metrics to the coordinator.
+    MetricsRequest,
+    /// The answer, by stage.
+    Metrics(Vec<StageMetrics>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +85,11 @@ pub struct MemberReport {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newer_protocol_version: Option<u32>,
     pub performance: Performance,
+    /// See [`StageMetrics`]. It is not sent, because the lead has applied the same gradient.
+    #[serde(skip)]
+    pub gradient_norm: Option<(u64, f32)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pass_counts: Option<PassCounts>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +155,8 @@ pub struct StageReport {
     /// unless the replica set may need to change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsaved_holders: Vec<(Version, Vec<MemberId>)>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub metrics: StageMetrics,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

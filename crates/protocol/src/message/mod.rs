@@ -4,6 +4,7 @@
 mod admission;
 mod control;
 mod feed;
+mod monitoring;
 mod seed;
 mod serving;
 mod step;
@@ -21,6 +22,7 @@ pub use self::control::{
     Performance, SeedName, StageReport, VersionCertificate,
 };
 pub use self::feed::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, WitnessReport};
+pub use self::monitoring::{PassCounts, StageMetrics};
 pub use self::seed::SeedMessage;
 pub use self::serving::{Batch, Chunk, ChunkResult, OutputKind, ServingMessage, StreamId};
 pub use self::step::{GradientPart, StepBody, StepMessage, StepTag, TensorKind};

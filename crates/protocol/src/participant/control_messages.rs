@@ -68,6 +68,12 @@ impl Participant {
                     self.send_report_reply(environment, lead_id, true);
                 }
             }
+            ControlMessage::MetricsRequest => {
+                if let Some(stages) = self.coordinator.as_ref().map(|role| role.list_stage_metrics(context)) {
+                    context.send(sender, Message::Control(ControlMessage::Metrics(stages)));
+                }
+            }
+            ControlMessage::Metrics(stages) if sender_stage == 0 => self.metrics_poller.handle_reply(ledger, stages),
             _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this control message")),
         }
     }

@@ -47,6 +47,7 @@ impl Participant {
             let (epoch, seconds) = (status.epoch, rotation_age.as_secs());
             status.wait_reasons.push(format!("rotation is overdue: epoch {epoch} has lasted at least {seconds} s"));
         }
+        self.metrics_poller.describe_stages(ledger, &mut status);
         self.replica.describe_activity(ledger, environment.now, &mut status);
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));

@@ -47,11 +47,12 @@ pub(super) struct HeldVersion {
     pub operation: Option<Operation>,
     /// Present while the version is durable and not yet saved.
     pub acknowledgement: Option<Acknowledgement>,
+    pub gradient_norm: Option<f32>,
 }
 
 impl HeldVersion {
     pub fn from_state(version: Version, state: StateId) -> Self {
-        Self { version, state, bases: None, record: None, operation: None, acknowledgement: None }
+        Self { version, state, bases: None, record: None, operation: None, acknowledgement: None, gradient_norm: None }
     }
 
     pub fn create_snapshot_job(&self) -> SnapshotJob {
@@ -224,7 +225,8 @@ impl Chain {
             }
             _ => (None, None),
         };
-        self.start_job(context, derivation.position, job, move |DerivedState { state, digest, bases, gradient }| {
+        self.start_job(context, derivation.position, job, move |derived| {
+            let DerivedState { state, digest, bases, gradient, gradient_norm } = derived;
             let Derivation { position, attempt, seed_commitments, training_loss, checksum, expected_digest } =
                 derivation;
             let version = Version { position, digest: Digest(digest) };
@@ -235,7 +237,15 @@ impl Chain {
                 return Err(format!("a fetched operation gives {version:?}, not the digest {expected:?}"));
             }
             let record = VersionRecord { version, parent, attempt, seed_commitments, training_loss, checksum };
-            Ok(HeldVersion { version, state, bases, record: Some(record), operation, acknowledgement: None })
+            Ok(HeldVersion {
+                version,
+                state,
+                bases,
+                record: Some(record),
+                operation,
+                acknowledgement: None,
+                gradient_norm,
+            })
         });
     }
 

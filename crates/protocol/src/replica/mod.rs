@@ -295,6 +295,9 @@ impl Replica {
             incarnation: context.incarnation,
             durable_version: self.chain.get_base_version().filter(|base| self.persistence.is_durable(*base)),
             acknowledgements: self.chain.iter().filter_map(|held| held.acknowledgement.clone()).collect(),
+            gradient_norm: (self.chain.iter().next())
+                .and_then(|base| Some((base.version.position.step, base.gradient_norm?))),
+            pass_counts: self.trainer.count_passes(context),
             seeds: self.seeds.get_seed_names(),
             missing_seed_epoch: self.seeds.get_missing_seed_epoch(context),
             health: Health {

@@ -40,7 +40,7 @@ pub struct Cluster {
     pub scenario: Scenario,
     pub manifest: Manifest,
     profiles: Vec<NodeProfile>,
-    http: Option<SocketAddr>,
+    outputs: ClusterOutputs,
     device: DeviceSelection,
     host: Box<dyn ClusterHost>,
     _locks: [File; 2],
@@ -50,19 +50,25 @@ pub fn count_nodes(config: &RunConfig) -> usize {
     (0..config.model.stage_count).map(|stage_index| config.placement.get_formation_size(stage_index)).sum()
 }
 
+/// The settings of these names that only the first node gets.
+pub struct ClusterOutputs {
+    pub http: Option<SocketAddr>,
+    pub tensorboard_directory: Option<std::path::PathBuf>,
+}
+
 impl Cluster {
-    /// Opens the existing run in `directory`, and holds `locks` until it is dropped. The first node binds `http`.
+    /// Opens the existing run in `directory`, and holds `locks` until it is dropped.
     pub fn open(
         directory: ClusterDirectory,
         locks: [File; 2],
         genesis: Genesis,
         scenario: Scenario,
-        http: Option<SocketAddr>,
+        outputs: ClusterOutputs,
         device: DeviceSelection,
         host: Box<dyn ClusterHost>,
     ) -> anyhow::Result<Self> {
         let (manifest, profiles) = (directory.read_manifest()?, scenario.assign_profiles(count_nodes(&genesis.config)));
-        Ok(Self { directory, genesis, scenario, manifest, profiles, http, device, host, _locks: locks })
+        Ok(Self { directory, genesis, scenario, manifest, profiles, outputs, device, host, _locks: locks })
     }
 
     fn get_profile(&self, node_index: usize) -> &NodeProfile {
@@ -115,7 +121,8 @@ impl Cluster {
         let settings = NodeSettings {
             invitation,
             listen: Some(self.manifest.get_address(node_index)),
-            http: self.http.filter(|_| node_index == 0),
+            http: self.outputs.http.filter(|_| node_index == 0),
+            tensorboard_directory: self.outputs.tensorboard_directory.clone().filter(|_| node_index == 0),
             // Training would otherwise start on three replicas of stage 0. Later joiners fetch their own copies.
             dataset_directory: (node_index < self.profiles.len()).then(|| self.directory.get_dataset_path()),
             import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),

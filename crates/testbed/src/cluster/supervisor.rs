@@ -29,6 +29,7 @@ const STALE_STATUS_AGE: Duration = Duration::from_secs(2);
 const NODE_LIST_DELAY: Duration = Duration::from_secs(20);
 /// A reason for waiting is shown once no step was saved for this many seconds.
 const STALL_SECONDS: f64 = 2.0;
+const GATEWAY_STOP_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The reply of the node at an index.
 type PollResult = (usize, Result<NodeStatus, NodeError>);
@@ -123,6 +124,7 @@ impl Supervisor {
     /// reaches `time_limit`.
     pub async fn supervise_training(&mut self, time_limit: Option<Duration>) -> anyhow::Result<bool> {
         loop {
+            self.publish_time_limit(time_limit);
             let saved_step = self.get_run_status().map_or(0, |status| status.saved_step);
             let is_finished =
                 |status: &Status| status.confirmed_step >= Some(status.total_steps) || status.divergence.is_some();
@@ -133,6 +135,27 @@ impl Supervisor {
                 return Ok(is_finished);
             }
         }
+    }
+
+    /// Tells the dashboard how much of `time_limit` remains. Repeating that also informs a restarted node.
+    fn publish_time_limit(&self, time_limit: Option<Duration>) {
+        if self.cluster.outputs.http.is_some() {
+            let get_remainder =
+                |limit: Duration| limit.saturating_sub(Duration::from_secs_f64(self.get_training_seconds().max(0.0)));
+            let request = ControlRequest::SetTimeLimit(time_limit.map(get_remainder));
+            let directory = self.nodes[0].directory.0.clone();
+            tokio::spawn(async move { ControlClient::query_node::<()>(&directory, &request).await });
+        }
+    }
+
+    /// Lets each gateway end its streams with an error and commit its charges, which SIGKILL would prevent.
+    pub async fn stop_gateways(&self) {
+        let mut requests = JoinSet::new();
+        for node in self.nodes.iter().filter(|node| node.stage_index == Some(0)) {
+            let directory = node.directory.0.clone();
+            requests.spawn(async move { ControlClient::query_node::<()>(&directory, &ControlRequest::StopHttp).await });
+        }
+        let _ = tokio::time::timeout(GATEWAY_STOP_TIMEOUT, requests.join_all()).await;
     }
 
     /// Supervises until a node that the ledger has confirmed reports a status that satisfies `condition`.

@@ -58,7 +58,8 @@ impl<D: Device> Executor<D> {
         };
         let host_state = D::get_host_state(&state);
         let (digest, bases) = (host_state.get_digest(), host_state.get_encoded_bases().cloned());
-        Ok(DerivedState { state: self.resources.insert_state(state), digest, bases, gradient })
+        let gradient_norm = host_state.gradient_norm;
+        Ok(DerivedState { state: self.resources.insert_state(state), digest, bases, gradient, gradient_norm })
     }
 
     fn fold_state(

@@ -1,8 +1,12 @@
-//! Tells the coordinator that a long step is advancing, so that it is not aborted.
+//! Tells the coordinator that a long step is advancing, so that it is not aborted, and how far it is.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use crate::message::PassCounts;
+
+/// The saved step shows the progress of shorter steps well enough.
+const MIN_COUNTED_STEP_AGE: Duration = Duration::from_secs(2);
 /// A younger step is far from the stall timeout, so its progress is not worth the bytes in a heartbeat.
 const MIN_REPORTED_STEP_AGE: Duration = Duration::from_secs(10);
 /// Outlasts the loss of several heartbeats and reports.
@@ -32,6 +36,14 @@ impl StepProgress {
         if self.finished_items.insert(item) {
             self.advance_time = now;
         }
+    }
+
+    pub fn count_passes(&self, step: u64, now: Instant) -> Option<PassCounts> {
+        let count_items = |create_item: fn(u32) -> WorkItem| {
+            self.finished_items.range(create_item(0)..=create_item(u32::MAX)).count() as u32
+        };
+        (now - self.start_time > MIN_COUNTED_STEP_AGE)
+            .then(|| PassCounts(step, [count_items(WorkItem::Forward), count_items(WorkItem::Backward)]))
     }
 
     pub fn is_advancing(&self, now: Instant) -> bool {

@@ -48,6 +48,12 @@ impl Trainer {
         self.steps.values().next()?.last_shard_time
     }
 
+    /// Counts the finished passes of the oldest unsaved step, if that is a long one.
+    pub fn count_passes(&self, context: &Context) -> Option<crate::message::PassCounts> {
+        let step = context.ledger.get_saved_step() + 1;
+        self.steps.get(&step)?.progress.count_passes(step, context.now)
+    }
+
     pub fn is_advancing(&self, now: Instant) -> bool {
         self.steps.values().any(|work| work.progress.is_advancing(now))
     }

@@ -1,0 +1,95 @@
+//! Logs the run's scalars for TensorBoard.
+
+mod event_file;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use shapeshift_protocol::{Event, Ledger, Node};
+
+use self::event_file::{encode_restart, encode_scalar};
+use crate::error::NodeError;
+use crate::history::get_unix_seconds;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const THROUGHPUT_WINDOW: Duration = Duration::from_secs(10);
+
+pub(crate) struct TensorBoardLog {
+    records: SyncSender<Vec<u8>>,
+    /// The step of each tag's last value.
+    logged_steps: BTreeMap<String, u64>,
+    /// The step that would continue the log without a gap.
+    next_step: Option<u64>,
+    /// The step at which the throughput's window began, and the time of its save.
+    window_start: Option<(u64, Instant)>,
+    sample_time: Instant,
+}
+
+impl TensorBoardLog {
+    pub fn open(output_directory: PathBuf) -> Result<Self, NodeError> {
+        let (records, sample_time) = (writer::start_writer(output_directory)?, Instant::now());
+        Ok(Self { records, logged_steps: BTreeMap::new(), next_step: None, window_start: None, sample_time })
+    }
+
+    /// Logs each saved step, and retracts the steps that a rollback has undone.
+    pub fn record_event(&mut self, event: &Event, ledger: &Ledger) {
+        match *event {
+            Event::Saved { position, training_loss: Some(loss), .. } => self.record_step(position.step, loss, ledger),
+            Event::RolledBack { position, .. } => self.restart_at(position.step + 1),
+            _ => {}
+        }
+    }
+
+    fn record_step(&mut self, step: u64, loss: f32, ledger: &Ledger) {
+        if self.next_step != Some(step) {
+            self.restart_at(step);
+        }
+        self.next_step = Some(step + 1);
+        self.log_scalar("train/loss", step, loss);
+        for (group, rate) in crate::overview::list_learning_rates(ledger, step) {
+            self.log_scalar(&format!("learning_rate/{group}"), step, rate);
+        }
+        let (first_step, start_time) = *self.window_start.get_or_insert((step, Instant::now()));
+        if start_time.elapsed() >= THROUGHPUT_WINDOW {
+            let token_count = (step - first_step) * ledger.get_config().training.batch_tokens as u64;
+            self.log_scalar("train/tokens_per_second", step, token_count as f32 / start_time.elapsed().as_secs_f32());
+            self.window_start = Some((step, Instant::now()));
+        }
+    }
+
+    fn restart_at(&mut self, step: u64) {
+        let _ = self.records.try_send(encode_restart(get_unix_seconds(), step));
+        self.logged_steps.retain(|_, logged_step| *logged_step < step);
+        (self.next_step, self.window_start) = (Some(step), None);
+    }
+
+    /// Logs the values that no event reports.
+    pub fn sample_status(&mut self, node: &Node) {
+        let Some(ledger) = node.get_ledger() else { return };
+        if let Some(result) = ledger.serving.validation.filter(|result| result.position.step <= ledger.get_saved_step())
+        {
+            let tag = format!("validation/loss_on_{}_tokens", result.token_count);
+            self.log_scalar(&tag, result.position.step, result.loss as f32);
+        }
+        if self.sample_time.elapsed() < SAMPLE_INTERVAL {
+            return;
+        }
+        self.sample_time = Instant::now();
+        for stage in node.get_status().stages {
+            if let Some((step, norm)) = stage.metrics.gradient_norm {
+                self.log_scalar(&format!("gradient_norm/stage_{}", stage.stage_index), step, norm);
+            }
+        }
+    }
+
+    /// Drops the value if the writer's queue is full.
+    fn log_scalar(&mut self, tag: &str, step: u64, value: f32) {
+        if self.logged_steps.get(tag).is_none_or(|logged_step| *logged_step < step) {
+            self.logged_steps.insert(tag.into(), step);
+            let _ = self.records.try_send(encode_scalar(get_unix_seconds(), step, tag, value));
+        }
+    }
+}
