@@ -55,7 +55,7 @@ def project_rows(rows: Tensor, weights: Weights, prefix: str, *names: str) -> tu
 
 
 def apply_block(residual: Tensor, weights: Weights, prefix: str, config: Config) -> Tensor:
-    head_width = config["width"] // config["head_count"]
+    head_width = config.get("head_width", config["width"] // config["head_count"])
     projections = project_rows(normalize_rows(residual, config), weights, prefix, "query", "key", "value")
     queries, keys, values = (torch.unflatten(rows, -1, (-1, head_width)).transpose(1, 2) for rows in projections)
     queries, keys = apply_rope(queries, config), apply_rope(keys, config)

@@ -42,6 +42,14 @@ CHAT_TEMPLATE = """{{ bos_token }}{{ strftime_now('%C') }}{{ pad_token }}{{ unk_
     {% endif %}
 {% endfor %}{{ tools }}
 """
+# With a rope_theta of 100, a head of 16 elements has unchanged, interpolated and divided frequencies.
+LLAMA3_ROPE_SCALING = {
+    "rope_type": "llama3",
+    "factor": 8.0,
+    "low_freq_factor": 1.0,
+    "high_freq_factor": 4.0,
+    "original_max_position_embeddings": 64,
+}
 TOOL_CALL = {"id": "1", "type": "function", "function": {"name": "add", "arguments": '{"a": 1}'}}
 MESSAGES: list[Any] = [
     {"role": "user", "content": "<a> & 'é🙂'"},
@@ -84,6 +92,25 @@ def test_imported_model_is_served_and_trained(tmp_path: Path, monkeypatch: pytes
     assert report["validation_loss"] < report["loss_curve"][0] - 1
     usage = json.loads(try_command("usage", "--json", "--data-dir", cluster.directory).stdout)
     assert sum(row["training_tokens"] for row in usage["volunteers"]) == 3 * report["saved_tokens"]
+
+
+@pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+def test_rope_scaling_and_head_dim_match_transformers(tmp_path: Path) -> None:
+    directory = tmp_path / "model"
+    unscaled_model = save_model(directory, head_dim=16, rope_theta=100.0)
+    update_json(directory / "config.json", rope_theta=100.0, rope_parameters=None, rope_scaling=LLAMA3_ROPE_SCALING)
+    tokens = torch.tensor(list(PROBE_TEXT[:60]))
+    expected, unscaled = (
+        model(tokens[None]).logits[0, :-1].log_softmax(-1).gather(1, tokens[1:, None]).flatten().tolist()
+        for model in [TRANSFORMERS.AutoModelForCausalLM.from_pretrained(directory), unscaled_model]
+    )
+    assert unscaled != pytest.approx(expected, abs=0.1)
+    with run_cluster(tmp_path, 0, "--import", str(directory), "--context-length", "64") as cluster:
+        client = openai.OpenAI(base_url=cluster.url + "/v1", api_key=cluster.read_api_key())
+        reply: Any = client.completions.create(
+            model="shapeshift", prompt=tokens.tolist(), echo=True, logprobs=0, max_tokens=1
+        )
+        assert reply.choices[0].logprobs.token_logprobs[1:-1] == pytest.approx(expected, abs=1e-4)
 
 
 def test_import_writes_a_configuration_that_init_accepts(tmp_path: Path) -> None:

@@ -39,6 +39,8 @@ SHAPES: dict[str, dict[str, Any]] = {
         "boundary_width": 40,
         "boundary_kind": "trained",
     },
+    "wide_queries": {"head_width": 64, "key_value_head_count": 2, "sequence_length": 32},
+    "narrow_queries": {"head_count": 3, "head_width": 10, "boundary_width": 21, "sequence_length": 16},
     "trained_boundary": {"boundary_width": 21, "sequence_length": 48, "boundary_kind": "trained"},
     "skip_boundary": {"stage_count": 4, "block_count": 6, "boundary_width": 21, "sequence_length": 64},
     "skip_boundary_without_blocks": {"stage_count": 5, "block_count": 2, "boundary_width": 21, "sequence_length": 8},

@@ -1,6 +1,5 @@
 //! Inference on the device, with the bits of [`shapeshift_model::StageWeights::infer`].
 
-use shapeshift_kernels::RopeTable;
 use shapeshift_model::{BlockCache, BlockKernels, Buffer, InferenceRequest, KeyValueCache, ModelError, StageInput};
 
 use crate::ElementType::F32;
@@ -63,7 +62,7 @@ impl Stage<'_> {
     pub fn run_inference(&self, requests: &mut [InferenceRequest<DeviceCache>]) -> Result<Vec<Vec<f32>>, ModelError> {
         let (config, positions) = (self.weights.get_config(), self.weights.start_requests(requests)?);
         let row_count = positions.len();
-        let rope_table = RopeTable::new(positions, config.get_head_width(), config.rope_theta);
+        let rope_table = config.create_rope_table(positions);
         let rope_table = upload_rope_table(self.context, &rope_table, row_count);
         let (mut tokens, mut activations) = (Vec::new(), Vec::new());
         for request in requests.iter() {

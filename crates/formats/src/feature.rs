@@ -68,6 +68,8 @@ pub enum Feature {
     VerifiedWork,
     /// The coordinator answers requests for each stage's gradient norm and progress.
     StageMetrics,
+    /// A genesis may set `model.head_width` and `model.rope_scaling`.
+    AttentionSettings,
 }
 
 impl Feature {

@@ -4,12 +4,13 @@ use std::path::Path;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shapeshift_model::ModelConfig;
+use shapeshift_model::{ModelConfig, RopeScaling};
 
 use crate::ImportError;
 use crate::error::read_json;
 
 pub(crate) const CONFIG_FILE_NAME: &str = "config.json";
+const DEFAULT_CONTEXT_LENGTH: usize = 2048;
 
 /// The fields of `config.json` that determine the shape.
 #[derive(Deserialize)]
@@ -19,17 +20,26 @@ struct LlamaShape {
     num_hidden_layers: usize,
     num_attention_heads: usize,
     num_key_value_heads: Option<usize>,
+    head_dim: Option<usize>,
     vocab_size: usize,
     max_position_embeddings: Option<usize>,
     rms_norm_eps: Option<f32>,
     rope_theta: Option<f32>,
-    rope_parameters: Option<RopeParameters>,
+    original_max_position_embeddings: Option<usize>,
     tie_word_embeddings: Option<bool>,
 }
 
 #[derive(Deserialize)]
 struct RopeParameters {
     rope_theta: Option<f32>,
+}
+
+#[derive(Deserialize)]
+struct Llama3RopeParameters {
+    factor: f32,
+    low_freq_factor: f32,
+    high_freq_factor: f32,
+    original_max_position_embeddings: Option<usize>,
 }
 
 /// A supported model.
@@ -59,33 +69,68 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
         ("/attention_bias", json!(false)),
         ("/mlp_bias", json!(false)),
         ("/rope_interleaved", json!(false)),
-        ("/rope_scaling", Value::Null),
-        ("/rope_parameters/rope_type", json!("default")),
-        ("/rope_parameters/type", json!("default")),
         ("/partial_rotary_factor", json!(1.0)),
         ("/rope_parameters/partial_rotary_factor", json!(1.0)),
+        ("/rope_scaling/partial_rotary_factor", json!(1.0)),
         ("/sliding_window", Value::Null),
         ("/quantization_config", Value::Null),
     ] {
         check_setting(pointer, expected)?;
     }
     let shape = LlamaShape::deserialize(&config).map_err(|error| ImportError::from_file(&path, error))?;
+    let (rope_theta, rope_scaling) = read_rope_settings(&config, &shape, &path)?;
     let model = ModelConfig {
         block_count: Some(shape.num_hidden_layers),
         width: shape.hidden_size,
         ffn_width: shape.intermediate_size,
         head_count: shape.num_attention_heads,
         key_value_head_count: shape.num_key_value_heads,
+        head_width: shape
+            .head_dim
+            .filter(|width| width.checked_mul(shape.num_attention_heads) != Some(shape.hidden_size)),
         vocabulary_size: shape.vocab_size,
-        rope_theta: shape.rope_parameters.and_then(|rope| rope.rope_theta).or(shape.rope_theta).unwrap_or(10_000.0),
+        rope_theta,
+        rope_scaling,
         norm_epsilon: shape.rms_norm_eps.unwrap_or(1e-6),
         ..ModelConfig::default()
     };
     model.validate()?;
-    check_setting("/head_dim", json!(model.get_head_width()))?;
     Ok(LlamaConfig {
         model,
         has_tied_embeddings: shape.tie_word_embeddings.unwrap_or(false),
-        max_context_length: shape.max_position_embeddings.unwrap_or(2048),
+        max_context_length: shape.max_position_embeddings.unwrap_or(DEFAULT_CONTEXT_LENGTH),
     })
+}
+
+/// Returns the base and the scaling of the frequencies. Of several settings for one value, it takes the one that
+/// `transformers` takes.
+fn read_rope_settings(
+    config: &Value,
+    shape: &LlamaShape,
+    path: &Path,
+) -> Result<(f32, Option<RopeScaling>), ImportError> {
+    let name =
+        if [Value::Null, json!({})].contains(&config["rope_scaling"]) { "rope_parameters" } else { "rope_scaling" };
+    let settings = &config[name];
+    let describe_error = |error| ImportError::from_file(path, format!("{name}: {error}"));
+    let parameters = Option::<RopeParameters>::deserialize(settings).map_err(describe_error)?;
+    let theta = parameters.and_then(|rope| rope.rope_theta).or(shape.rope_theta).unwrap_or(10_000.0);
+    let type_key = if settings["rope_type"].is_null() && !settings["type"].is_null() { "type" } else { "rope_type" };
+    let rope_type = &settings[type_key];
+    if rope_type == "default" || (rope_type.is_null() && settings["factor"].is_null()) {
+        return Ok((theta, None));
+    }
+    if rope_type != "llama3" {
+        let (parameter, expected) = (format!("{name}.{type_key}"), r#""default" or "llama3""#.into());
+        return Err(ImportError::Unsupported { parameter, value: rope_type.to_string(), expected });
+    }
+    let parameters = Llama3RopeParameters::deserialize(settings).map_err(describe_error)?;
+    let original_length = shape.original_max_position_embeddings.or(parameters.original_max_position_embeddings);
+    let scaling = RopeScaling {
+        factor: parameters.factor,
+        low_frequency_factor: parameters.low_freq_factor,
+        high_frequency_factor: parameters.high_freq_factor,
+        original_context_length: original_length.or(shape.max_position_embeddings).unwrap_or(DEFAULT_CONTEXT_LENGTH),
+    };
+    Ok((theta, Some(scaling)))
 }

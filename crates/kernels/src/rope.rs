@@ -11,16 +11,14 @@ pub struct RopeTable {
 }
 
 impl RopeTable {
-    /// Computes the table. Frequencies and angles are rounded to f32, as in `transformers`.
-    pub fn new(positions: impl IntoIterator<Item = usize>, head_width: usize, theta: f32) -> Self {
-        let frequencies: Vec<f32> =
-            (0..head_width / 2).map(|index| 1.0 / libm::powf(theta, (2 * index) as f32 / head_width as f32)).collect();
+    /// `frequencies` has one entry for each pair of a head's elements. Angles are rounded to f32, as in `transformers`.
+    pub fn new(positions: impl IntoIterator<Item = usize>, frequencies: &[f32]) -> Self {
         let mut values = Vec::new();
         for position in positions {
             values.extend(frequencies.iter().map(|frequency| libm::cosf(position as f32 * frequency)));
             values.extend(frequencies.iter().map(|frequency| libm::sinf(position as f32 * frequency)));
         }
-        Self { head_width, values }
+        Self { head_width: 2 * frequencies.len(), values }
     }
 
     /// Rotates each head in `rows`. Row `i` takes the table's position `i` modulo the table's length.

@@ -44,7 +44,7 @@ impl Ledger {
             Feature::OperationCredit => self.metering.weight_credit_by_operations(&self.genesis.config.model),
             Feature::Reachability | Feature::VersionChecksums => {}
             Feature::Amendments | Feature::VerifiedWork => {}
-            Feature::StageMetrics => {}
+            Feature::StageMetrics | Feature::AttentionSettings => {}
             Feature::Checkpoints => self.add_periodic_checkpoint(),
             Feature::VettedQuorums => self.record_provisional_members(),
             Feature::PlannedOverlap | Feature::PipelineDepth if self.overlaps_steps() => self.abort_attempt(),

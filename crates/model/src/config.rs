@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ModelError;
+use crate::{ModelError, RopeScaling};
 
 /// The upper bound of every dimension, which keeps products of dimensions far from overflow.
 const MAX_DIMENSION: usize = 1 << 20;
@@ -68,12 +68,17 @@ pub struct ModelConfig {
     pub head_count: usize,
     /// The number of key and value heads. `None` means `head_count`.
     pub key_value_head_count: Option<usize>,
+    /// The width of one attention head. `None` means `width / head_count`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub head_width: Option<usize>,
     /// The number of tokens in a training sequence. Inference is not limited by it.
     pub sequence_length: usize,
     /// The number of distinct tokens.
     pub vocabulary_size: usize,
     /// The base of the rotary position embedding's frequencies.
     pub rope_theta: f32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rope_scaling: Option<RopeScaling>,
     /// The constant that RMSNorm adds to the mean square.
     pub norm_epsilon: f32,
     /// The width of a narrow boundary. `None` means a frozen square exit.
@@ -102,9 +107,11 @@ impl Default for ModelConfig {
             ffn_width: 352,
             head_count: 4,
             key_value_head_count: None,
+            head_width: None,
             sequence_length: 128,
             vocabulary_size: 256,
             rope_theta: 10_000.0,
+            rope_scaling: None,
             norm_epsilon: 1e-5,
             boundary_width: None,
             boundary_kind: BoundaryKind::default(),
@@ -134,8 +141,19 @@ impl ModelConfig {
             let requirement = format!("must be between 1 and {maximum}");
             ModelError::check_config((1..=maximum).contains(&value), parameter, value, requirement)?;
         }
+        if let Some(head_width) = self.head_width {
+            let maximum = MAX_DIMENSION / self.head_count;
+            let is_valid = (2..=maximum).contains(&head_width) && head_width.is_multiple_of(2);
+            ModelError::check_config(
+                is_valid,
+                "model.head_width",
+                head_width,
+                format!("must be even and between 2 and {maximum}"),
+            )?;
+        }
+        self.rope_scaling.iter().try_for_each(RopeScaling::validate)?;
         ModelError::check_config(
-            self.width.is_multiple_of(2 * self.head_count),
+            self.head_width.is_some() || self.width.is_multiple_of(2 * self.head_count),
             "model.width",
             self.width,
             format!("must be a multiple of twice head_count {}", self.head_count),
@@ -209,7 +227,8 @@ impl ModelConfig {
         {
             return None;
         }
-        let block_size = self.width * (2 * self.width + 2 * self.get_key_value_width() + 3 * self.ffn_width);
+        let block_size =
+            self.width * (2 * self.get_query_width() + 2 * self.get_key_value_width() + 3 * self.ffn_width);
         let max_count = block_count / self.stage_count;
         // Next to a narrow boundary, an embedding or a head without a block has only the boundary's rank.
         let min_count = usize::from(self.boundary_width.or(self.embedding_width).is_some()).min(max_count);
@@ -226,7 +245,12 @@ impl ModelConfig {
 
     /// Returns the width of one attention head.
     pub fn get_head_width(&self) -> usize {
-        self.width / self.head_count
+        self.head_width.unwrap_or(self.width / self.head_count)
+    }
+
+    /// Returns the width of all query heads together.
+    pub fn get_query_width(&self) -> usize {
+        self.head_count * self.get_head_width()
     }
 
     /// Returns the width of all key heads together, which is also that of all value heads.

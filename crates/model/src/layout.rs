@@ -20,13 +20,13 @@ pub enum MatrixRole {
     Entry,
     /// `(width - boundary_width) x width` and frozen: maps the token features to the residual stream.
     TokenEntry,
-    /// `width x width`.
+    /// `width x query_width`.
     Query,
     /// `width x key_value_width`.
     Key,
     /// `width x key_value_width`.
     Value,
-    /// `width x width`.
+    /// `query_width x width`.
     AttentionOutput,
     /// `width x ffn_width`.
     Gate,
@@ -143,10 +143,16 @@ impl Layout {
             let input = narrow_input.filter(|_| index == blocks.start && !has_token_entry).unwrap_or(residual);
             let output = narrow_output.filter(|_| index + 1 == blocks.end).unwrap_or(residual);
             let block_index = Some(index);
-            add_matrix("query", MatrixRole::Query, block_index, input, fixed(config.width));
+            add_matrix("query", MatrixRole::Query, block_index, input, fixed(config.get_query_width()));
             add_matrix("key", MatrixRole::Key, block_index, input, fixed(config.get_key_value_width()));
             add_matrix("value", MatrixRole::Value, block_index, input, fixed(config.get_key_value_width()));
-            add_matrix("attention_output", MatrixRole::AttentionOutput, block_index, fixed(config.width), residual);
+            add_matrix(
+                "attention_output",
+                MatrixRole::AttentionOutput,
+                block_index,
+                fixed(config.get_query_width()),
+                residual,
+            );
             add_matrix("gate", MatrixRole::Gate, block_index, residual, fixed(config.ffn_width));
             add_matrix("up", MatrixRole::Up, block_index, residual, fixed(config.ffn_width));
             add_matrix("down", MatrixRole::Down, block_index, fixed(config.ffn_width), output);

@@ -16,6 +16,7 @@ mod optimizer;
 mod passes;
 mod reference;
 mod reference_reduction;
+mod rope;
 pub mod sampler;
 mod seed;
 mod sizes;
@@ -45,6 +46,7 @@ pub use passes::{
     KeyValueCache, NormalizedRows, ProductRecord, StageInput, Tape, WeightTape,
 };
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
+pub use rope::RopeScaling;
 pub use seed::Seed;
 pub use shapeshift_kernels::{Buffer, limit_buffer_pools};
 pub use sizes::StageSizes;

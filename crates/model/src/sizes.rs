@@ -29,14 +29,16 @@ impl StageSizes {
         let layout = Layout::new(model, stage_index);
         let operands = layout.get_matrices().iter().filter(|matrix| matrix.role != MatrixRole::Embedding);
         let block_count = model.get_stage_blocks(stage_index).len();
-        let tape_width = block_count * (4 * model.width + 2 * model.get_key_value_width() + 2 * model.ffn_width);
-        let block_width = block_count * (8 * model.width + 3 * model.ffn_width);
+        let query_width = model.get_query_width();
+        let tape_width =
+            block_count * (2 * (model.width + query_width) + 2 * model.get_key_value_width() + 2 * model.ffn_width);
+        let block_width = block_count * (4 * (model.width + query_width) + 3 * model.ffn_width);
         let logit_width = if stage_index + 1 == model.stage_count { model.vocabulary_size } else { 0 };
         let operand_count: usize = operands.clone().map(|matrix| matrix.get_range().len()).sum();
         let trainable_operands = operands.filter(|matrix| matrix.is_trainable);
         let trainable_operand_count = trainable_operands.clone().map(|matrix| matrix.get_range().len()).sum();
         // The forward pass has two products with half of the sequence, and the backward pass four.
-        let attention_count = block_count * model.sequence_length * model.width;
+        let attention_count = block_count * model.sequence_length * query_width;
         let count_operations = |multiply_add_count: usize| 2.0 * microbatch_tokens as f64 * multiply_add_count as f64;
         let basis_value_count = BoundaryBases::get_byte_count(model, stage_index) / 4;
         Self {

@@ -58,7 +58,7 @@ impl Context {
         let (length, key_shape) = (config.sequence_length, [row_count, config.get_key_value_width()]);
         assert_eq!(
             [0, 1, 2].map(|index| tensors[index].get_shape()),
-            [[row_count, config.width], key_shape, key_shape]
+            [[row_count, config.get_query_width()], key_shape, key_shape]
         );
         let MatrixUnits { tile_size, group_size, .. } = self.get_tile_format(element_type);
         let uses_warpgroups = self.properties.has_warpgroups && [64, 128].contains(&shape.head_width);
@@ -90,7 +90,7 @@ impl Context {
             constants: [[tile_size, group_size], flags, [padded_width / tile_size, stream_row_count]].concat(),
             uses_warpgroups,
             // A kernel has up to four products, of which causality leaves half.
-            operation_count: element_type.count_f32_operations(2 * row_count * length * config.width),
+            operation_count: element_type.count_f32_operations(2 * row_count * length * config.get_query_width()),
             ..Program::new(kernel, element_type)
         };
         let arguments = Arguments {

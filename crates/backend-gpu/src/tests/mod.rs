@@ -40,12 +40,23 @@ fn create_irregular_config() -> ModelConfig {
     }
 }
 
-/// Every kind of narrow boundary, stages without blocks between narrow boundaries, and a narrow embedding.
+/// Every kind of narrow boundary, stages without blocks between them, a narrow embedding, and other head widths.
 fn list_irregular_configs() -> Vec<ModelConfig> {
     let kinds = [BoundaryKind::Skip, BoundaryKind::TokenFeatures, BoundaryKind::Trained];
     let mut configs = kinds.map(|boundary_kind| ModelConfig { boundary_kind, ..create_irregular_config() }).to_vec();
     configs.push(ModelConfig { stage_count: 4, block_count: Some(1), ..create_irregular_config() });
     configs.push(ModelConfig { embedding_width: Some(11), ..create_irregular_config() });
+    let rope_scaling = Some(shapeshift_model::RopeScaling {
+        factor: 8.0,
+        low_frequency_factor: 1.0,
+        high_frequency_factor: 4.0,
+        original_context_length: 16,
+    });
+    configs.extend([4, 10].map(|width| ModelConfig {
+        head_width: Some(width),
+        rope_scaling,
+        ..create_irregular_config()
+    }));
     configs
 }
 

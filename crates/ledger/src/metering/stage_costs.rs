@@ -21,7 +21,8 @@ impl StageCosts {
                 _ => matrix.row_count * matrix.column_count,
             });
             // Each of attention's two products covers half of a sequence on average.
-            let attention_count = model.get_stage_blocks(stage_index).len() * model.sequence_length * model.width;
+            let attention_count =
+                model.get_stage_blocks(stage_index).len() * model.sequence_length * model.get_query_width();
             (product_counts.sum::<usize>() + attention_count) as u64
         };
         let costs = Vec::from_iter((0..model.stage_count).map(count_operations));

@@ -18,7 +18,7 @@ impl Projector<'_> {
             row_count: self.row_count,
         };
         let is_full_width = self.weights.list_blocks().all(|block| block.entry.or(block.exit).is_none());
-        FusedBlock::new(shape, self.precision).filter(|_| is_full_width)
+        FusedBlock::new(shape, self.precision).filter(|_| is_full_width && config.get_query_width() == config.width)
     }
 
     fn get_block_matrices(&self, block: BlockIndices, is_backward: bool) -> [Arc<PackedMatrix>; 7] {

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use shapeshift_kernels::{AttentionCache, Buffer, RopeTable, TreeMask};
+use shapeshift_kernels::{AttentionCache, Buffer, TreeMask};
 
 use super::BlockKernels;
 use crate::{ModelConfig, ModelError, StageInput, StageWeights};
@@ -162,7 +162,7 @@ impl StageWeights {
         }
         let (config, positions) = (self.get_config(), self.start_requests(requests)?);
         let projector = self.create_exact_projector(positions.len());
-        let rope_table = RopeTable::new(positions, config.get_head_width(), config.rope_theta);
+        let rope_table = config.create_rope_table(positions);
         let (mut residual, tokens) =
             projector.read_inputs(&requests.iter().map(|request| request.input).collect::<Vec<_>>());
         for (block_index, block) in self.list_blocks().enumerate() {
@@ -170,8 +170,8 @@ impl StageWeights {
                 let (mut output, mut first_row) = (Buffer::allocate(queries.len()), 0);
                 for InferenceRequest { cache, .. } in requests.iter_mut() {
                     let rows = first_row..first_row + cache.latest_row_count;
-                    let [wide, narrow] =
-                        [config.width, config.get_key_value_width()].map(|width| rows.start * width..rows.end * width);
+                    let [wide, narrow] = [config.get_query_width(), config.get_key_value_width()]
+                        .map(|width| rows.start * width..rows.end * width);
                     let (output, tree) = (&mut output[wide.clone()], cache.latest_tree.as_ref());
                     cache.blocks[block_index].attend(
                         output,

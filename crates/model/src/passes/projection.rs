@@ -58,7 +58,7 @@ impl StageWeights {
     /// Returns the rotations for the positions of a training sequence.
     pub fn get_rope_table(&self) -> &RopeTable {
         let config = self.get_config();
-        let create_table = || RopeTable::new(0..config.sequence_length, config.get_head_width(), config.rope_theta);
+        let create_table = || config.create_rope_table(0..config.sequence_length);
         self.pass_cache.rope_table.get_or_init(create_table)
     }
 
