@@ -128,3 +128,6 @@ Scripted joiners, over 100 steps of 1 s in simulated time:
 | Three sources, each with half the rate of the updates | Available for 2 s of 218 (with updates and steps of 3.2 MB and 2.2 s) | Available after 6 s |
 | A downlink that is 94% full | Failed the same test | Available after 10 s, falls behind once, and stays from 48 s on |
 | The same at 210 kbit/s, where a chunk takes 4 s | Never | Never: the requests to three sources queue for longer than the longest timeout of 16 s (not confirmed) |
+
+The cluster test with uplinks of 5 instead of 10 Mbit/s, on a loaded machine: before, two of three runs timed out and one
+took 151 s; after, six of six passed in 14 to 45 s.
