@@ -190,7 +190,8 @@ fn run_continues_on_a_proposed_dataset_that_one_voter_supplies() {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
     local.wait_for_output("Rotating and serving");
-    workspace.write_file("periodic.txt", &"abcd".repeat(50_000));
+    // The period does not divide the sequence length, so training sequences start at every offset that validation does.
+    workspace.write_file("periodic.txt", &"abcde".repeat(40_000));
     workspace.run_successfully("prepare --corpus periodic.txt --output periodic");
     let voter_dataset = format!("{}/dataset", workspace.read_stage_nodes(0)[0].data_dir);
     crate::harness::copy_directory(&workspace.get_path("cluster/dataset"), voter_dataset.as_ref());
