@@ -112,3 +112,27 @@ def test_training_follows_address_changes_before_the_idle_timeout(tmp_path: Path
             run.hosts[index].run_script(f"ip -4 address flush dev wan; ip address add {address} dev wan")
             run.wait_for_saves(index, 10)
             assert time.monotonic() - start_time < MIN_IDLE_EXPIRY_SECONDS, f"node {index} kept a dead connection"
+
+
+def test_saves_continue_while_a_firewall_separates_the_coordinator_from_a_stage(tmp_path: Path) -> None:
+    with ExitStack() as exit_stack:
+        run = Run(tmp_path, exit_stack, 4, "--batch-tokens=384", "--steps=2000", "--rotation-interval=1s")
+        run.start_nodes(has_fixed_addresses=True)
+        wait_until(lambda: all(run.count_saves(index) > 3 for index in range(len(run.hosts))))
+        terms = {
+            event["term"]: index
+            for index in range(VOTER_COUNT)
+            for event in run.read_events(index, "became_coordinator")
+        }
+        stage_indices = [run.read_events(index, "registered")[0]["stage_index"] for index in range(len(run.hosts))]
+        peers = [index for index, stage_index in enumerate(stage_indices) if stage_index == 2]
+        addresses = ", ".join(run.get_address(index).split(":")[0] for index in peers)
+        chain = f"chain input {{ type filter hook input priority 0; ip saddr {{ {addresses} }} drop; }}"
+        run.hosts[terms[max(terms)]].run_script(f"nft 'table ip firewall {{ {chain}; }}'")
+        start = run.read_events(peers[0], "saved")[-1]["position"]
+
+        def has_advanced() -> bool:
+            position = run.read_events(peers[0], "saved")[-1]["position"]
+            return bool(position["step"] > start["step"] + 10 and position["epoch"] > start["epoch"] + 3)
+
+        wait_until(has_advanced)
