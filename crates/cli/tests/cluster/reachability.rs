@@ -18,14 +18,14 @@ fn cut_links(workspace: &Workspace, node: &NodeEntry, peers: &[NodeEntry]) {
 #[test]
 fn saves_and_rotates_while_the_coordinator_is_cut_off_from_a_stage() {
     let workspace = Workspace::new();
-    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    // A measured plan may give the coordinator no microbatch, and then it needs no quarantine.
+    workspace.append_config("routing = \"random\"\n[membership]\neviction_timeout = \"1h\"");
     let mut local = workspace.spawn_local(ENDLESS_RUN);
     local.wait_for_step(3);
     let status = workspace.wait_for_status("cluster", |status| status["is_coordinator"] == true);
     let coordinator = workspace.read_nodes().into_iter().find(|node| status["coordinator"] == node.identity).unwrap();
     let peers = workspace.read_stage_nodes(1);
     cut_links(&workspace, &coordinator, &peers);
-    workspace.wait_for_progress(&peers[0].data_dir);
     workspace.wait_for_status(&coordinator.data_dir, |status| status["activity"].to_string().contains("quarantined"));
     workspace.wait_for_progress(&peers[0].data_dir);
     workspace.check_history();
