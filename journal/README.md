@@ -106,6 +106,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [What the simulator runs, and what it found](simulator.md)
 - [What fault tests on real processes found](fault-tests.md)
+- [Showing that each test fails on 0.2.0](faults-of-0.2.0.md)
 - [Checking real histories without trusting clocks](history-checker.md)
 - [Checking the promises from outside](promise-check.md)
 

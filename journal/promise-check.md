@@ -594,6 +594,35 @@ This review compared every Rust test function by name, and read the changes to t
 | Its rotation timeout adds the median step time for up to 16 awaited steps | Nearly, with short steps. It does not limit their number to the run's depth. |
 | Two congestion tests warm up with 5 MB | Slightly weaker: they no longer cover a cold estimator. Their bounds are the same. |
 
+### What was restored after that review
+
+A further model, which had written none of these changes, judged each one that was not as strict.
+
+| Change | Judgment |
+| --- | --- |
+| A gradient tolerance of 0.5 after a diverged repair | It hid a [product fault](replaced-versions.md), which is fixed. The tolerance is 0.05 again. |
+| Coarse seeds compare a recomputed update | Kept. The codec's noise exceeds a lost microbatch, and the seeds with a fine step compare the saved weights. |
+| The planted bare majority got conditions that ordinary seeds rarely met | Half of the ordinary rollback sequences now meet them too. With that ordinary mix, 8 of 120 seeds detect the bug, which is above the original 3 of 60. The test keeps the worst case, so that shifted seeds do not fail it. |
+| The whitened cluster test compares the mean loss with an emulation | Kept. In seven runs that ratio was 0.992 to 0.998, and that of the last 30 steps 0.980 to 0.999, so a limit of 2% on a final loss would test noise. |
+| The default whitening's cost is the mean of three seeds | Each seed must now be within 2%. They are at 1.8%, 1.3% and 1.4%. |
+| The rotated bf16 curve is the mean of three seeds | Kept. Single seeds exceed 0.5% by rounding alone, and two f32 tests require 0.1% on every shape. |
+| An overlapped plan may be 5% slower at depth 2 | The former test, which requires a predicted gain of 5%, is back beside the new one. |
+| The history checker's rotation timeout | Kept. It now counts at most one step more than it has seen in flight, and a test shows that a further one is reported. |
+| Two congestion tests warm up with 5 MB | Kept. The slow first burst is [a deliberate cost](congestion-control.md), and another test starts with a cold estimator. |
+| Only the main simulation limited the seeds that skip the liveness phase | The other three now do. |
+
+The planted deletion had to be reported by the deletion check in 8 of 10 seeds. Its rate is 46 of 60, so that test passed
+by chance; in 11 more seeds the check of a save's copies reports it first. It now needs 32 of 40 seeds for either check, and
+22 for the deletion check. Of 60 seeds, the other planted bugs are detected in:
+
+| Planted bug | Seeds |
+| --- | --- |
+| No sync; state sent to another stage | 60; 60 |
+| An old activation, without and with overlap | 56; 54 |
+| A repeated microbatch, without and with overlap | 44; 44 |
+| A mislabeled answer | 51 |
+| A report without confirmation | 16 |
+
 ## The evidence for 0.2.0
 
 The faults include whole-cluster restarts with old disks, open majorities that vanish, and SIGTERM to a whole stage, but

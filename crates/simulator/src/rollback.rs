@@ -59,9 +59,13 @@ impl World {
 
     fn stop_minorities(&mut self) {
         let (mut absent_machines, mut restored_machines, mut holders) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
-        let stops_witnesses =
-            self.rng.random_bool(0.25) || self.options.planted_bug == Some(PlantedBug::ReportUnconfirmed);
-        let is_worst_case = !stops_witnesses && self.rng.random_bool(WORST_CASE_PROBABILITY);
+        // A planted bug gets the kind of sequence that can expose it.
+        let (stops_witnesses, is_worst_case) = match self.options.planted_bug {
+            Some(PlantedBug::ReportUnconfirmed) => (true, false),
+            Some(PlantedBug::TrustBareMajority) => (false, true),
+            _ if self.rng.random_bool(0.25) => (true, false),
+            _ => (false, self.rng.random_bool(WORST_CASE_PROBABILITY)),
+        };
         for stage_index in 0..self.consensus.ledger.get_stage_count() {
             let mut replicas = self.list_vetted_replicas(stage_index);
             if stops_witnesses && stage_index > 0 {

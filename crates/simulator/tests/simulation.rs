@@ -36,6 +36,7 @@ fn keep_every_promise_with_overlapped_steps() {
     let (totals, failures) = simulate_seeds(0..450, options);
     assert_eq!(failures, [], "replay with the example `simulate --overlap-steps --trace --first-seed N`");
     assert!(totals.overlapped_rotation_count > 500 && totals.catch_up_count > 300, "too little happened: {totals:?}");
+    assert!(totals.unreported_loss_count < 25, "too many seeds skipped the liveness phase: {totals:?}");
     let (_, failures) = simulate_seeds(0..10, Options { planted_bug: Some(PlantedBug::AcceptOldEpoch), ..options });
     let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Consistency).count();
     assert!(caught_count >= 3, "an activation of an old epoch was caught in {caught_count} of 10 seeds: {failures:?}");
@@ -46,6 +47,7 @@ fn keep_every_promise_with_a_byzantine_member() {
     let (totals, failures) = simulate_byzantine_member(0..200, Options::default());
     assert_eq!(failures, [], "replay with the example `simulate --byzantine-member --trace --first-seed N`");
     assert!(totals.invalid_message_count > 10_000, "too few forgeries were sent: {totals:?}");
+    assert!(totals.unreported_loss_count < 15, "too many seeds skipped the liveness phase: {totals:?}");
 }
 
 #[test]
@@ -53,6 +55,7 @@ fn keep_every_promise_with_several_machines_an_operator() {
     let (totals, failures) = simulate_seeds(0..100, Options { adds_operator_machines: true, ..Options::default() });
     assert_eq!(failures, [], "replay with the example `simulate --operator-machines --trace --first-seed N`");
     assert!(totals.successor_vote_count > 50, "too few votes passed to another machine: {totals:?}");
+    assert!(totals.unreported_loss_count < 10, "too many seeds skipped the liveness phase: {totals:?}");
 }
 
 #[test]
@@ -74,9 +77,12 @@ fn catch_a_rollback_by_a_bare_majority() {
 #[test]
 fn catch_the_deletion_of_the_saved_version() {
     let options = Options { planted_bug: Some(PlantedBug::DeleteBeforeSave), ..Options::default() };
-    let (_, failures) = simulate_seeds(0..10, options);
-    let caught_count = failures.iter().filter(|(_, violation)| violation.description.contains("has deleted")).count();
-    assert!(caught_count >= 8, "an early deletion was caught in {caught_count} of 10 seeds: {failures:?}");
+    let (_, failures) = simulate_seeds(0..40, options);
+    let caught_count = failures.iter().filter(|(_, violation)| violation.promise == Promise::Durability).count();
+    assert!(caught_count >= 32, "an early deletion was caught in {caught_count} of 40 seeds: {failures:?}");
+    // In the other seeds, another durability check reports the bug first.
+    let deletion_count = failures.iter().filter(|(_, violation)| violation.description.contains("has deleted")).count();
+    assert!(deletion_count >= 22, "the deletion itself was caught in {deletion_count} of 40 seeds: {failures:?}");
 }
 
 #[test]

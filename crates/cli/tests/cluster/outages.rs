@@ -177,7 +177,7 @@ fn keeps_the_majority_of_a_stage_that_needs_its_straggler() {
     let workspace = Workspace::new();
     let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2 --replicas 2"));
     local.wait_for_step(10);
-    let _process = restart_as_straggler(&workspace, &workspace.read_stage_nodes(1)[0], 8000.0);
+    let _process = restart_as_straggler(&workspace, &workspace.read_stage_nodes(1)[0], 5000.0);
     let (voters, last_step) = (workspace.read_stage_nodes(0), local.get_reported_step() + 2);
     workspace.wait_for_status("cluster", |status| {
         // A busy machine can also cost a stage its majority, by delaying heartbeats.

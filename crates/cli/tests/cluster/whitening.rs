@@ -71,7 +71,7 @@ fn trains_like_one_process_despite_a_crash_a_join_and_a_restart() {
 }
 
 #[test]
-fn default_whitening_costs_at_most_two_percent_over_three_seeds() {
+fn default_whitening_costs_at_most_two_percent_on_each_of_three_seeds() {
     let workspace = Workspace::new();
     // About the smallest stage that is whitened by default. With f32, the result is the same on every CPU.
     let model = "stage_count = 2, width = 256, ffn_width = 1024, sequence_length = 32, training_precision = \"f32\"";
@@ -92,5 +92,5 @@ fn default_whitening_costs_at_most_two_percent_over_three_seeds() {
         });
         loss / exact_loss
     });
-    assert!(ratios.iter().sum::<f64>() / 3.0 < 1.02, "the losses are {ratios:?} times those without compression");
+    assert!(ratios.iter().all(|ratio| *ratio < 1.02), "the losses are {ratios:?} times those without compression");
 }

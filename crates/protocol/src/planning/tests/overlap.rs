@@ -40,6 +40,19 @@ fn predict_a_share_of_the_latency_or_the_whole_load() {
 }
 
 #[test]
+fn shorten_the_predicted_period_at_depth_two_on_uneven_links() {
+    let (mut rng, mut synchronous_seconds, mut seconds) = (ChaCha8Rng::seed_from_u64(1), 0.0, 0.0);
+    for _ in 0..16 {
+        let model = create_uneven_model([16, 6, 512], &mut rng);
+        let synchronous = choose_routes(&model, Routing::Measured);
+        let model = set_depth(model, 2);
+        synchronous_seconds += synchronous.predict_step_seconds(&model);
+        seconds += choose_routes(&model, Routing::Measured).predict_step_seconds(&model);
+    }
+    assert!(seconds < 0.95 * synchronous_seconds, "{seconds} s against {synchronous_seconds} s");
+}
+
+#[test]
 fn beat_the_other_plans_and_predict_the_simulated_period() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for (depth, max_synchronous_ratio) in [(2, 1.05), (4, 1.05), (8, 0.7)] {
