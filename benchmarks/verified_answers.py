@@ -9,6 +9,8 @@ import asyncio
 import json
 import os
 import statistics
+import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -19,6 +21,8 @@ from serving_load import compute_token_seconds
 
 PROMPT_TEXT = (ROOT / "LICENSE-MIT").read_text()
 PROMPT_LENGTH = 48
+# A request would otherwise wait for the ledger entry with the previous round's charges.
+SETTLEMENT_SECONDS = 0.5
 
 
 class ServingCluster(RunningCluster):
@@ -37,13 +41,13 @@ class ServingCluster(RunningCluster):
     def list_threads(self) -> list[Path]:
         return [path for node in self.read_nodes() for path in Path(f"/proc/{node['pid']}/task").iterdir()]
 
-    def read_scheduler_seconds(self) -> list[float]:
-        """Returns how long all nodes' threads have run, and how long they have waited for a core."""
-        rows = []
+    def read_scheduler_nanoseconds(self) -> list[Counter[Path]]:
+        """Returns how long each of the nodes' threads has run, and how long it has waited for a core."""
+        rows = {}
         for path in self.list_threads():
             with suppress(OSError):
-                rows.append((path / "schedstat").read_text().split())
-        return [sum(int(row[index]) for row in rows) / 1e9 for index in range(2)]
+                rows[path] = (path / "schedstat").read_text().split()
+        return [Counter({path: int(row[index]) for path, row in rows.items()}) for index in range(2)]
 
     def restrict_cores(self, core_count: int) -> None:
         for path in self.list_threads():
@@ -64,12 +68,15 @@ def start_cluster(arguments: argparse.Namespace, name: str, verifies: bool) -> I
 
 def measure_rounds(cluster: ServingCluster, label: str, client_count: int, round_count: int) -> None:
     """The model is untrained, so hardly any draft is accepted, and each later token takes a traversal."""
-    start_seconds = cluster.read_scheduler_seconds()
-    answers = [answer for _ in range(round_count) for answer in asyncio.run(cluster.request_answers(client_count, 2))]
+    answers, run_seconds, wait_seconds = [], 0.0, 0.0
+    for _ in range(round_count):
+        time.sleep(SETTLEMENT_SECONDS)
+        previous_runs, previous_waits = cluster.read_scheduler_nanoseconds()
+        answers += asyncio.run(cluster.request_answers(client_count, 2))
+        runs, waits = cluster.read_scheduler_nanoseconds()
+        run_seconds += (runs - previous_runs).total() / 1e9 / round_count
+        wait_seconds += (waits - previous_waits).total() / 1e9 / round_count
     assert all(answer.finish_reason for answer in answers), [answer.error for answer in answers]
-    run_seconds, wait_seconds = (
-        (end - start) / round_count for start, end in zip(start_seconds, cluster.read_scheduler_seconds(), strict=True)
-    )
     first_seconds = statistics.median(answer.token_times[0] - answer.start_time for answer in answers)
     later_seconds = statistics.median(filter(None, map(compute_token_seconds, answers)))
     print(
@@ -82,7 +89,10 @@ def measure_rounds(cluster: ServingCluster, label: str, client_count: int, round
 def measure_latency(arguments: argparse.Namespace) -> None:
     for run_index, verifies in enumerate([False, True] * arguments.repeats):
         with start_cluster(arguments, f"run-{run_index}", verifies) as cluster:
-            print(f"verify_answers={verifies}")
+            # Builds the n-gram model.
+            asyncio.run(cluster.request_answers(1, 1))
+            is_coordinator = query_status(Path(cluster.read_nodes()[0]["data_dir"]))["is_coordinator"]
+            print(f"verify_answers={verifies}, the gateway is the coordinator: {is_coordinator}")
             measure_rounds(cluster, "cold", 10, 1)
             measure_rounds(cluster, "warm", 1, arguments.rounds)
             measure_rounds(cluster, "warm", 10, arguments.rounds)
