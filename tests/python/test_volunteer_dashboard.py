@@ -63,7 +63,7 @@ def test_volunteer_loses_its_network_and_returns(volunteer: Volunteer, browser: 
         expect(detail).to_contain_text("Stage 1, available")
         expect(own_page.locator("#run-state")).to_have_text("Training")
         expect(own_page.locator("#throughput-chart polyline").nth(1)).to_be_attached()
-        assert gap_step in volunteer.fetch_history()["gap_steps"]
+        cluster.wait_until("the gap", lambda: max(volunteer.fetch_history()["gap_steps"]) >= gap_step)
 
         run_command("propose", "remove", identity, "--data-dir", cluster.directory)
         expect(detail).to_contain_text("Removed from stage 1. This identity cannot return")

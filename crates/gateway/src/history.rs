@@ -81,7 +81,7 @@ impl History {
             }
         }
         let rate = self.compute_throughput(now);
-        if let Some(rate) = rate.filter(|_| has_new_save) {
+        if let Some(rate) = rate.filter(|_| has_new_save && now >= self.catch_up_deadline) {
             self.curves.throughput.add_point(overview.saved_step, rate);
         }
         let is_training = !overview.is_paused && overview.saved_step < overview.total_steps;
@@ -113,7 +113,7 @@ mod tests {
         for second in 1..120 {
             let saved_step = match second {
                 20..80 => 19,
-                80 => 25,
+                80 => 20,
                 _ => second,
             };
             let overview = Overview {
@@ -127,7 +127,7 @@ mod tests {
             };
             history.record_overview(second as f64, &overview);
         }
-        assert_eq!(history.curves.gap_steps, [20]);
+        assert_eq!(history.curves.gap_steps, [21]);
         let points: Vec<(u64, f64)> = serde_json::from_value(serde_json::json!(history.curves.throughput)).unwrap();
         assert!(points.iter().all(|(step, rate)| *rate == 100.0 && !(20..80).contains(step)), "{points:?}");
         assert_eq!(points.last(), Some(&(119, 100.0)));
