@@ -86,6 +86,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Operators and vetters](operators.md)
 - [The extraction audit and the default guarded set](extraction-audit.md)
 - [Changing a run after its genesis](amendments.md)
+- [Changing the optimizer, the batch and the data in mid-run](scheduled-changes.md)
 - [Proposals with an unknown outcome](proposal-outcomes.md)
 
 ## Serving and billing

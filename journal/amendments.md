@@ -20,7 +20,7 @@ snapshot from a non-voter that lacks one of its replacements, or whose new recov
 A restart replays logged updates under the present settings, and a log record holds only the gradient and one rate scale.
 The learning rate is therefore one factor on that scale. Separate rates, momenta and the reduction codec would each need a
 field in the record and in offers. The batch and the sequence length also determine the data position, the token counts
-and each node's memory budget, and stay fixed.
+and each node's memory budget, and stay fixed. [scheduled-changes.md](scheduled-changes.md) lifts these restrictions.
 
 A factor without a named step also covers the steps that a rollback repeats. Otherwise "lower the rate, then roll back"
 would repeat the divergence, while the opposite order would not.

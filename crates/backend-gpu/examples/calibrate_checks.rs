@@ -43,16 +43,14 @@ impl Default for Experiment {
 #[derive(Clone)]
 struct ByteCorpus(Arc<[u8]>);
 
-impl Corpus for ByteCorpus {
-    fn read_sequences(
-        &self,
-        _: &[u8; 32],
-        sequences: Range<u64>,
-        length: usize,
-    ) -> Result<(Vec<u32>, Vec<u32>), String> {
-        let draw_start = |index| rand::rngs::SmallRng::seed_from_u64(index).random_range(0..self.0.len() - length);
-        let indices = sequences.map(draw_start).flat_map(|start| start..start + length);
-        Ok(indices.map(|index| (u32::from(self.0[index]), u32::from(self.0[index + 1]))).unzip())
+struct CorpusSequences(ByteCorpus, Range<u64>);
+
+impl Corpus for CorpusSequences {
+    fn read_sequences(&self, _: &[u8; 32], length: usize) -> Result<(Vec<u32>, Vec<u32>), String> {
+        let Self(ByteCorpus(bytes), sequences) = self;
+        let draw_start = |index| rand::rngs::SmallRng::seed_from_u64(index).random_range(0..bytes.len() - length);
+        let indices = sequences.clone().map(draw_start).flat_map(|start| start..start + length);
+        Ok(indices.map(|index| (u32::from(bytes[index]), u32::from(bytes[index + 1]))).unzip())
     }
 }
 
@@ -81,9 +79,9 @@ struct Microbatch {
 
 impl Microbatch {
     fn create_inputs(&self) -> MicrobatchInputs {
-        let input =
-            self.activation.clone().map_or(PassInput::Corpus(Box::new(self.corpus.clone())), PassInput::Activation);
         let sequences = self.sequence_index..self.sequence_index + 1;
+        let corpus = PassInput::Corpus(Box::new(CorpusSequences(self.corpus.clone(), sequences.clone())));
+        let input = self.activation.clone().map_or(corpus, PassInput::Activation);
         MicrobatchInputs { sequences, input, backward_input: self.backward_input.clone() }
     }
 }
@@ -191,8 +189,9 @@ fn run_experiment(corpus: &ByteCorpus, gpu: &dyn Backend, experiment: &Experimen
     let sequence_count = (batch_tokens / model.sequence_length) as u64;
     for step in 0..steps {
         let sequences = step * sequence_count..(step + 1) * sequence_count;
-        let (inputs, targets) =
-            corpus.read_sequences(&[0; 32], sequences.clone(), model.sequence_length).map_err(JobError::Corpus)?;
+        let (inputs, targets) = CorpusSequences(corpus.clone(), sequences.clone())
+            .read_sequences(&[0; 32], model.sequence_length)
+            .map_err(JobError::Corpus)?;
         trainer.train_step(&inputs, &targets)?;
         let mut devices: Vec<(_, &dyn Backend, _)> = vec![("f32", &cpu, &f32_model), ("bf16", &cpu, model)];
         devices.extend(step.is_multiple_of(gpu_interval).then_some(("gpu", gpu, model)));

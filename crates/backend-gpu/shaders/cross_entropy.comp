@@ -13,11 +13,13 @@ void main() {
     if (row >= row_count) return;
     Softmax softmax = compute_softmax(logits + 4 * row * width, width, 1);
     uint target = Words(targets).values[row];
-    float factor = weight / softmax.sum;
+    // Only IGNORED_TARGET exceeds the vocabulary.
+    bool is_ignored = target >= width;
+    float factor = is_ignored ? 0 : weight / softmax.sum;
     VISIT_COLUMNS(column, width) {
         float gradient = compute_numerator(softmax, column) * factor - (column == target ? weight : 0);
         store_element(gradients, row * width + column, gradient);
     }
-    float margin = softmax.maximum - Floats(softmax.scores).values[target];
-    if (INVOCATION_INDEX == 0) Floats(losses).values[row] = log(softmax.sum) + margin;
+    float margin = softmax.maximum - Floats(softmax.scores).values[is_ignored ? 0 : target];
+    if (INVOCATION_INDEX == 0) Floats(losses).values[row] = is_ignored ? 0 : log(softmax.sum) + margin;
 }

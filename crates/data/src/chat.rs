@@ -9,10 +9,11 @@ use crate::tokenizer::TokenizerConfig;
 
 /// Ends the assistant's reply under [`PLAIN_TEMPLATE`].
 pub(crate) const PLAIN_STOP_STRING: &str = "\nUser:";
+/// A finished reply is followed by [`PLAIN_STOP_STRING`], so that a model learns to end it.
 const PLAIN_TEMPLATE: &str = "{% for message in messages %}{{ message.role | capitalize }}\
     {% if message.name %} ({{ message.name }}){% endif %}: {{ message.content or '' }}\
     {% for call in message.tool_calls %}{{ call.function.name }}({{ call.function.arguments }}){% endfor %}\
-    {{ '\\n' }}{% endfor %}Assistant:";
+    {{ '\\n' }}{% endfor %}{{ 'Assistant:' if add_generation_prompt else 'User:' }}";
 
 /// One turn of a conversation. As in `transformers`, a null field is undefined in the template.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -63,13 +64,17 @@ impl ChatMessage {
 }
 
 /// Renders `messages` with the same Jinja settings as `transformers`.
-pub(crate) fn render_chat(config: &TokenizerConfig, messages: &[ChatMessage]) -> Result<String, DataError> {
+pub(crate) fn render_chat(
+    config: &TokenizerConfig,
+    messages: &[ChatMessage],
+    add_generation_prompt: bool,
+) -> Result<String, DataError> {
     let convert_token = |token: &Option<String>| token.as_deref().map_or(Value::UNDEFINED, Value::from);
     let variables = context! {
         messages,
         tools => (),
         documents => (),
-        add_generation_prompt => true,
+        add_generation_prompt,
         bos_token => convert_token(&config.bos_token),
         eos_token => convert_token(&config.eos_token),
         ..Value::from_serialize(&config.special_tokens)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
+use crate::conversation;
 use crate::error::DataError;
 use crate::file_store::DirectoryStore;
 use crate::manifest::DatasetManifest;
@@ -15,14 +16,12 @@ use crate::split::Split;
 use crate::tokenizer::Tokenizer;
 use crate::verified_reader::VerifiedReader;
 
-const PREFETCHED_STEP_COUNT: u64 = 2;
-
 /// Whole sequences, row-major. Each target is the token that follows its input.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sequences {
     /// The input tokens.
     pub inputs: Vec<u32>,
-    /// The next token for each input.
+    /// The next token for each input, or `IGNORED_TARGET` outside the replies of a conversation.
     pub targets: Vec<u32>,
 }
 
@@ -32,7 +31,8 @@ pub struct Dataset {
     validation: Arc<Split>,
     tokenizer: Arc<Tokenizer>,
     manifest: Option<Arc<DatasetManifest>>,
-    prefetcher: Option<Prefetcher>,
+    digest: Option<[u8; 32]>,
+    prefetcher: Option<Arc<Prefetcher>>,
 }
 
 impl Dataset {
@@ -53,13 +53,20 @@ impl Dataset {
             None => Tokenizer::for_bytes(),
         };
         let [training, validation] = [&manifest.training, &manifest.validation]
-            .map(|shards| Arc::new(Split::from_shards(shards, manifest.vocabulary_size, reader.clone())));
-        Ok(Self { training, validation, tokenizer: Arc::new(tokenizer), manifest: Some(manifest), prefetcher: None })
+            .map(|shards| Arc::new(Split::from_shards(shards, manifest.get_token_width(), reader.clone())));
+        Ok(Self {
+            training,
+            validation,
+            tokenizer: Arc::new(tokenizer),
+            digest: Some(manifest.get_digest()),
+            manifest: Some(manifest),
+            prefetcher: None,
+        })
     }
 
-    /// Makes each read of training sequences start those of the same microbatch in the next steps.
-    pub fn enable_prefetching(&mut self, sequences_per_step: u64, sequence_length: usize) {
-        self.prefetcher = Prefetcher::start(sequences_per_step, sequence_length);
+    /// Makes reads parallel, and enables [`Self::prefetch_training_sequences`].
+    pub fn set_prefetcher(&mut self, prefetcher: Option<Arc<Prefetcher>>) {
+        self.prefetcher = prefetcher;
     }
 
     /// Creates an in-memory dataset with the byte tokenizer.
@@ -69,6 +76,7 @@ impl Dataset {
             validation: Arc::new(Split::Memory(validation)),
             tokenizer: Arc::new(Tokenizer::for_bytes()),
             manifest: None,
+            digest: None,
             prefetcher: None,
         }
     }
@@ -76,6 +84,11 @@ impl Dataset {
     /// Returns the manifest, or `None` for an in-memory dataset.
     pub fn get_manifest(&self) -> Option<&DatasetManifest> {
         self.manifest.as_deref()
+    }
+
+    /// Returns the digest of the manifest, or `None` for an in-memory dataset.
+    pub fn get_digest(&self) -> Option<[u8; 32]> {
+        self.digest
     }
 
     /// Returns the tokenizer that produced the tokens.
@@ -93,25 +106,48 @@ impl Dataset {
         sequences: Range<u64>,
         sequence_length: usize,
     ) -> Result<Sequences, DataError> {
+        let windows = self.locate_training_windows(data_seed, sequences.clone(), sequence_length)?;
+        if !self.prefetch_windows(&windows) {
+            // A miss means that the plan has given this replica a new share, whose microbatches are consecutive.
+            let following = sequences.end..sequences.end + THREAD_COUNT as u64;
+            self.prefetch_training_sequences(data_seed, following, sequence_length);
+        }
+        self.read_sequences(&windows, sequence_length)
+    }
+
+    /// Starts the reads of a later [`Self::read_training_sequences`], if the dataset has a prefetcher.
+    pub fn prefetch_training_sequences(&self, data_seed: &[u8; 32], sequences: Range<u64>, sequence_length: usize) {
+        if self.prefetcher.is_some() {
+            self.prefetch_windows(
+                &self.locate_training_windows(data_seed, sequences, sequence_length).unwrap_or_default(),
+            );
+        }
+    }
+
+    fn locate_training_windows(
+        &self,
+        data_seed: &[u8; 32],
+        sequences: Range<u64>,
+        sequence_length: usize,
+    ) -> Result<Vec<Window>, DataError> {
         let pass_length = self.training.count_sequences("training", sequence_length)?;
         let stride = sequence_length as u64;
         let locate_sequence = |sequence_index: u64| {
             let permutation = Permutation::new(data_seed, sequence_index / pass_length, pass_length);
             let start =
                 permutation.permute_index(sequence_index % pass_length) * stride + permutation.get_offset(stride);
-            Window { split: self.training.clone(), start, token_count: sequence_length + 1 }
+            self.create_window(&self.training, start, sequence_length)
         };
-        let windows = Vec::from_iter(sequences.clone().map(locate_sequence));
-        if let Some(prefetcher) = &self.prefetcher {
-            // A miss means that the plan has given this replica a new share, whose microbatches are consecutive.
-            let following_count = if self.prefetch_windows(&windows) { 0 } else { THREAD_COUNT as u64 };
-            let later_steps = (1..=PREFETCHED_STEP_COUNT)
-                .flat_map(|count| sequences.clone().map(move |index| index + count * prefetcher.sequences_per_step));
-            for index in (sequences.end..sequences.end + following_count).chain(later_steps) {
-                prefetcher.prefetch_window(locate_sequence(index));
-            }
-        }
-        self.read_sequences(&windows)
+        Ok(sequences.map(locate_sequence).collect())
+    }
+
+    fn has_conversations(&self) -> bool {
+        self.get_manifest().is_some_and(DatasetManifest::has_conversations)
+    }
+
+    fn create_window(&self, split: &Arc<Split>, start: u64, sequence_length: usize) -> Window {
+        let token_count = if self.has_conversations() { 2 * sequence_length } else { sequence_length + 1 };
+        Window { split: split.clone(), start, token_count }
     }
 
     /// Reads at most `max_sequence_count` disjoint sequences, spread evenly over the validation split.
@@ -123,10 +159,10 @@ impl Dataset {
         let available_count = self.validation.count_sequences("validation", sequence_length)?;
         let sequence_count = available_count.min(max_sequence_count as u64);
         let starts = (0..sequence_count).map(|index| index * available_count / sequence_count * sequence_length as u64);
-        let create_window = |start| Window { split: self.validation.clone(), start, token_count: sequence_length + 1 };
+        let create_window = |start| self.create_window(&self.validation, start, sequence_length);
         let windows = Vec::from_iter(starts.map(create_window));
         self.prefetch_windows(&windows);
-        self.read_sequences(&windows)
+        self.read_sequences(&windows, sequence_length)
     }
 
     /// Returns whether all `windows` were cached.
@@ -135,12 +171,16 @@ impl Dataset {
         windows.iter().filter(|window| prefetcher.prefetch_window(Window::clone(window))).count() == windows.len()
     }
 
-    fn read_sequences(&self, windows: &[Window]) -> Result<Sequences, DataError> {
+    fn read_sequences(&self, windows: &[Window], sequence_length: usize) -> Result<Sequences, DataError> {
         let mut sequences = Sequences::default();
         for window in windows {
             let tokens = self.prefetcher.as_ref().map_or_else(|| window.read_tokens(), |it| it.read_window(window))?;
-            sequences.inputs.extend_from_slice(&tokens[..tokens.len() - 1]);
-            sequences.targets.extend_from_slice(&tokens[1..]);
+            if self.has_conversations() {
+                conversation::append_sequence(&tokens, sequence_length, &mut sequences);
+            } else {
+                sequences.inputs.extend_from_slice(&tokens[..sequence_length]);
+                sequences.targets.extend_from_slice(&tokens[1..]);
+            }
         }
         Ok(sequences)
     }

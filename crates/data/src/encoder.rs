@@ -13,9 +13,10 @@ use std::thread;
 
 use rayon::prelude::*;
 
+use crate::conversation::encode_conversation;
 use crate::error::DataError;
 use crate::prepare::{PrepareOptions, Progress};
-use crate::reader::{self, Record, RecordKind};
+use crate::reader::{self, Document, Record, RecordKind};
 use crate::source::Format;
 use crate::tokenizer::Tokenizer;
 use crate::version_1::Rules;
@@ -33,6 +34,7 @@ pub(crate) struct Encoder<'a> {
     pub(crate) options: &'a PrepareOptions,
     pub(crate) rules: Rules,
     pub(crate) tokenizer: &'a Tokenizer,
+    pub(crate) has_conversations: bool,
     pub(crate) token_width: usize,
     pub(crate) total_byte_count: u64,
     pub(crate) statistics: EncoderStatistics,
@@ -110,18 +112,41 @@ impl Encoder<'_> {
         result
     }
 
+    fn check_record_kind(&self, record: &Record, is_conversation: bool) -> Result<(), DataError> {
+        if is_conversation == self.has_conversations {
+            return Ok(());
+        }
+        let reason =
+            "the corpus has both text and messages; prepare them separately, and mix them with `propose dataset`";
+        Err(DataError::from_invalid_record(record.path, record.number, reason))
+    }
+
+    /// Returns a conversation's packed tokens. One without a reply counts as empty.
+    fn encode_messages(&self, record: &Record, messages: Vec<serde_json::Value>) -> Result<Vec<u8>, DataError> {
+        self.check_record_kind(record, true)?;
+        let tokens = encode_conversation(self.tokenizer, messages)
+            .map_err(|reason| DataError::from_invalid_record(record.path, record.number, reason))?;
+        let EncoderStatistics { document_count, empty_document_count, .. } = &self.statistics;
+        if tokens.is_empty() { empty_document_count } else { document_count }.fetch_add(1, Ordering::Relaxed);
+        let mut packed = Vec::new();
+        shard::pack_tokens(&tokens, self.token_width, &mut packed);
+        Ok(packed)
+    }
+
     /// Returns a record's packed tokens. A document ends with the end-of-sequence token, or else with a newline.
     fn encode_record(&self, record: &Record) -> Result<Vec<u8>, DataError> {
         let (mut text, is_first, is_last) = match record.kind {
             RecordKind::Text { is_first, is_last } => (Cow::Borrowed(record.bytes.as_slice()), is_first, is_last),
-            RecordKind::Json => {
-                (reader::parse_json_record(record, &self.options.text_field)?.into_bytes().into(), true, true)
-            }
+            RecordKind::Json => match reader::parse_json_record(record, &self.options.text_field)? {
+                Document::Text(text) => (text.into_bytes().into(), true, true),
+                Document::Conversation(messages) => return self.encode_messages(record, messages),
+            },
         };
         if is_first && is_last && text.trim_ascii().is_empty() {
             self.statistics.empty_document_count.fetch_add(1, Ordering::Relaxed);
             return Ok(Vec::new());
         }
+        self.check_record_kind(record, false)?;
         self.statistics.document_count.fetch_add(is_last.into(), Ordering::Relaxed);
         let eos_token = self.tokenizer.get_eos_token().filter(|_| is_last);
         if is_last && eos_token.is_none() && !text.ends_with(b"\n") {

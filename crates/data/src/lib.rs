@@ -5,6 +5,7 @@
 
 mod block_hashes;
 mod chat;
+mod conversation;
 mod dataset;
 mod encoder;
 mod error;
@@ -35,6 +36,7 @@ pub use dataset::{Dataset, Sequences};
 pub use error::DataError;
 pub use file_store::{DirectoryStore, FileStore};
 pub use manifest::{DatasetFile, DatasetManifest, HuggingFaceTokenizer, Shard};
+pub use prefetch::Prefetcher;
 pub use prepare::{PrepareOptions, Progress, is_prepared_from, prepare_dataset, prepare_dataset_with_progress};
 pub use shard::encode_shard;
 pub use source::{Format, read_text_file};

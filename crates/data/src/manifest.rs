@@ -13,6 +13,8 @@ use crate::shard;
 use crate::tokenizer::TokenizerConfig;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
+/// The version of a dataset of conversations, whose tokens take four bytes and carry flags.
+pub(crate) const CONVERSATION_FORMAT_VERSION: u32 = 2;
 pub(crate) const TOKENIZER_FILE_NAME: &str = "tokenizer.json";
 
 /// The contents of a prepared dataset. Its digest identifies the tokens and the tokenizer.
@@ -90,8 +92,9 @@ impl DatasetManifest {
         }
         let manifest: Self = serde_json::from_slice(&fs::read(&path).with_path(&path)?)
             .map_err(|error| DataError::from_invalid_file(&path, error))?;
-        if manifest.format_version != FORMAT_VERSION {
-            let reason = format!("format_version is {}, expected {FORMAT_VERSION}", manifest.format_version);
+        if !(FORMAT_VERSION..=CONVERSATION_FORMAT_VERSION).contains(&manifest.format_version) {
+            let reason =
+                format!("format_version is {}, expected 1 to {CONVERSATION_FORMAT_VERSION}", manifest.format_version);
             return Err(DataError::from_invalid_file(&path, reason));
         }
         Ok(manifest)
@@ -113,6 +116,15 @@ impl DatasetManifest {
         blake3::derive_key("shapeshift dataset manifest", &encoded)
     }
 
+    /// Returns whether the dataset holds conversations, of which only the assistant's replies are targets.
+    pub fn has_conversations(&self) -> bool {
+        self.format_version == CONVERSATION_FORMAT_VERSION
+    }
+
+    pub(crate) fn get_token_width(&self) -> usize {
+        if self.has_conversations() { shard::FLAGGED_TOKEN_WIDTH } else { shard::get_token_width(self.vocabulary_size) }
+    }
+
     /// Returns the number of training tokens.
     pub fn get_training_token_count(&self) -> u64 {
         self.training.iter().map(|shard| shard.token_count).sum()
@@ -126,12 +138,12 @@ impl DatasetManifest {
     /// Returns the size of all shards' tokens.
     pub fn count_token_bytes(&self) -> u64 {
         let token_count = self.get_training_token_count() + self.get_validation_token_count();
-        token_count.saturating_mul(shard::get_token_width(self.vocabulary_size) as u64)
+        token_count.saturating_mul(self.get_token_width() as u64)
     }
 
     /// Returns the file that holds `shard`.
     pub fn get_shard_file(&self, shard: &Shard) -> DatasetFile {
-        shard.get_file(shard::get_token_width(self.vocabulary_size))
+        shard.get_file(self.get_token_width())
     }
 
     /// Returns the file of the Hugging Face tokenizer, if there is one.
@@ -142,8 +154,14 @@ impl DatasetManifest {
 
     /// Lists the distinct files of the dataset in the order of their names, other than the manifest and block hashes.
     pub fn list_files(&self) -> Vec<DatasetFile> {
-        let shards = self.training.iter().chain(&self.validation).map(|shard| self.get_shard_file(shard));
-        shards.chain(self.get_tokenizer_file()).collect::<BTreeSet<_>>().into_iter().collect()
+        self.iterate_files().collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Like [`Self::list_files`], one at a time and in the order of the manifest.
+    pub fn iterate_files(&self) -> impl Iterator<Item = DatasetFile> {
+        let mut hashes = BTreeSet::new();
+        let shards = self.training.iter().chain(&self.validation).filter(move |shard| hashes.insert(&shard.hash));
+        shards.map(|shard| self.get_shard_file(shard)).chain(self.get_tokenizer_file())
     }
 
     /// Lists the files that are absent from `directory` or corrupt.

@@ -1,7 +1,6 @@
 //! Reads sequences in parallel and ahead of their use, which hides the round trips of remote stores.
 
-use std::num::NonZeroUsize;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -27,12 +26,21 @@ pub(crate) struct Window {
 /// Holds `None` after a failed read.
 type Slot = Arc<OnceLock<Option<Vec<u32>>>>;
 
-pub(crate) struct Prefetcher {
+/// The address of the split, the first token's index and the token count.
+type WindowKey = (usize, u64, usize);
+
+struct Cache {
+    /// The weak reference keeps another split from reusing the address in the key.
+    slots: LruCache<WindowKey, (Slot, Weak<Split>)>,
+    token_count: usize,
+}
+
+/// The threads and the bounded cache that all datasets of a node share.
+pub struct Prefetcher {
     pool: ThreadPool,
-    slots: Mutex<LruCache<(usize, u64, usize), Slot>>,
+    cache: Mutex<Cache>,
     /// Each queued read holds a reference, which bounds their number.
     queue_token: Arc<()>,
-    pub sequences_per_step: u64,
 }
 
 impl Window {
@@ -40,27 +48,41 @@ impl Window {
         self.split.read_tokens(self.start, self.token_count)
     }
 
-    fn get_key(&self) -> (usize, u64, usize) {
+    fn get_key(&self) -> WindowKey {
         (Arc::as_ptr(&self.split).addr(), self.start, self.token_count)
+    }
+}
+
+impl Cache {
+    /// Adds an empty slot, and evicts the least recently used ones beyond the limits.
+    fn insert_slot(&mut self, window: &Window) -> Slot {
+        let slot = Slot::default();
+        self.slots.put(window.get_key(), (slot.clone(), Arc::downgrade(&window.split)));
+        self.token_count += window.token_count;
+        while (self.token_count > MAX_CACHED_TOKEN_COUNT || self.slots.len() > MAX_CACHED_WINDOW_COUNT)
+            && let Some(((_, _, token_count), _)) = self.slots.pop_lru()
+        {
+            self.token_count -= token_count;
+        }
+        slot
     }
 }
 
 impl Prefetcher {
     /// Returns `None` if the threads cannot be started.
-    pub fn start(sequences_per_step: u64, sequence_length: usize) -> Option<Self> {
+    pub fn start() -> Option<Arc<Self>> {
         let pool =
             ThreadPoolBuilder::new().num_threads(THREAD_COUNT).thread_name(|_| "prefetch".into()).build().ok()?;
-        let capacity =
-            NonZeroUsize::new((MAX_CACHED_TOKEN_COUNT / (sequence_length + 1)).min(MAX_CACHED_WINDOW_COUNT))?;
-        Some(Self { pool, slots: Mutex::new(LruCache::new(capacity)), queue_token: Arc::default(), sequences_per_step })
+        let cache = Mutex::new(Cache { slots: LruCache::unbounded(), token_count: 0 });
+        Some(Arc::new(Self { pool, cache, queue_token: Arc::default() }))
     }
 
     /// Starts to read `window` unless it is cached. Returns whether it was.
-    pub fn prefetch_window(&self, window: Window) -> bool {
-        let mut slots = self.slots.lock();
-        let is_cached = slots.get(&window.get_key()).is_some();
-        if !is_cached && Arc::strong_count(&self.queue_token) <= slots.cap().get() {
-            let slot = Arc::downgrade(slots.get_or_insert(window.get_key(), Slot::default));
+    pub(crate) fn prefetch_window(&self, window: Window) -> bool {
+        let mut cache = self.cache.lock();
+        let is_cached = cache.slots.get(&window.get_key()).is_some();
+        if !is_cached && Arc::strong_count(&self.queue_token) <= MAX_CACHED_WINDOW_COUNT {
+            let slot = Arc::downgrade(&cache.insert_slot(&window));
             let queue_token = self.queue_token.clone();
             self.pool.spawn_fifo(move || {
                 if let Some(slot) = slot.upgrade() {
@@ -73,9 +95,26 @@ impl Prefetcher {
     }
 
     /// Waits for the read of `window` if one is running, and otherwise reads it on this thread.
-    pub fn read_window(&self, window: &Window) -> Result<Vec<u32>, DataError> {
-        let slot = self.slots.lock().peek(&window.get_key()).cloned();
+    pub(crate) fn read_window(&self, window: &Window) -> Result<Vec<u32>, DataError> {
+        let slot = self.cache.lock().slots.peek(&window.get_key()).map(|(slot, _)| slot.clone());
         let tokens = slot.and_then(|slot| slot.get_or_init(|| window.read_tokens().ok()).clone());
         tokens.map_or_else(|| window.read_tokens(), Ok)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_stays_within_its_token_limit_when_the_sequence_length_changes() {
+        let (mut cache, split) =
+            (Cache { slots: LruCache::unbounded(), token_count: 0 }, Arc::new(Split::Memory(vec![])));
+        for (token_count, expected_count) in [(16, MAX_CACHED_WINDOW_COUNT), (4096, MAX_CACHED_TOKEN_COUNT / 4096)] {
+            for start in 0..100_000 {
+                cache.insert_slot(&Window { split: split.clone(), start, token_count });
+            }
+            assert_eq!((cache.slots.len(), cache.token_count), (expected_count, expected_count * token_count));
+        }
     }
 }

@@ -5,7 +5,11 @@ use std::path::{Path, PathBuf};
 
 use crate::encoder::{Encoder, EncoderStatistics};
 use crate::error::{DataError, WithPath};
-use crate::manifest::{DatasetManifest, FORMAT_VERSION, HuggingFaceTokenizer, TOKENIZER_FILE_NAME, write_atomically};
+use crate::manifest::{
+    CONVERSATION_FORMAT_VERSION, DatasetManifest, FORMAT_VERSION, HuggingFaceTokenizer, TOKENIZER_FILE_NAME,
+    write_atomically,
+};
+use crate::reader::starts_with_conversation;
 use crate::selection::select_files;
 use crate::shard::{self, ShardWriter};
 use crate::source::Format;
@@ -161,9 +165,22 @@ impl<'a> Preparation<'a> {
         let file_sizes =
             files.training.iter().chain(&files.validation).map(|path| Ok(path.metadata().with_path(path)?.len()));
         let total_byte_count = file_sizes.sum::<Result<u64, DataError>>()?;
-        let token_width = shard::get_token_width(tokenizer.get_vocabulary_size());
+        let has_conversations = rules == Rules::Current && starts_with_conversation(&files.training, options);
+        let (format_version, token_width) = match has_conversations {
+            true => (CONVERSATION_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH),
+            false => (FORMAT_VERSION, shard::get_token_width(tokenizer.get_vocabulary_size())),
+        };
         let statistics = EncoderStatistics::default();
-        let encoder = Encoder { options, rules, tokenizer, token_width, total_byte_count, statistics, report_progress };
+        let encoder = Encoder {
+            options,
+            rules,
+            tokenizer,
+            has_conversations,
+            token_width,
+            total_byte_count,
+            statistics,
+            report_progress,
+        };
 
         let mut training = ShardWriter::new(shard_directory, token_width);
         let mut validation = ShardWriter::new(shard_directory, token_width);
@@ -178,7 +195,7 @@ impl<'a> Preparation<'a> {
         summary.document_count = encoder.statistics.document_count.into_inner();
         summary.empty_document_count = encoder.statistics.empty_document_count.into_inner();
         let manifest = DatasetManifest {
-            format_version: FORMAT_VERSION,
+            format_version,
             vocabulary_size: tokenizer.get_vocabulary_size(),
             tokenizer: self.tokenizer_definition.as_ref().map(|definition| HuggingFaceTokenizer {
                 hash: blake3::hash(definition.as_bytes()).into(),

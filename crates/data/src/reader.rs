@@ -3,9 +3,10 @@
 use std::fs::File;
 use std::io::{self, BufRead, Read};
 use std::mem;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::conversation::MESSAGES_FIELD;
 use crate::error::{DataError, WithPath};
 use crate::parquet_reader::read_parquet;
 use crate::prepare::PrepareOptions;
@@ -95,7 +96,10 @@ fn detect_format(path: &Path, reader: impl BufRead, text_field: &str, first_line
             }
             let Ok(serde_json::Value::Object(fields)) = serde_json::from_slice(line) else { return Ok(Format::Text) };
             object_count += 1;
-            if fields.contains_key(text_field) || object_count == 2 {
+            if fields.contains_key(text_field)
+                || fields.get(MESSAGES_FIELD).is_some_and(|value| value.is_array())
+                || object_count == 2
+            {
                 return Ok(Format::JsonLines);
             }
         }
@@ -227,12 +231,39 @@ fn read_json_lines<'a>(path: &'a Path, reader: impl BufRead, sink: RecordSink<'a
     Ok(())
 }
 
-/// Extracts the document from one line of JSON Lines. A null value is an empty document.
-pub(crate) fn parse_json_record(record: &Record, text_field: &str) -> Result<String, DataError> {
+/// The contents of one line of JSON Lines.
+pub(crate) enum Document {
+    Text(String),
+    Conversation(Vec<serde_json::Value>),
+}
+
+/// Returns whether the first record in `files` is a conversation. The encoder reports any error.
+pub(crate) fn starts_with_conversation(files: &[PathBuf], options: &PrepareOptions) -> bool {
+    let inspect_file = |path: &PathBuf| {
+        let mut is_conversation = None;
+        let _ = read_file(path, options, Rules::Current, &AtomicU64::new(0), &mut |record| {
+            let document =
+                matches!(record.kind, RecordKind::Json).then(|| parse_json_record(&record, &options.text_field));
+            is_conversation = Some(matches!(document, Some(Ok(Document::Conversation(_)))));
+            Err(DataError::from_invalid_file(path, "reading stopped after the first record"))
+        });
+        is_conversation
+    };
+    files.iter().find_map(inspect_file).unwrap_or(false)
+}
+
+/// Extracts `text_field`, or else a list of `messages`, from one line of JSON Lines. A null value is an empty document.
+pub(crate) fn parse_json_record(record: &Record, text_field: &str) -> Result<Document, DataError> {
     let reason = match serde_json::from_slice(&record.bytes) {
-        Ok(serde_json::Value::Object(mut fields)) => match fields.remove(text_field) {
-            Some(serde_json::Value::String(text)) => return Ok(text),
-            Some(serde_json::Value::Null) => return Ok(String::new()),
+        Ok(serde_json::Value::Object(mut fields)) => match fields
+            .remove(text_field)
+            .or_else(|| fields.get_mut(MESSAGES_FIELD).filter(|value| value.is_array()).map(serde_json::Value::take))
+        {
+            Some(serde_json::Value::String(text)) => return Ok(Document::Text(text)),
+            Some(serde_json::Value::Null) => return Ok(Document::Text(String::new())),
+            Some(serde_json::Value::Array(messages)) if messages.iter().all(serde_json::Value::is_object) => {
+                return Ok(Document::Conversation(messages));
+            }
             Some(value) => describe_wrong_type(text_field, &value),
             None => describe_missing_field(text_field, &fields.keys().map(String::as_str).collect::<Vec<_>>()),
         },

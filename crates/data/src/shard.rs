@@ -12,6 +12,9 @@ const MAGIC_NUMBER: [u8; 4] = *b"SSTK";
 /// The limit on a shard's token bytes. Every token width divides it.
 const MAX_PAYLOAD_BYTES: usize = 8 << 20;
 
+/// The width of the tokens of conversations, whose two highest bits are flags.
+pub(crate) const FLAGGED_TOKEN_WIDTH: usize = 4;
+
 /// Returns the number of bytes that one token takes.
 pub(crate) fn get_token_width(vocabulary_size: usize) -> usize {
     match vocabulary_size {

@@ -19,13 +19,13 @@ pub(crate) enum Split {
 }
 
 impl Split {
-    pub fn from_shards(shards: &[Shard], vocabulary_size: usize, reader: Arc<VerifiedReader>) -> Self {
+    pub fn from_shards(shards: &[Shard], token_width: usize, reader: Arc<VerifiedReader>) -> Self {
         let mut end = 0;
         let shards = shards.iter().map(|shard| {
             end += shard.token_count;
             (end - shard.token_count, shard.clone())
         });
-        Self::Files { shards: shards.collect(), token_width: shard::get_token_width(vocabulary_size), reader }
+        Self::Files { shards: shards.collect(), token_width, reader }
     }
 
     fn get_token_count(&self) -> u64 {

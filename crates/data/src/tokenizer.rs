@@ -119,7 +119,12 @@ impl Tokenizer {
     /// Encodes a conversation, followed by the start of the assistant's reply.
     pub fn encode_chat(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, DataError> {
         // A template writes its own special tokens.
-        self.encode_text(&chat::render_chat(&self.config, messages)?, self.config.chat_template.is_none())
+        self.encode_text(&chat::render_chat(&self.config, messages, true)?, self.config.chat_template.is_none())
+    }
+
+    /// Encodes a conversation whose last message is the assistant's, up to the end of that reply.
+    pub(crate) fn encode_answered_chat(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, DataError> {
+        self.encode_text(&chat::render_chat(&self.config, messages, false)?, self.config.chat_template.is_none())
     }
 
     /// Returns the string that ends the assistant's reply, for a tokenizer without a chat template.

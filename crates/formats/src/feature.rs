@@ -70,6 +70,9 @@ pub enum Feature {
     StageMetrics,
     /// A genesis may set `model.head_width` and `model.rope_scaling`.
     AttentionSettings,
+    /// Proposals can change the optimizer, the batch, the sequence length, the codecs and the mixture of datasets from a
+    /// named step, and can select a checkpoint by its epoch. A dataset may exclude targets from the loss.
+    ScheduledChanges,
 }
 
 impl Feature {

@@ -31,7 +31,7 @@ pub use inverse::{get_elimination_block_size, invert_shifted};
 pub use matrix::{MatrixView, MatrixViewMut};
 pub use rope::RopeTable;
 pub use rows::{
-    add_values, apply_swiglu, backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy, compute_dot_product,
-    compute_rms_norm,
+    IGNORED_TARGET, add_values, apply_swiglu, backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy,
+    compute_dot_product, compute_rms_norm,
 };
 pub use stored::StoredValues;

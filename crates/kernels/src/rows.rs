@@ -118,12 +118,19 @@ pub(crate) fn apply_softmax<V: Vector>(row: &mut [f32], length: usize, scale: f3
     (max.get_first_lane(), sum)
 }
 
+/// A target that has no loss and no gradient.
+pub const IGNORED_TARGET: u32 = u32::MAX;
+
 /// Returns the summed cross-entropy in nats, and replaces `logits` with the gradient of `token_weight` times that sum.
-/// Panics if a target is not below `vocabulary_size`.
+/// Panics if a target is neither below `vocabulary_size` nor [`IGNORED_TARGET`].
 pub fn compute_cross_entropy(logits: &mut [f32], targets: &[u32], vocabulary_size: usize, token_weight: f32) -> f64 {
     assert_eq!(logits.len(), targets.len() * vocabulary_size);
     let mut loss = 0.0;
     for (row, &target) in logits.chunks_exact_mut(vocabulary_size).zip(targets) {
+        if target == IGNORED_TARGET {
+            row.fill(0.0);
+            continue;
+        }
         let target_logit = row[target as usize];
         let (max, sum) = dispatch_vector!(V => apply_softmax::<V>(row, vocabulary_size, 1.0, token_weight));
         row[target as usize] -= token_weight;

@@ -52,7 +52,7 @@ impl Ledger {
             Feature::StepBoundReceipts | Feature::WhitenedReduction | Feature::PlannedOverlap => {}
             Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings | Feature::BlockLayout => {}
             Feature::EmbeddingWidth | Feature::Reversals => {}
-            Feature::QueuedRotations => {}
+            Feature::QueuedRotations | Feature::ScheduledChanges => {}
             // A fold, and the stale weights that follow it, must be of one kind on every replica.
             Feature::BoundaryFolds => self.abort_attempt(),
         }

@@ -283,12 +283,19 @@ impl Ledger {
         } else if let Some(plan) = find_plan(&self.plans, save.position.step) {
             self.metering.credit_training_step(borrow_run_view!(self), plan, save.position.step);
         }
-        let is_new_step = !is_fold || self.saved.is_none();
+        let (is_new_step, mixture) = (!is_fold || self.saved.is_none(), self.get_mixture());
+        if !is_fold {
+            self.advance_data_position();
+        }
         let training_loss = save.training_loss.or(self.saved.as_ref().and_then(|saved| saved.training_loss));
         self.saved = Some(SavedVersion { position: save.position, stages, training_loss });
         self.remove_finished_plans();
         if is_new_step {
             self.record_saved_step(save.training_loss);
+        }
+        if !is_fold && self.is_change_due() {
+            self.apply_due_changes(&mixture);
+            self.abort_attempt();
         }
         Ok(())
     }

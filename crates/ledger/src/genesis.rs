@@ -60,6 +60,8 @@ pub struct Genesis {
     run_id: [u8; 32],
     /// This genesis before the last replacement of a founder.
     previous: Option<Box<Self>>,
+    /// The configuration in `json`, once proposals have changed it.
+    original_config: Option<Box<RunConfig>>,
 }
 
 /// A genesis whose key lists are invalid.
@@ -101,7 +103,14 @@ impl Genesis {
         }
         let json = serde_json::to_string_pretty(&GenesisFile { protocol_version, contents: &contents });
         let json = json.and_then(RawValue::from_string).expect("a genesis is serializable");
-        Self { contents, protocol_version, run_id: compute_run_id(json.get()), json, previous: None }
+        Self {
+            contents,
+            protocol_version,
+            run_id: compute_run_id(json.get()),
+            json,
+            previous: None,
+            original_config: None,
+        }
     }
 
     fn parse_json(json: String) -> serde_json::Result<Self> {
@@ -119,13 +128,19 @@ impl Genesis {
             json: RawValue::from_string(json)?,
             run_id,
             previous: None,
+            original_config: None,
         })
     }
 
     pub(crate) fn replace_config(&self, config: RunConfig) -> Self {
         let mut amended = self.clone();
-        amended.contents.config = config;
+        let previous_config = std::mem::replace(&mut amended.contents.config, config);
+        amended.original_config.get_or_insert_with(|| Box::new(previous_config));
         amended
+    }
+
+    pub(crate) fn get_original_config(&self) -> &RunConfig {
+        self.original_config.as_deref().unwrap_or(&self.config)
     }
 
     pub(crate) fn replace_founder(&self, founder_index: usize, key: PublicKey) -> Self {

@@ -237,7 +237,7 @@ impl Ledger {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut ledger: Self = decode_snapshot(bytes)?;
         check_protocol_version(ledger.protocol_version, PROTOCOL_VERSION)?;
-        if !ledger.is_well_formed() || ledger.restore_amendments().is_err() {
+        if ledger.restore_amendments().is_err() || !ledger.is_well_formed() {
             return Err(DecodeError::Inconsistent("ledger snapshot"));
         }
         ledger.member_ids = ledger.members.iter().map(|(id, member)| (member.public_key, *id)).collect();
@@ -316,13 +316,9 @@ impl Ledger {
     /// The last step that may run. A scheduled rotation always gets the steps that it waits for.
     pub fn get_last_scheduled_step(&self) -> u64 {
         let is_stopped = self.is_paused || self.checkpoints.rollback.is_some();
-        let last_step = if is_stopped { self.get_saved_step() } else { self.total_steps };
+        let last_step =
+            if is_stopped { self.get_saved_step() } else { self.total_steps.min(self.get_last_unchanged_step()) };
         last_step.max(self.list_rotations().last().map_or(0, |rotation| rotation.after_step))
-    }
-
-    /// The step that would have had the batch of `step` if no rollback had skipped data.
-    pub fn get_data_step(&self, step: u64) -> u64 {
-        step + self.checkpoints.skipped_step_count
     }
 
     pub fn is_training(&self) -> bool {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
-use crate::{ModelError, StageInput, StageState};
+use crate::{IGNORED_TARGET, ModelError, StageInput, StageState};
 
-/// Returns the natural logarithm of each target's probability. `stages` is the whole pipeline, and `inputs` and
+/// Returns the natural logarithm of each counted target's probability. `stages` is the whole pipeline, and `inputs` and
 /// `targets` are whole sequences of the model's `sequence_length`.
 pub fn compute_log_probabilities(
     stages: &[Arc<StageState>],
@@ -24,7 +24,8 @@ pub fn compute_log_probabilities(
         for stage in &stages[1..] {
             values = stage.get_weights().evaluate(StageInput::Activations(&values))?;
         }
-        let rows = values.chunks_exact(config.vocabulary_size).zip(targets);
+        let rows =
+            values.chunks_exact(config.vocabulary_size).zip(targets).filter(|(_, target)| **target != IGNORED_TARGET);
         rows.map(|(logits, &target)| compute_log_probability(logits, target)).collect()
     });
     Ok(results.collect::<Result<Vec<Vec<f32>>, _>>()?.concat())
@@ -32,9 +33,10 @@ pub fn compute_log_probabilities(
 
 /// Returns the mean loss in nats per token, with the arguments of [`compute_log_probabilities`].
 pub fn compute_mean_loss(stages: &[Arc<StageState>], inputs: &[u32], targets: &[u32]) -> Result<f64, ModelError> {
-    ModelError::check_config(!targets.is_empty(), "token_count", 0, "must be positive")?;
     let log_probabilities = compute_log_probabilities(stages, inputs, targets)?;
-    Ok(-log_probabilities.into_iter().map(f64::from).sum::<f64>() / targets.len() as f64)
+    let target_count = log_probabilities.len();
+    ModelError::check_config(target_count > 0, "target_count", 0, "must be positive")?;
+    Ok(-log_probabilities.into_iter().map(f64::from).sum::<f64>() / target_count as f64)
 }
 
 fn compute_log_probability(logits: &[f32], token: u32) -> Result<f32, ModelError> {

@@ -11,6 +11,7 @@ mod evaluation;
 mod fold;
 mod initialization;
 mod layout;
+mod loss_sum;
 mod numeric;
 mod optimizer;
 mod passes;
@@ -39,6 +40,7 @@ pub use error::ModelError;
 pub use evaluation::{compute_log_probabilities, compute_mean_loss};
 pub use fold::FoldKind;
 pub use layout::{Basis, Layout, MatrixLayout, MatrixRole};
+pub use loss_sum::LossSum;
 pub use numeric::compute_squared_norm;
 pub use optimizer::{MatrixRegion, MatrixUpdate, MuonKernels, OptimizerConfig};
 pub use passes::{
@@ -48,7 +50,7 @@ pub use passes::{
 pub use reference::{ClusterEmulation, ReferenceTrainer, rotate_stages};
 pub use rope::RopeScaling;
 pub use seed::Seed;
-pub use shapeshift_kernels::{Buffer, limit_buffer_pools};
+pub use shapeshift_kernels::{Buffer, IGNORED_TARGET, limit_buffer_pools};
 pub use sizes::StageSizes;
 pub use sketch::{Sketch, compute_distance};
 pub use snapshot::read_basis_digest;

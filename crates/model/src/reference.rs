@@ -176,7 +176,7 @@ impl ReferenceTrainer {
             states.for_each(|state| *state = rotate_stage(state, &seed, FoldKind::Boundary));
         }
         self.stale_stages = (0..self.stages.len()).into_par_iter().map(|index| self.create_pass_state(index)).collect();
-        Ok(loss / inputs.len() as f64)
+        Ok(crate::LossSum::new(loss, targets).compute_mean(targets.len()))
     }
 
     fn get_stage_lag(&self, stage_index: usize) -> usize {

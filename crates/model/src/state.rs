@@ -115,6 +115,12 @@ impl StageState {
         Self { weights, master_copy: None, optimizer, residual: self.residual.clone(), ..*self }
     }
 
+    /// Returns the same version for passes over sequences of `sequence_length` tokens.
+    pub fn with_sequence_length(&self, sequence_length: usize) -> Self {
+        let (weights, optimizer) = (self.weights.with_sequence_length(sequence_length), self.optimizer.clone());
+        Self { weights, master_copy: self.master_copy.clone(), optimizer, residual: self.residual.clone(), ..*self }
+    }
+
     /// Returns the stored form of the [`BoundaryBases`], if the state has any.
     pub fn get_encoded_bases(&self) -> Option<&EncodedBases> {
         self.weights.get_bases().map(|bases| bases.get_encoded())

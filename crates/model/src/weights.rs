@@ -43,6 +43,11 @@ impl StageWeights {
         Self { values: Arc::new(values), pass_cache: Arc::default(), ..self.clone() }
     }
 
+    pub(crate) fn with_sequence_length(&self, sequence_length: usize) -> Self {
+        let config = ModelConfig { sequence_length, ..self.config.clone() };
+        Self { config, pass_cache: Arc::default(), ..self.clone() }
+    }
+
     pub(crate) fn with_bases(&self, bases: Option<Arc<BoundaryBases>>) -> Self {
         Self { bases, ..self.clone() }
     }

@@ -328,3 +328,23 @@ fn bf16_gradients_of_tiled_shapes_are_close_to_f32() {
         }
     }
 }
+
+#[test]
+fn ignored_targets_add_neither_loss_nor_gradient() {
+    let model = TwoStageModel::new(&create_config());
+    let [first, last] = model.get_stages();
+    let activations = first.forward(StageInput::Tokens(&generate_tokens(45, 0))).unwrap().0;
+    let [(loss, gradient), (prefix_loss, prefix_gradient), (suffix_loss, suffix_gradient)] = [0..45, 0..20, 20..45]
+        .map(|counted_rows| {
+            let mut targets = vec![shapeshift_model::IGNORED_TARGET; 45];
+            targets[counted_rows.clone()].copy_from_slice(&generate_tokens(45, 1)[counted_rows]);
+            let (loss, gradient, _) = last.compute_loss(StageInput::Activations(&activations), &targets, 1.0).unwrap();
+            (loss, gradient)
+        });
+    assert!((prefix_loss + suffix_loss - loss).abs() < 1e-6 && prefix_loss > 0.0 && suffix_loss > 0.0);
+    let errors = Vec::from_iter(
+        (0..gradient.len()).map(|index| prefix_gradient[index] + suffix_gradient[index] - gradient[index]),
+    );
+    assert!(compute_squared_norm(&errors) < 1e-10 * compute_squared_norm(&gradient));
+    assert!(prefix_gradient[20 * 72..].iter().all(|value| *value == 0.0));
+}

@@ -70,6 +70,8 @@ pub(crate) struct DriverState {
     pub stage_zero: Option<StageZero>,
     pub failure: Option<NodeError>,
     pub overview: OverviewState,
+    /// The amended genesis that the transport and the memory budget follow.
+    applied_genesis: Option<Arc<Genesis>>,
     incompatibility: Option<String>,
     malformed_message_count: u64,
     link_sample_time: Option<Instant>,
@@ -127,6 +129,7 @@ impl Driver {
             recorder.record_message(message, false);
         }
         self.node.handle(Instant::now(), input);
+        self.follow_settings();
         if let Some((version, state)) = self.recorder.as_ref().and_then(|_| self.get_saved_state())
             && let Some(recorder) = &mut self.recorder
         {
@@ -134,6 +137,23 @@ impl Driver {
         }
         if let Some(ledger) = self.node.get_ledger().filter(|_| self.settings.http.is_some()) {
             *self.inference.keys.lock() = ledger.metering.get_keys();
+        }
+    }
+
+    /// Applies the settings that a proposal has changed, before the messages of their first step are sent.
+    fn follow_settings(&mut self) {
+        let Some(ledger) = self.node.get_ledger() else { return };
+        if self.state.applied_genesis.as_ref().is_none_or(|genesis| !Arc::ptr_eq(genesis, &ledger.genesis)) {
+            self.state.applied_genesis = Some(ledger.genesis.clone());
+            self.transport.configure_run(&ledger.genesis);
+            self.memory_budget.update_settings(&ledger.genesis);
+            self.follow_datasets();
+        }
+    }
+
+    pub fn follow_datasets(&self) {
+        if let Some((stage_zero, ledger)) = self.state.stage_zero.as_ref().zip(self.node.get_ledger()) {
+            stage_zero.datasets.follow_ledger(ledger);
         }
     }
 
@@ -186,7 +206,7 @@ impl Driver {
                 && let Some(mut stage_zero) = self.state.stage_zero.take()
             {
                 stage_zero.update_peers(ledger, self.identity);
-                stage_zero.follow_dataset(ledger);
+                stage_zero.datasets.follow_ledger(ledger);
                 self.state.failure = stage_zero.follow_generation(self, ledger).err().or(self.state.failure.take());
                 self.state.stage_zero = Some(stage_zero);
             }
@@ -277,7 +297,8 @@ impl Driver {
         }
         let stage_zero = self.state.stage_zero.as_ref();
         status.wait_reasons.extend(stage_zero.and_then(|stage_zero| consensus::get_wait_reason(&stage_zero.consensus)));
-        let dataset = stage_zero.map(StageZero::get_dataset_status).unwrap_or_default();
+        let dataset = stage_zero.map(|stage_zero| stage_zero.datasets.get_status()).unwrap_or_default();
+        status.warnings.extend(stage_zero.iter().flat_map(|stage_zero| stage_zero.datasets.list_warnings()));
         if let Some(reason) = dataset.wait_reason {
             status.activity = format!("waiting: {reason}");
             status.wait_reasons.push(reason);

@@ -37,7 +37,7 @@ mod transport;
 
 pub use breakpoint::{BreakpointHit, Breakpoints, EventFilter, InvalidFilterError};
 pub use capacity::estimate_disk_bytes;
-pub use dataset::{locate_dataset, parse_dataset_url};
+pub use dataset::{HttpSource, locate_dataset};
 pub use directory::{NodeDirectory, create_private_directory, read_json, write_json, write_private_file};
 pub use error::NodeError;
 pub use handle::{NodeHandle, NodeMetrics, NodeStatus};

@@ -43,6 +43,9 @@ pub struct NodeSettings {
     /// The URL of a prepared dataset, from which a replica of stage 0 reads what it lacks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub dataset_url: Option<String>,
+    /// The file with the endpoint and the credentials of an `s3://` URL.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub s3_config_path: Option<PathBuf>,
     /// The output of `shapeshift import`, from which this node sends each member its stage.
     pub import_directory: Option<PathBuf>,
     /// Where the node computes.

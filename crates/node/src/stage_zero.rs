@@ -7,13 +7,12 @@ use shapeshift_consensus::Consensus;
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::ledger::Ledger;
-use shapeshift_protocol::version::Digest;
 use shapeshift_storage::{OsFileSystem, Store};
 use tokio::sync::{mpsc, watch};
 
 use crate::capacity::estimate_disk_bytes;
 use crate::consensus::start_consensus;
-use crate::dataset::{DatasetLocations, DatasetStatus, DatasetTask};
+use crate::dataset::{DatasetLocations, DatasetTracker, HttpSource};
 use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::transport::StageZeroRoutes;
@@ -26,8 +25,7 @@ pub(crate) struct StageZero {
     generation_number: u64,
     peers: watch::Sender<BTreeSet<PublicKey>>,
     dataset_peers: watch::Sender<BTreeMap<PublicKey, bool>>,
-    dataset_digest: watch::Sender<Digest>,
-    dataset_status: watch::Receiver<DatasetStatus>,
+    pub datasets: DatasetTracker,
 }
 
 impl StageZero {
@@ -43,36 +41,24 @@ impl StageZero {
         let routes = StageZeroRoutes { peers: peer_receiver, consensus: consensus_route.subscribe(), dataset_messages };
         let _ = driver.transport.stage_zero_routes.set(routes);
 
-        let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
         let settings = &driver.settings;
+        let open_store = |url| HttpSource::new(url, settings.s3_config_path.as_deref()).map(Arc::new);
         let locations = DatasetLocations {
             digest: genesis.dataset_digest,
+            name_prefix: String::new(),
             own_directory: driver.directory.get_dataset_path(),
             given_directory: settings.dataset_directory.clone(),
-            url: settings.dataset_url.clone(),
+            object_store: settings.dataset_url.as_deref().map(open_store).transpose()?,
             disk_byte_limit: settings
                 .limits
                 .disk_bytes
                 .map(|it| it.saturating_sub(estimate_disk_bytes(&genesis.config, 0))),
         };
-        let digest = driver.node.get_ledger().map_or(Digest(genesis.dataset_digest), Ledger::get_dataset_digest);
-        let ((dataset_digest, digests), (status, dataset_status)) =
-            (watch::channel(digest), watch::channel(DatasetStatus::default()));
-        let inference = driver.inference.clone();
-        let task =
-            DatasetTask { genesis, locations, transport, handle, inference, peers: dataset_peers.subscribe(), status };
-        tokio::spawn(task.follow_ledger(digests, incoming));
+        let datasets = DatasetTracker::start(driver, locations, dataset_peers.subscribe(), incoming);
         let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);
-        let stage_zero = Self {
-            consensus,
-            consensus_route,
-            generation_number,
-            peers,
-            dataset_peers,
-            dataset_digest,
-            dataset_status,
-        };
+        let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_peers, datasets };
         driver.node.get_ledger().inspect(|ledger| stage_zero.update_peers(ledger, driver.identity));
+        driver.node.get_ledger().inspect(|ledger| stage_zero.datasets.follow_ledger(ledger));
         Ok(stage_zero)
     }
 
@@ -106,10 +92,6 @@ impl StageZero {
         Ok(Self { consensus, ..self })
     }
 
-    pub fn follow_dataset(&self, ledger: &Ledger) {
-        self.dataset_digest.send_replace(ledger.get_dataset_digest());
-    }
-
     /// Records the other members of stage 0, which alone may send consensus messages or receive the dataset.
     pub fn update_peers(&self, ledger: &Ledger, identity: PublicKey) {
         let members =
@@ -119,9 +101,5 @@ impl StageZero {
         // Most members that a long run has had are gone, and asking one for a file costs a timeout.
         let peers = members.filter(|(member_id, _)| ledger.admission.is_active(**member_id));
         self.dataset_peers.send_replace(peers.map(|(_, member)| (member.public_key, member.is_available)).collect());
-    }
-
-    pub fn get_dataset_status(&self) -> DatasetStatus {
-        self.dataset_status.borrow().clone()
     }
 }

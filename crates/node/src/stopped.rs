@@ -42,10 +42,9 @@ impl StoppedNode {
         let stage_index = self.get_stage_index(identity).ok_or_else(missing)?;
         let version = self.ledger.get_saved_version(stage_index).ok_or_else(missing)?;
         let contents = read_contents(&OsFileSystem::open(self.directory.get_state_path())?)?.into();
-        let state =
-            restore_stored_version(&contents, self.ledger.get_config(), stage_index, version).map_err(|error| {
-                NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() }
-            })?;
+        let state = restore_stored_version(&contents, &self.ledger.genesis, stage_index, version).map_err(|error| {
+            NodeError::InvalidFile { path: self.directory.get_state_path(), reason: error.to_string() }
+        })?;
         let state = std::sync::Arc::new(state).merge_bases();
         Ok((version.position, state.to_safetensors(version.position.step, version.position.epoch)))
     }

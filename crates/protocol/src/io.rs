@@ -99,8 +99,8 @@ pub enum Input {
     /// Answers `Output::RequestCredit`.
     SendCredit(SendCredit),
     AddressesChanged(Vec<String>),
-    /// The verified corpus. A replica of stage 0 takes no work without it.
-    Dataset(Arc<Dataset>),
+    /// All datasets that are open. A replica of stage 0 takes no work without those of the ledger's mixture.
+    Datasets(Vec<Arc<Dataset>>),
     /// Follows `Output::Admitted`. Without it, a learner that falls far behind loses its pin.
     Spool(TransferSpool),
     /// Follows `Output::Admitted`, and every change of the device. Without it, memory is unlimited.

@@ -228,7 +228,7 @@ impl Participant {
             Input::FileRead(result) => self.replica.handle_file_contents(context, result),
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::SendCredit(_) => self.replica.handle_send_credit(context),
-            Input::Dataset(dataset) => self.replica.set_dataset(context, dataset),
+            Input::Datasets(datasets) => self.replica.set_datasets(context, datasets),
             Input::Spool(spool) => self.replica.set_spool(spool),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
             Input::SubmitProposal(proposal) => self.admission.submit_proposal(context, proposal),

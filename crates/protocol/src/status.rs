@@ -62,6 +62,12 @@ pub struct Status {
     /// The settings that proposals have changed.
     #[serde(default)]
     pub changed_settings: BTreeMap<String, String>,
+    /// The fraction of the next step's tokens from each dataset, by the digest of its manifest.
+    #[serde(default)]
+    pub datasets: BTreeMap<String, f64>,
+    /// The changes of settings and datasets that start at a later step.
+    #[serde(default)]
+    pub pending_changes: Vec<String>,
     /// The complete checkpoints, by step.
     #[serde(default)]
     pub checkpoints: Vec<CheckpointStatus>,
@@ -148,7 +154,7 @@ impl Status {
             protocol_version: ledger.get_protocol_version(),
             is_initialized: ledger.saved.is_some(),
             saved_step,
-            saved_tokens: saved_step * ledger.get_config().training.batch_tokens as u64,
+            saved_tokens: ledger.count_saved_tokens(),
             total_steps: ledger.total_steps,
             steps_in_flight: ledger.get_target_depth(),
             epoch: ledger.get_saved_position().map_or(0, |position| position.epoch),
@@ -158,7 +164,13 @@ impl Status {
             training_loss: ledger.saved.as_ref().and_then(|saved| saved.training_loss),
             checkpoints: list_checkpoints(ledger),
             learning_rate_factor: Some(ledger.get_learning_rate_factor(saved_step + 1)).filter(|factor| *factor != 1.0),
-            changed_settings: ledger.amendments.settings.clone(),
+            changed_settings: ledger.get_setting_changes(),
+            datasets: ledger
+                .get_mixture()
+                .list_fractions()
+                .map(|(digest, fraction)| (hex::encode(digest.0), fraction))
+                .collect(),
+            pending_changes: ledger.list_pending_changes().map(ToString::to_string).collect(),
             wait_reasons: reasons.chain(stages.iter().filter_map(|stage| get_wait_reason(ledger, stage))).collect(),
             divergence,
             warnings: ledger.get_admission_warnings().into_iter().chain(describe_failed_rollback(ledger)).collect(),

@@ -66,7 +66,12 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
             let record =
                 create_record(&state, Vec::new(), (stage_index + 1 == ledger.get_stage_count()).then_some(1.0));
             let blob = Blob::new(record.version, gradient.into());
-            let offer = OperationOffer::Update { learning_rate_scale, root: blob.id.root, byte_count: blob.byte_count };
+            let offer = OperationOffer::Update {
+                learning_rate_scale,
+                root: blob.id.root,
+                byte_count: blob.byte_count,
+                setting_changes: ledger.get_update_changes(),
+            };
             let bytes = blob.read_chunk(0).map(Box::new);
             (record, state, offer, Some(TransferMessage::Chunk { blob_id: blob.id, chunk_index: 0, bytes }))
         }

@@ -14,6 +14,7 @@ use shapeshift_storage::MemoryFileSystem;
 use crate::machine::MachineIndex;
 use crate::recoveries::Recovery;
 use crate::scenario::draw_milliseconds;
+use crate::setting_changes::draw_setting_change;
 use crate::voter::VoterDisk;
 use crate::world::{Timer, World};
 
@@ -201,6 +202,7 @@ impl World {
                 let ledger = &self.consensus.ledger;
                 let action = match (ledger.is_paused, self.rng.random()) {
                     (true, _) => FounderAction::Resume,
+                    _ if self.rng.random_bool(0.4) => draw_setting_change(&mut self.rng, &self.scenario, ledger),
                     _ if self.rng.random_bool(0.3) => FounderAction::SetLearningRate(LearningRateChange {
                         factor: self.rng.random_range(0.3..1.5),
                         first_step: self.rng.random_bool(0.5).then_some(ledger.get_saved_step() + 3),

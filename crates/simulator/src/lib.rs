@@ -35,6 +35,7 @@ mod rollback;
 mod samples;
 mod scenario;
 pub mod scripted;
+mod setting_changes;
 mod spool;
 mod unrounded_sums;
 mod upgrades;

@@ -20,7 +20,7 @@ use crate::corrupt_dataset::create_corrupt_dataset;
 pub(crate) const VOTER_COUNT: usize = 3;
 pub(crate) const SEQUENCE_LENGTH: usize = 8;
 pub(crate) const VOCABULARY_SIZE: u32 = 16;
-const FINE_WHITENING_STEP: f32 = 0.025;
+pub(crate) const FINE_WHITENING_STEP: f32 = 0.025;
 /// Far beyond the end of any simulation.
 pub(crate) const EXPIRY_SECONDS: u64 = 86_400;
 

@@ -422,7 +422,7 @@ impl World {
                     if stage_index == 0 {
                         self.start_voter(index);
                         let dataset = self.scenario.corrupt_dataset.as_ref().unwrap_or(&self.scenario.dataset);
-                        self.handle_input(index, Input::Dataset(dataset.clone()));
+                        self.handle_input(index, Input::Datasets(vec![dataset.clone()]));
                     }
                     let spool = TransferSpool { files: self.spool.clone(), memory_byte_limit: 0 };
                     self.handle_input(index, Input::Spool(spool));

@@ -77,8 +77,7 @@ impl Percentiles {
 
 impl Report {
     /// Fills the fields that follow from the saved steps.
-    pub fn from_steps(steps: &[StepRecord], saved_step: u64, batch_tokens: usize) -> Self {
-        let saved_tokens = saved_step * batch_tokens as u64;
+    pub fn from_steps(steps: &[StepRecord], saved_step: u64, saved_tokens: u64) -> Self {
         let intervals: Vec<_> = steps.iter().map(|record| record.interval_seconds).collect();
         let training_seconds = intervals.iter().fold(0.0, |sum, interval| sum + interval);
         let mut loss_curve = vec![None; saved_step as usize];
@@ -120,10 +119,10 @@ mod tests {
             time: 0.0,
             interval_seconds: if step == 7 { 101.0 } else { 1.0 },
         };
-        let report = Report::from_steps(&(1..=100).map(create_record).collect::<Vec<_>>(), 100, 1000);
+        let report = Report::from_steps(&(1..=100).map(create_record).collect::<Vec<_>>(), 100, 100_000);
         assert_eq!(report.saved_tokens_per_second, 500.0);
         assert_eq!(report.save_interval_seconds, Percentiles { p50: 1.0, p99: 1.0, max: 101.0 });
         assert_eq!(report.loss_curve[6], Some(7.0));
-        assert_eq!(Report::from_steps(&[], 0, 1000).saved_tokens_per_second, 0.0);
+        assert_eq!(Report::from_steps(&[], 0, 0).saved_tokens_per_second, 0.0);
     }
 }

@@ -121,7 +121,9 @@ fn run_training(
     for row_count in [2 * config.sequence_length, config.sequence_length] {
         let [inputs, outputs] = [0, 1].map(|seed| ExampleRows::new(config, row_count, row_count as u64 + seed));
         let (output, gradient, tape) = if weights.is_last_stage() {
-            let (loss, gradient, tape) = device.compute_loss(state, inputs.get_input(state), &outputs.tokens, 1e-7)?;
+            let mut targets = outputs.tokens.clone();
+            targets.iter_mut().step_by(3).for_each(|target| *target = shapeshift_model::IGNORED_TARGET);
+            let (loss, gradient, tape) = device.compute_loss(state, inputs.get_input(state), &targets, 1e-7)?;
             (vec![loss as f32], gradient, tape)
         } else {
             let (output, tape) = device.run_forward(state, inputs.get_input(state))?;

@@ -1,7 +1,7 @@
 //! A restart replays its log on the device. A CPU would need half an hour for the log of an 8B stage.
 
 use shapeshift_model::GradientSum;
-use shapeshift_model::compute::{Backend, DeriveJob, Executor, LoggedUpdate, StageConfig, StoredState};
+use shapeshift_model::compute::{Backend, DeriveJob, Executor, LoggedUpdate, StageConfig, StoredState, UpdateSettings};
 
 use super::*;
 use crate::{EmulatedGpu, GpuProfile};
@@ -23,6 +23,7 @@ fn replay_logged_updates_on_the_device() {
         snapshot_parts: vec![parent.to_safetensors(0, 0).into()],
         snapshot_digest: parent.get_digest(),
         updates: vec![LoggedUpdate {
+            settings: UpdateSettings { optimizer: optimizer.clone(), codec: *config.codec },
             learning_rate_scale: 0.5,
             gradient: gradient.clone().into(),
             digest,

@@ -44,10 +44,13 @@ pub struct Arguments {
     /// The dataset from `prepare`. At least one first voter needs it; the rest of stage 0 fetches it.
     #[arg(long, value_name = "DIR")]
     dataset: Option<PathBuf>,
-    /// An HTTP server or public bucket with the output of `prepare`, instead of --dataset. A member of stage 0 reads
+    /// An http://, https:// or s3:// URL with the output of `prepare`, instead of --dataset. A member of stage 0 reads
     /// verified ranges from it on demand.
     #[arg(long, value_name = "URL")]
     dataset_url: Option<String>,
+    /// A TOML file for an s3:// URL: endpoint, region, access_key_id and secret_access_key.
+    #[arg(long, value_name = "FILE")]
+    s3_config: Option<PathBuf>,
     /// The output of `import`. At least one first voter needs it, and sends each member only its own stage.
     #[arg(long, value_name = "DIR")]
     import: Option<PathBuf>,
@@ -128,8 +131,12 @@ impl Arguments {
             shapeshift_data::DatasetManifest::read(path).context("invalid --dataset")?;
             settings.dataset_directory = Some(std::path::absolute(path)?);
         }
-        if let Some(url) = &self.dataset_url {
-            settings.dataset_url = Some(shapeshift_node::parse_dataset_url(url)?.into());
+        if let Some(path) = &self.s3_config {
+            settings.s3_config_path = Some(std::path::absolute(path)?);
+        }
+        settings.dataset_url = self.dataset_url.clone().or(settings.dataset_url.take());
+        if let Some(url) = &settings.dataset_url {
+            shapeshift_node::HttpSource::new(url, settings.s3_config_path.as_deref())?;
         }
         if let Some(path) = &self.import {
             ensure!(path.is_dir(), "--import {} is not a directory", path.display());

@@ -9,11 +9,12 @@ use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
 use shapeshift_protocol::inference::MAX_TOP_COUNT;
 use shapeshift_protocol::ledger::admission::{Appointment, FounderAction};
-use shapeshift_protocol::ledger::amendments::LearningRateChange;
+use shapeshift_protocol::ledger::amendments::{LearningRateChange, ScheduledChange, list_changeable_settings};
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
+use shapeshift_protocol::version::Position;
 
 use crate::founder::{
-    DEFAULT_VALIDITY, FounderOptions, Founders, create_dataset_action, fetch_or_read_ledger, get_unix_time,
+    DEFAULT_VALIDITY, FounderOptions, Founders, WeightedDataset, fetch_or_read_ledger, get_unix_time, install_mixture,
     parse_invitation_id, refuse_misspelled_name, submit_action,
 };
 use crate::inference::ensure_api_key;
@@ -57,12 +58,18 @@ enum Action {
         /// The checkpoint's step.
         #[arg(long, value_name = "N")]
         step: u64,
+        /// The checkpoint's epoch, if rollbacks have left several of this step. [default: the present timeline's]
+        #[arg(long, value_name = "N")]
+        epoch: Option<u64>,
     },
     /// Make a checkpoint the saved version. A paused or diverged run stays paused.
     Rollback {
         /// The checkpoint's step, as `status` lists it.
         #[arg(long, value_name = "N")]
         step: u64,
+        /// The checkpoint's epoch, if rollbacks have left several of this step. [default: the present timeline's]
+        #[arg(long, value_name = "N")]
+        epoch: Option<u64>,
         /// Skip the data of this many steps after the checkpoint.
         #[arg(long, value_name = "N", default_value_t = 0)]
         skip_steps: u64,
@@ -79,11 +86,15 @@ enum Action {
         #[arg(long, value_name = "N", default_value_t = 0)]
         warmup_steps: u64,
     },
-    /// Change the [containment] or [checkpoints] settings, the warmup or decay fraction, or the eviction timeout.
+    /// Change the optimizer, the batch, the sequence length, the codecs or a limit.
+    #[command(after_help = format!("Settings:\n  {}", list_changeable_settings().join("\n  ")))]
     Configure {
         /// A setting and its value, such as containment.max_activation_rms=1e7.
         #[arg(value_name = "NAME=VALUE", required = true, value_parser = parse_setting)]
         settings: Vec<(String, String)>,
+        /// The first step with these settings. [default: every step from now on, also after a rollback]
+        #[arg(long, value_name = "N")]
+        from_step: Option<u64>,
     },
     /// Give one founder's vote to a new key. If the run has accounts, continue with `reseal-names`.
     ReplaceFounder {
@@ -94,12 +105,18 @@ enum Action {
     },
     /// Encrypt the accounts' names for the present founders. Needs --data-dir.
     ResealNames,
-    /// Train the following steps on another dataset with the same tokenizer.
+    /// Train the following steps on another dataset, or on a mixture. All need the tokenizer of the first.
     Dataset {
-        /// The output of `prepare`.
-        #[arg(value_name = "DIR")]
-        directory: PathBuf,
-        /// The run's first dataset, into which the new one is linked or copied. [default: `dataset` in --data-dir]
+        /// An output of `prepare`, and its relative share of the tokens. The first one supplies the validation split.
+        #[arg(value_name = "DIR[=WEIGHT]", required = true)]
+        datasets: Vec<WeightedDataset>,
+        /// The first step with these datasets. [default: every step from now on, also after a rollback]
+        #[arg(long, value_name = "N")]
+        from_step: Option<u64>,
+        /// Read only the manifests, because the files are already in the subdirectory DIGEST of the nodes' --dataset-url.
+        #[arg(long)]
+        uploaded: bool,
+        /// The run's first dataset, into which the new ones are linked or copied. [default: `dataset` in --data-dir]
         #[arg(long, value_name = "DIR")]
         first_dataset: Option<PathBuf>,
     },
@@ -246,6 +263,14 @@ fn parse_setting(text: &str) -> anyhow::Result<(String, String)> {
     Ok((name.to_owned(), value.to_owned()))
 }
 
+fn collect_settings(settings: Vec<(String, String)>) -> anyhow::Result<BTreeMap<String, String>> {
+    let mut values = BTreeMap::new();
+    for (name, value) in settings {
+        ensure!(values.insert(name.clone(), value).is_none(), "setting {name} is named more than once");
+    }
+    Ok(values)
+}
+
 fn parse_payout(text: &str) -> anyhow::Result<(PublicKey, u64)> {
     let (identity, amount) = text.split_once('=').context("expected PUBLIC_KEY=AMOUNT")?;
     let amount = amount.parse().ok().filter(|amount| *amount > 0).context("expected a positive integer as AMOUNT")?;
@@ -316,20 +341,35 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 warmup_step_count: warmup_steps,
             })
         }
-        Action::Configure { settings } => FounderAction::Configure(settings.into_iter().collect()),
+        Action::Configure { settings, from_step: None } => FounderAction::Configure(collect_settings(settings)?),
+        Action::Configure { settings, from_step: first_step } => FounderAction::ScheduleChange(ScheduledChange {
+            first_step,
+            settings: collect_settings(settings)?,
+            mixture: None,
+        }),
         Action::ReplaceFounder { old_key, new_key } => FounderAction::ReplaceFounder { old_key, new_key },
         Action::ResealNames => {
             let ledger = fetch_or_read_ledger(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?;
             return founders.create_resealing_actions(&ledger)?.into_iter().try_for_each(propose_action);
         }
-        Action::Dataset { directory, first_dataset } => {
+        Action::Dataset { datasets, from_step: first_step, uploaded, first_dataset } => {
             let first_directory = first_dataset.or_else(|| Some(arguments.founder.data_dir.as_ref()?.join("dataset")));
-            create_dataset_action(&genesis, &directory, &first_directory.context("pass --first-dataset DIR")?)?
+            let first_directory = first_directory.context("pass --first-dataset DIR")?;
+            let mixture = Some(install_mixture(&genesis, &datasets, &first_directory, uploaded)?);
+            FounderAction::ScheduleChange(ScheduledChange { first_step, mixture, ..Default::default() })
         }
         Action::BillingKey { billing_key, allowance } => FounderAction::SetBillingKey { billing_key, allowance },
         Action::Checkpoint => FounderAction::PinCheckpoint,
-        Action::ReleaseCheckpoint { step } => FounderAction::ReleaseCheckpoint { step },
-        Action::Rollback { step, skip_steps } => FounderAction::RollBack { step, skipped_step_count: skip_steps },
+        Action::ReleaseCheckpoint { step, epoch: None } => FounderAction::ReleaseCheckpoint { step },
+        Action::ReleaseCheckpoint { step, epoch: Some(epoch) } => {
+            FounderAction::ReleaseCheckpointAt(Position { step, epoch })
+        }
+        Action::Rollback { step, epoch: Some(epoch), skip_steps } => {
+            FounderAction::RollBackTo { position: Position { step, epoch }, skipped_step_count: skip_steps }
+        }
+        Action::Rollback { step, epoch: None, skip_steps } => {
+            FounderAction::RollBack { step, skipped_step_count: skip_steps }
+        }
         Action::RotationInterval { interval } => FounderAction::SetRotationInterval(interval),
         Action::Revoke { invitation } => FounderAction::RevokeInvitation(invitation),
         Action::Remove { identity } => FounderAction::RemoveIdentity(identity),

@@ -114,7 +114,7 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     let report = Report {
         validation_loss: Some(compute_mean_loss(trainer.get_stages(), &validation.inputs, &validation.targets)?),
         peak_node_memory_bytes: get_peak_memory_bytes().unwrap_or_default(),
-        ..Report::from_steps(&steps, total_steps, config.training.batch_tokens)
+        ..Report::from_steps(&steps, total_steps, total_steps * config.training.batch_tokens as u64)
     };
     print_line(&report.format_summary());
     arguments.report.write_report(&report)

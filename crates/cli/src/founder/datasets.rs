@@ -1,44 +1,91 @@
-//! Checks the dataset that a proposal names, and gives it to a member of stage 0.
+//! Checks the datasets that a proposal names, and gives them to a member of stage 0.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::{Context, ensure};
-use shapeshift_data::{Dataset, DatasetManifest};
+use shapeshift_data::{Dataset, DatasetManifest, get_hash_file_name};
 use shapeshift_node::{create_private_directory, locate_dataset};
 use shapeshift_protocol::genesis::Genesis;
-use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::amendments::Mixture;
 use shapeshift_protocol::version::Digest;
 
 use crate::corpus::fit_config_to_dataset;
 
-/// `first_directory` has the manifest of the genesis's dataset, and receives the one in `directory` as a subdirectory.
-pub fn create_dataset_action(
+/// The sum of a mixture's weights in the ledger.
+const WEIGHT_SCALE: f64 = 1e9;
+
+/// The value of `DIR[=WEIGHT]`.
+#[derive(Clone)]
+pub struct WeightedDataset {
+    directory: PathBuf,
+    weight: Option<f64>,
+}
+
+impl FromStr for WeightedDataset {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let Some((directory, weight)) = text.rsplit_once('=').filter(|_| !Path::new(text).is_dir()) else {
+            return Ok(Self { directory: text.into(), weight: None });
+        };
+        let weight = weight.parse().ok().filter(|weight| (1e-30..=1e30).contains(weight));
+        Ok(Self { directory: directory.into(), weight: Some(weight.context("expected a positive number as WEIGHT")?) })
+    }
+}
+
+/// `first_directory` has the manifest of the genesis's dataset. Unless `is_uploaded`, it receives each of the other
+/// `datasets` as a subdirectory.
+pub fn install_mixture(
     genesis: &Genesis,
-    directory: &Path,
+    datasets: &[WeightedDataset],
     first_directory: &Path,
-) -> anyhow::Result<FounderAction> {
-    let manifest = DatasetManifest::read(directory).context("DIR is not an output of `shapeshift prepare`")?;
+    is_uploaded: bool,
+) -> anyhow::Result<Mixture> {
+    let has_weights = datasets.iter().all(|dataset| dataset.weight.is_some());
+    ensure!(has_weights || datasets.len() == 1, "each dataset of a mixture needs a weight, as in web=0.8 code=0.2");
     let first =
         DatasetManifest::read(first_directory).ok().filter(|first| first.get_digest() == genesis.dataset_digest);
     let first = first.with_context(|| {
         format!("--first-dataset {} does not hold the manifest of the genesis's dataset", first_directory.display())
     })?;
-    ensure!(manifest.tokenizer == first.tokenizer, "the tokenizer of {} differs from the run's", directory.display());
-    fit_config_to_dataset(&mut genesis.config.clone(), &manifest, "the new dataset")?;
-    Dataset::open(directory)?;
-    let digest = Digest(manifest.get_digest());
-    let destination = locate_dataset(first_directory, genesis.dataset_digest, digest);
-    create_private_directory(&destination)?;
-    for file in manifest.find_missing_files(&destination) {
-        let (source_path, path) = (directory.join(&file.name), destination.join(&file.name));
-        let _ = std::fs::remove_file(&path);
-        let result = std::fs::hard_link(&source_path, &path).or_else(|_| std::fs::copy(&source_path, &path).map(drop));
-        result.with_context(|| format!("cannot write {}", path.display()))?;
+    let total_weight: f64 = datasets.iter().map(|dataset| dataset.weight.unwrap_or(1.0)).sum();
+    let mut mixture = Mixture(Vec::new());
+    for WeightedDataset { directory, weight } in datasets {
+        let name = directory.display().to_string();
+        let manifest = DatasetManifest::read(directory)
+            .with_context(|| format!("{name} is not an output of `shapeshift prepare`"))?;
+        ensure!(manifest.tokenizer == first.tokenizer, "the tokenizer of {name} differs from the run's");
+        fit_config_to_dataset(&mut genesis.config.clone(), &manifest, &name)?;
+        let digest = Digest(manifest.get_digest());
+        if digest.0 != genesis.dataset_digest && !is_uploaded {
+            link_dataset(&manifest, directory, &locate_dataset(first_directory, genesis.dataset_digest, digest))?;
+        }
+        mixture.0.push((digest, (weight.unwrap_or(1.0) / total_weight * WEIGHT_SCALE).round() as u32));
     }
-    manifest.write(&destination)?;
+    mixture.validate()?;
+    Ok(mixture)
+}
+
+fn link_file(source_path: &Path, path: &Path) -> std::io::Result<()> {
+    let _ = std::fs::remove_file(path);
+    std::fs::hard_link(source_path, path).or_else(|_| std::fs::copy(source_path, path).map(drop))
+}
+
+fn link_dataset(manifest: &DatasetManifest, directory: &Path, destination: &Path) -> anyhow::Result<()> {
+    Dataset::open(directory)?;
+    create_private_directory(destination)?;
+    for file in manifest.find_missing_files(destination) {
+        let hash_file_name = Some(get_hash_file_name(&file.hash)).filter(|name| directory.join(name).exists());
+        for name in hash_file_name.into_iter().chain([file.name]) {
+            let path = destination.join(&name);
+            link_file(&directory.join(&name), &path).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
+    manifest.write(destination)?;
     eprintln!(
         "The dataset is in {}. A member of stage 0 must find that subdirectory in its --dataset or --dataset-url.",
         destination.display()
     );
-    Ok(FounderAction::SetDataset(digest))
+    Ok(())
 }

@@ -130,7 +130,7 @@ fn execute_proposal(
              with the same --data-dir applies it at most once; so does `propose --id {id}` anywhere. The cause"
         )
     })?;
-    if matches!(proposal.terms.action, FounderAction::RollBack { .. })
+    if proposal.terms.action.is_rollback()
         && let Some(cancellation) = fetch_ledger(directory)?.checkpoints.cancellation
     {
         record.remove()?;

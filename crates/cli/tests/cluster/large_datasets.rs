@@ -50,7 +50,7 @@ fn trains_on_ranges_from_an_unreliable_http_server_without_copying_shards() {
         "init --config config.toml --dataset dataset --stages 2 --replicas 2 --steps 40 {options}"
     ));
     workspace.assert_failure(
-        "node --data-dir other --genesis genesis.json --key voter-0.key --dataset-url s3://bucket",
+        "node --data-dir other --genesis genesis.json --key voter-0.key --dataset-url ftp://bucket",
         "https://",
     );
     let _voters = [0, 1, 2].map(|index| {

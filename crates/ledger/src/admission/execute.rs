@@ -45,7 +45,8 @@ impl Ledger {
                 self.replace_founder(proposal).map(|()| self.metering.require_resealing())?
             }
             FounderAction::ResealNames(names) => self.metering.reseal_names(&self.genesis, names)?,
-            FounderAction::SetDataset(digest) => self.change_dataset(*digest),
+            FounderAction::SetDataset(digest) => self.change_dataset(*digest)?,
+            FounderAction::ScheduleChange(change) => self.schedule_change(change)?,
             FounderAction::SetBillingKey { billing_key, allowance } => {
                 self.set_deposit_allowance(*billing_key, *allowance)
             }
@@ -53,8 +54,16 @@ impl Ledger {
                 self.top_up_account(*billing_key, account_id, *amount)?
             }
             FounderAction::PinCheckpoint => self.pin_checkpoint()?,
-            FounderAction::ReleaseCheckpoint { step } => self.release_checkpoint(*step)?,
-            FounderAction::RollBack { step, skipped_step_count } => self.begin_rollback(*step, *skipped_step_count)?,
+            FounderAction::ReleaseCheckpoint { step } => self.release_checkpoint(*step, None)?,
+            FounderAction::ReleaseCheckpointAt(position) => {
+                self.release_checkpoint(position.step, Some(position.epoch))?
+            }
+            FounderAction::RollBack { step, skipped_step_count } => {
+                self.begin_rollback(*step, None, *skipped_step_count)?
+            }
+            FounderAction::RollBackTo { position, skipped_step_count } => {
+                self.begin_rollback(position.step, Some(position.epoch), *skipped_step_count)?
+            }
             FounderAction::Extend { total_steps } if *total_steps <= self.total_steps => {
                 let requirement = format!("greater than the current total of {}", self.total_steps);
                 return Err(invalid_value("total_steps", total_steps.to_string(), requirement).into());

@@ -12,12 +12,12 @@ use super::invitation::{InvitationTerms, NotFounderError, add_founder_signature}
 use super::signatures::{QuorumError, SignatureSet};
 use super::text::{TextError, decode_text, encode_text};
 use super::vetters::Appointment;
-use crate::amendments::LearningRateChange;
+use crate::amendments::{self, LearningRateChange, ScheduledChange};
 use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
 use crate::metering::{MeteringCommand, SealedName};
-use crate::version::Digest;
+use crate::version::{Digest, Position};
 
 const PROPOSAL_DOMAIN: &str = "shapeshift proposal v1";
 const PROPOSAL_PREFIX: &str = "proposal1_";
@@ -83,6 +83,12 @@ pub enum FounderAction {
     SetBillingKey { billing_key: PublicKey, allowance: u64 },
     /// Deposits into an existing account, once per `reference`. `billing_key` signs this in place of the founders.
     TopUp { billing_key: PublicKey, account_id: String, amount: u64, reference: [u8; 16] },
+    /// Changes settings or datasets, at once or from a named step.
+    ScheduleChange(ScheduledChange),
+    /// Like `RollBack`, for one of several checkpoints of a step.
+    RollBackTo { position: Position, skipped_step_count: u64 },
+    /// Like `ReleaseCheckpoint`, for one of several checkpoints of a step.
+    ReleaseCheckpointAt(Position),
 }
 
 impl FounderAction {
@@ -99,16 +105,23 @@ impl FounderAction {
             | Self::SetBillingKey { .. }
             | Self::TopUp { .. }
             | Self::SetLearningRate(_)
-            | Self::Configure(_)
             | Self::ReplaceFounder { .. }
             | Self::ResealNames(_) => Some(Feature::Amendments),
+            Self::Configure(settings) => Some(amendments::get_required_feature(settings)),
+            Self::ScheduleChange(_) | Self::RollBackTo { .. } | Self::ReleaseCheckpointAt(_) => {
+                Some(Feature::ScheduledChanges)
+            }
             _ => None,
         }
     }
 
     /// Whether executing the action twice has twice the effect.
     pub fn is_cumulative(&self) -> bool {
-        matches!(self, Self::Metering(command) if command.is_cumulative()) || matches!(self, Self::RollBack { .. })
+        matches!(self, Self::Metering(command) if command.is_cumulative()) || self.is_rollback()
+    }
+
+    pub fn is_rollback(&self) -> bool {
+        matches!(self, Self::RollBack { .. } | Self::RollBackTo { .. })
     }
 
     /// Whether the actions differ at most in who proposed them and when.
@@ -265,6 +278,13 @@ impl fmt::Display for FounderAction {
             Self::RollBack { step, skipped_step_count } => {
                 write!(formatter, "roll back to step {step} and skip the data of {skipped_step_count} steps")
             }
+            &Self::RollBackTo { position: Position { step, epoch }, skipped_step_count } => {
+                write!(formatter, "{} (the checkpoint of epoch {epoch})", Self::RollBack { step, skipped_step_count })
+            }
+            Self::ReleaseCheckpointAt(Position { step, epoch }) => {
+                write!(formatter, "release the checkpoint of step {step} and epoch {epoch}")
+            }
+            Self::ScheduleChange(change) => write!(formatter, "train with {change}"),
             Self::Recover { generation, voters } => {
                 let voters: Vec<_> = voters.iter().map(PublicKey::to_string).collect();
                 write!(formatter, "recover as generation {generation} with the voters {}", voters.join(", "))

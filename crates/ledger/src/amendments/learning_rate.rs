@@ -49,7 +49,7 @@ impl Ledger {
         let reason = if !(0.0..=MAX_LEARNING_RATE_SCALE).contains(&factor) {
             format!("the factor is {factor}, but must be between 0 and {MAX_LEARNING_RATE_SCALE}")
         } else if first_warmup_step < next_step {
-            format!("the first step is {first_warmup_step}, but must be at least {next_step}, the next unsaved one")
+            return Err(AmendmentRefusal::SavedStep { first_step: first_warmup_step, next_step });
         } else if earlier_count >= MAX_PERIOD_COUNT {
             format!("the schedule has {MAX_PERIOD_COUNT} factors; one without a first step replaces them all")
         } else {

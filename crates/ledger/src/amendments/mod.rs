@@ -3,33 +3,28 @@
 //! `Ledger::genesis` has the amended contents, and the original text and run ID.
 
 mod learning_rate;
+mod mixture;
+mod schedule;
+mod settings;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 pub use self::learning_rate::LearningRateChange;
 use self::learning_rate::LearningRatePeriod;
+pub(crate) use self::mixture::DataPosition;
+pub use self::mixture::{DatasetSequences, Mixture};
+pub use self::schedule::ScheduledChange;
+pub(crate) use self::settings::get_required_feature;
+pub use self::settings::{SettingChanges, list_changeable_settings};
 use crate::admission::{FounderAction, Proposal, QuorumError};
+use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::version::Digest;
-use crate::{Genesis, Ledger, Refusal, RunConfig};
+use crate::{Genesis, Ledger, Refusal};
 
-/// Stored updates are replayed under the present settings, so none of these may affect the result of an update.
-const CHANGEABLE_SETTINGS: [&str; 10] = [
-    "checkpoints.divergence_loss_ratio",
-    "checkpoints.divergence_step_count",
-    "checkpoints.interval_steps",
-    "checkpoints.periodic_count",
-    "containment.max_activation_rms",
-    "containment.max_gradient_rms",
-    "containment.max_weight_gradient_norm",
-    "membership.eviction_timeout",
-    "optimizer.decay_fraction",
-    "optimizer.warmup_fraction",
-];
 /// Every node verifies all changes whenever it decodes a ledger.
 const MAX_FOUNDER_CHANGE_COUNT: usize = 64;
 
@@ -37,20 +32,28 @@ const MAX_FOUNDER_CHANGE_COUNT: usize = 64;
 pub struct Amendments {
     /// Each replaces one key, and is signed by the founders before it.
     pub founder_changes: Vec<Proposal>,
-    /// The text of each changed setting, by its name.
-    pub settings: BTreeMap<String, String>,
+    /// The changes from before [`Feature::ScheduledChanges`]. `schedule` overrides them and `dataset_digest`.
+    settings: SettingChanges,
     learning_rate_periods: Vec<LearningRatePeriod>,
     dataset_digest: Option<Digest>,
     /// What each billing key may still deposit.
     pub deposit_allowances: BTreeMap<PublicKey, u64>,
+    /// In the order of their first steps.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    schedule: Vec<ScheduledChange>,
+    /// The saved step when the present settings took effect.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    last_change_step: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum AmendmentRefusal {
-    #[error("{0:?} cannot be changed; expected one of {names}", names = CHANGEABLE_SETTINGS.join(", "))]
+    #[error("{0:?} cannot be changed; expected one of {names}", names = list_changeable_settings().join(", "))]
     FixedSetting(String),
     #[error("{0}")]
     InvalidValue(String),
+    #[error("the first step is {first_step}, but must be at least {next_step}, the next unsaved one")]
+    SavedStep { first_step: u64, next_step: u64 },
     #[error("the proposal does not replace a founder")]
     OtherAction,
     #[error("the replacement of a founder has {0}")]
@@ -65,6 +68,12 @@ pub enum AmendmentRefusal {
     ExceededAllowance { billing_key: PublicKey, amount: u64, allowance: u64 },
     #[error("key {0} is not a billing key, or its allowance is used up")]
     UnknownBillingKey(PublicKey),
+}
+
+impl AmendmentRefusal {
+    fn from_error(error: impl ToString) -> Self {
+        Self::InvalidValue(error.to_string())
+    }
 }
 
 impl Genesis {
@@ -95,20 +104,6 @@ impl Genesis {
         verify(self)
             .or_else(|error| self.list_founder_sets().skip(1).find_map(|genesis| verify(genesis).ok()).ok_or(error))
     }
-
-    fn apply_settings(&self, settings: &BTreeMap<String, String>) -> Result<Self, AmendmentRefusal> {
-        let mut config = self.config.clone();
-        for (name, text) in settings {
-            let path = name.split_once('.').filter(|_| CHANGEABLE_SETTINGS.contains(&name.as_str()));
-            let (section, key) = path.ok_or_else(|| AmendmentRefusal::FixedSetting(name.clone()))?;
-            let mut fields = serde_json::to_value(&config).expect("a configuration is serializable");
-            fields[section][key] = text.parse().map_or_else(|_| Value::from(text.as_str()), Value::Number);
-            config = RunConfig::deserialize(fields)
-                .map_err(|error| AmendmentRefusal::InvalidValue(format!("{name} cannot be {text:?}: {error}")))?;
-        }
-        config.validate().map_err(|error| AmendmentRefusal::InvalidValue(error.to_string()))?;
-        Ok(self.replace_config(config))
-    }
 }
 
 impl Ledger {
@@ -117,8 +112,10 @@ impl Ledger {
         for proposal in std::mem::take(&mut self.amendments.founder_changes) {
             self.replace_founder(&proposal)?;
         }
-        if !self.amendments.settings.is_empty() {
-            self.genesis = Arc::new(self.genesis.apply_settings(&self.amendments.settings)?);
+        if !self.amendments.settings.is_empty() || !self.amendments.schedule.is_empty() {
+            self.get_config().validate().map_err(AmendmentRefusal::from_error)?;
+            self.validate_schedule()?;
+            self.refresh_config();
         }
         Ok(())
     }
@@ -129,17 +126,17 @@ impl Ledger {
         Ok(())
     }
 
-    /// The digest of the manifest of the dataset on which the unsaved steps train. The genesis names the first one.
-    pub fn get_dataset_digest(&self) -> Digest {
-        self.amendments.dataset_digest.unwrap_or(Digest(self.genesis.dataset_digest))
-    }
-
-    pub(crate) fn change_dataset(&mut self, digest: Digest) {
-        if digest != self.get_dataset_digest() {
+    pub(crate) fn change_dataset(&mut self, digest: Digest) -> Result<(), AmendmentRefusal> {
+        let mixture = Mixture::from_dataset(digest);
+        if self.is_active(Feature::ScheduledChanges) {
+            return self.schedule_change(&ScheduledChange { mixture: Some(mixture), ..Default::default() });
+        }
+        if mixture != self.get_mixture() {
             self.amendments.dataset_digest = Some(digest);
             self.forget_losses();
             self.abort_attempt();
         }
+        Ok(())
     }
 
     pub(crate) fn set_deposit_allowance(&mut self, billing_key: PublicKey, allowance: u64) {
@@ -172,9 +169,13 @@ impl Ledger {
     }
 
     /// The settings apply from the next unsaved step.
-    pub(crate) fn change_settings(&mut self, settings: &BTreeMap<String, String>) -> Result<(), AmendmentRefusal> {
-        self.genesis = Arc::new(self.genesis.apply_settings(settings)?);
-        self.amendments.settings.extend(settings.clone());
+    pub(crate) fn change_settings(&mut self, settings: &SettingChanges) -> Result<(), AmendmentRefusal> {
+        if self.is_active(Feature::ScheduledChanges) {
+            return self.schedule_change(&ScheduledChange { settings: settings.clone(), ..Default::default() });
+        }
+        let changes = self.get_setting_changes().into_iter().chain(settings.clone()).collect();
+        self.genesis = Arc::new(self.genesis.replace_config(self.genesis.derive_config(&changes)?));
+        self.amendments.settings = changes;
         self.abort_attempt();
         Ok(())
     }

@@ -11,6 +11,7 @@ pub use self::divergence::Divergence;
 use self::divergence::LossTrend;
 pub use self::rollback::{Cancellation, Rollback};
 use crate::admission::{FounderAction, Proposal};
+use crate::amendments::DataPosition;
 use crate::feature::Feature;
 use crate::version::{Position, Version};
 use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, SavedVersion};
@@ -56,9 +57,11 @@ pub struct Checkpoint {
     /// Whether every stage has had two holders.
     pub is_complete: bool,
     /// Whether a rollback has left this checkpoint's timeline.
-    is_abandoned: bool,
-    skipped_step_count: u64,
+    pub is_abandoned: bool,
+    pub(crate) skipped_step_count: u64,
     loss_trend: Option<LossTrend>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) data_position: Option<DataPosition>,
 }
 
 impl Checkpoint {
@@ -82,6 +85,9 @@ pub struct CheckpointState {
     loss_trend: Option<LossTrend>,
     /// The reporters and senders of the tensors that were refused since the last saved step.
     refusals: BTreeSet<(MemberId, MemberId)>,
+    /// That of the saved version. Without scheduled changes it follows from the step and `skipped_step_count`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) data_position: Option<DataPosition>,
 }
 
 impl CheckpointState {
@@ -98,7 +104,10 @@ impl CheckpointState {
         let is_well_formed = |Checkpoint { saved, skipped_step_count, .. }: &Checkpoint| {
             saved.stages.len() == stage_count && saved.position.step.max(*skipped_step_count) < MAX_COUNTER
         };
-        self.retained.iter().all(is_well_formed) && self.skipped_step_count <= rollback::MAX_SKIPPED_STEP_COUNT
+        let positions = self.retained.iter().map(|checkpoint| &checkpoint.data_position).chain([&self.data_position]);
+        positions.flatten().all(DataPosition::is_well_formed)
+            && self.retained.iter().all(is_well_formed)
+            && self.skipped_step_count <= rollback::MAX_SKIPPED_STEP_COUNT
     }
 }
 
@@ -136,6 +145,12 @@ pub enum CheckpointRefusal {
     TooManyPins,
     #[error("step {step} is not among the eligible checkpoints, whose steps are {steps:?}")]
     UnknownStep { step: u64, steps: BTreeSet<u64> },
+    #[error("no eligible checkpoint of step {step} has epoch {epoch}; their epochs are {epochs:?}")]
+    UnknownEpoch { step: u64, epoch: u64, epochs: Vec<u64> },
+    #[error(
+        "step {step} has only checkpoints of abandoned timelines, with the epochs {epochs:?}; select one with --epoch"
+    )]
+    AmbiguousStep { step: u64, epochs: Vec<u64> },
     #[error("no available member of stage {stage_index} holds the checkpoint of step {step}")]
     NoHolder { step: u64, stage_index: usize },
     #[error("the run would skip {0} steps of data, but the limit is {limit}", limit = rollback::MAX_SKIPPED_STEP_COUNT)]
@@ -166,8 +181,7 @@ impl Ledger {
             self.checkpoints.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Pinned);
         match proposal.terms.action {
             FounderAction::PinCheckpoint => pinned.next_back().is_some_and(|checkpoint| !checkpoint.is_complete),
-            FounderAction::RollBack { .. } => self.checkpoints.rollback.is_some(),
-            _ => false,
+            ref action => action.is_rollback() && self.checkpoints.rollback.is_some(),
         }
     }
 
@@ -231,6 +245,8 @@ impl Ledger {
             return;
         }
         self.checkpoints.refusals.clear();
+        // A batch of conversations may have no target, and then has a loss of 0.
+        let training_loss = training_loss.filter(|loss| *loss != 0.0 || !self.is_active(Feature::ScheduledChanges));
         let is_spike = training_loss.is_some_and(|loss| self.record_training_loss(loss));
         let interval = self.get_config().checkpoints.interval_steps.unwrap_or((self.total_steps / 10).clamp(10, 500));
         if !is_spike && self.get_saved_step().is_multiple_of(interval) {
@@ -260,6 +276,7 @@ impl Ledger {
             is_abandoned: false,
             skipped_step_count,
             loss_trend,
+            data_position: self.checkpoints.data_position.clone(),
         });
     }
 
@@ -285,25 +302,35 @@ impl Ledger {
     }
 
     /// The checkpoint then expires like a periodic one.
-    pub(crate) fn release_checkpoint(&mut self, step: u64) -> Result<(), CheckpointRefusal> {
-        let index = self.find_checkpoint_index(step, |checkpoint| checkpoint.kind == CheckpointKind::Pinned)?;
+    pub(crate) fn release_checkpoint(&mut self, step: u64, epoch: Option<u64>) -> Result<(), CheckpointRefusal> {
+        let index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.kind == CheckpointKind::Pinned)?;
         self.checkpoints.retained[index].kind = CheckpointKind::Periodic;
         self.expire_checkpoints();
         Ok(())
     }
 
-    /// Prefers the present timeline if several have a checkpoint of `step`.
+    /// `epoch` selects among the checkpoints of `step`, of which each timeline can have one. The default is the present one's.
     fn find_checkpoint_index(
         &self,
         step: u64,
+        epoch: Option<u64>,
         is_eligible: impl Fn(&Checkpoint) -> bool,
     ) -> Result<usize, CheckpointRefusal> {
-        let steps = self
-            .checkpoints
-            .retained
-            .iter()
-            .map(|checkpoint| is_eligible(checkpoint).then_some(checkpoint.saved.position.step));
-        let index = steps.clone().rposition(|other| other == Some(step));
-        index.ok_or_else(|| CheckpointRefusal::UnknownStep { step, steps: steps.flatten().collect() })
+        let eligible = self.checkpoints.retained.iter().enumerate().filter(|(_, checkpoint)| is_eligible(checkpoint));
+        let positions = eligible.map(|(index, checkpoint)| (index, checkpoint.saved.position));
+        let candidates = positions.clone().filter(|(_, position)| position.step == step);
+        let epochs = Vec::from_iter(candidates.clone().map(|(_, position)| position.epoch));
+        let Some(&last_epoch) = epochs.last() else {
+            let steps = positions.map(|(_, position)| position.step).collect();
+            return Err(CheckpointRefusal::UnknownStep { step, steps });
+        };
+        let is_ambiguous =
+            epochs.len() > 1 && candidates.clone().all(|(index, _)| self.checkpoints.retained[index].is_abandoned);
+        if epoch.is_none() && is_ambiguous && self.is_active(Feature::ScheduledChanges) {
+            return Err(CheckpointRefusal::AmbiguousStep { step, epochs });
+        }
+        let epoch = epoch.unwrap_or(last_epoch);
+        let index = candidates.rev().find(|(_, position)| position.epoch == epoch).map(|(index, _)| index);
+        index.ok_or(CheckpointRefusal::UnknownEpoch { step, epoch, epochs })
     }
 }

@@ -57,8 +57,13 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn begin_rollback(&mut self, step: u64, skipped_step_count: u64) -> Result<(), CheckpointRefusal> {
-        let index = self.find_checkpoint_index(step, |checkpoint| checkpoint.is_complete)?;
+    pub(crate) fn begin_rollback(
+        &mut self,
+        step: u64,
+        epoch: Option<u64>,
+        skipped_step_count: u64,
+    ) -> Result<(), CheckpointRefusal> {
+        let index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.is_complete)?;
         let checkpoint = &self.checkpoints.retained[index];
         if let Some(stage_index) = self.find_stage_without_source(checkpoint) {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
@@ -125,8 +130,10 @@ impl Ledger {
         else {
             return Err(CheckpointRefusal::UnpreparedRollback(attempt).into());
         };
+        let previous_mixture = self.get_mixture();
         let mut retained = std::mem::take(&mut self.checkpoints.retained);
-        let Checkpoint { mut saved, loss_trend, .. } = retained[index].clone();
+        let Checkpoint { mut saved, loss_trend, data_position, .. } = retained[index].clone();
+        let newly_skipped_count = rollback.skipped_step_count.saturating_sub(retained[index].skipped_step_count);
         for (offset, checkpoint) in retained[index..].iter_mut().enumerate() {
             checkpoint.is_abandoned = offset > 0;
         }
@@ -140,12 +147,15 @@ impl Ledger {
             timeline_epoch: self.next_epoch,
             skipped_step_count,
             loss_trend,
+            data_position,
             ..Default::default()
         };
         saved.position.epoch = self.next_epoch;
         self.next_epoch += 1;
         (self.saved, self.total_steps) = (Some(saved), self.total_steps.max(step));
         (self.plans, self.depth_change, self.serving.validation) = Default::default();
+        self.apply_due_changes(&previous_mixture);
+        self.skip_batches(newly_skipped_count.min(MAX_SKIPPED_STEP_COUNT));
         self.abort_attempt();
         // The checkpoint's boundaries are still in the bases of its own epoch.
         self.begin_rotation(self.next_epoch, step)

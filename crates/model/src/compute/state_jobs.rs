@@ -5,9 +5,12 @@ use std::borrow::Cow;
 use bytes::Bytes;
 
 use super::handle::UpdateKind;
-use super::{StageConfig, StateId, UpdateId, WeakHandle};
+use super::{Backend, Job, JobError, StageConfig, StateId, UpdateId, WeakHandle};
 use crate::digest::combine_digests;
-use crate::{BoundaryBases, EncodedBases, FoldKind, ModelError, Residual, Seed, StageState, read_basis_digest};
+use crate::{
+    BoundaryBases, CodecConfig, EncodedBases, FoldKind, ModelError, OptimizerConfig, Residual, Seed, StageState,
+    read_basis_digest,
+};
 
 /// Creates a state. The result has the same bits on every backend, and no device failure makes the job fail.
 pub enum DeriveJob {
@@ -79,6 +82,33 @@ pub struct PartialUpdateJob {
     pub progress: WeakHandle<UpdateKind>,
 }
 
+/// The settings on which the result of an update depends. Those of an earlier step may differ from the present ones.
+#[derive(Clone)]
+pub struct UpdateSettings {
+    pub optimizer: OptimizerConfig,
+    pub codec: CodecConfig,
+}
+
+impl UpdateSettings {
+    pub(super) fn override_config<'a>(&'a self, config: StageConfig<'a>) -> StageConfig<'a> {
+        StageConfig { optimizer: &self.optimizer, codec: &self.codec, ..config }
+    }
+}
+
+/// Runs `job` with `settings` instead of the present ones.
+pub struct ReplayJob {
+    pub job: DeriveJob,
+    pub settings: UpdateSettings,
+}
+
+impl Job for ReplayJob {
+    type Output = DerivedState;
+
+    fn run(self, backend: &dyn Backend, config: StageConfig) -> Result<DerivedState, JobError> {
+        self.job.run(backend, self.settings.override_config(config))
+    }
+}
+
 /// A snapshot and the updates after it, each with the digest that it must give.
 pub struct StoredState {
     /// Consecutive parts of a `safetensors` file.
@@ -98,6 +128,7 @@ pub struct StoredBases {
 
 /// One update of a [`StoredState`].
 pub struct LoggedUpdate {
+    pub settings: UpdateSettings,
     pub learning_rate_scale: f32,
     pub gradient: Bytes,
     pub digest: [u8; 32],
@@ -108,13 +139,18 @@ pub struct LoggedUpdate {
 impl StoredState {
     /// Replays the updates in host memory, and checks the digest after each.
     pub fn restore(self, config: StageConfig) -> Result<StageState, ModelError> {
-        let optimizer = config.get_stage_optimizer();
         self.restore_with(
             config,
             |state| state,
             |state| state,
             |parent, update| {
-                parent.apply_update(&optimizer, config.codec, update.learning_rate_scale, &update.gradient)
+                let config = update.settings.override_config(config);
+                parent.apply_update(
+                    &config.get_stage_optimizer(),
+                    config.codec,
+                    update.learning_rate_scale,
+                    &update.gradient,
+                )
             },
         )
     }

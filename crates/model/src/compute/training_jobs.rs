@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{GradientSumId, StateId, TapeId, WeightTapeId};
-use crate::Residual;
+use crate::{LossSum, Residual};
 
 /// What a tensor between two stages contains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,15 +40,10 @@ impl TensorKind {
     }
 }
 
-/// The training tokens.
+/// The training tokens of one microbatch.
 pub trait Corpus: Send {
-    /// Returns the inputs and the targets of `sequences`, in the order that `data_seed` determines.
-    fn read_sequences(
-        &self,
-        data_seed: &[u8; 32],
-        sequences: Range<u64>,
-        sequence_length: usize,
-    ) -> Result<(Vec<u32>, Vec<u32>), String>;
+    /// Returns the inputs and the targets in the order that `data_seed` determines.
+    fn read_sequences(&self, data_seed: &[u8; 32], sequence_length: usize) -> Result<(Vec<u32>, Vec<u32>), String>;
 }
 
 /// Where a microbatch's input comes from.
@@ -94,7 +89,7 @@ pub struct BackwardOutput {
     pub gradient: Option<Bytes>,
     pub weight_tape: WeightTapeId,
     /// The summed cross-entropy; zero before the last stage.
-    pub loss: f64,
+    pub loss: LossSum,
 }
 
 /// A discarded pass that starts threads and touches the memory of `microbatch_count` tapes, up to `tape_byte_limit`.

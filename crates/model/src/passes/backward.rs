@@ -131,6 +131,7 @@ impl StageWeights {
         self.check_input(self.is_last_stage(), || "only the last stage takes compute_loss".into())?;
         let row_count = self.count_sequence_rows(input)?;
         ModelError::check_length("targets", targets.len(), row_count)?;
-        self.get_config().check_tokens(targets).map(|()| row_count)
+        let counted_targets = Vec::from_iter(targets.iter().copied().filter(|target| *target != crate::IGNORED_TARGET));
+        self.get_config().check_tokens(&counted_targets).map(|()| row_count)
     }
 }

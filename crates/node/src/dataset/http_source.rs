@@ -1,25 +1,23 @@
-//! Reads ranges of a dataset's files from an HTTP server or a public bucket.
+//! Reads ranges of a dataset's files from an HTTP server or an S3 bucket.
 
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 
 use reqwest::header::{CONTENT_RANGE, RANGE};
 use reqwest::redirect::Policy;
 use reqwest::{Client, StatusCode, Url};
 
 use super::remote::FileRange;
+use super::s3::S3Location;
 use crate::error::NodeError;
 use crate::file_transfer::CHUNK_TIMEOUT;
 
-pub(super) struct HttpSource {
+/// The value of `--dataset-url`.
+pub struct HttpSource {
     client: Client,
     url: Url,
-}
-
-/// Parses the value of `--dataset-url`.
-pub fn parse_dataset_url(text: &str) -> Result<Url, NodeError> {
-    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    url.ok_or_else(|| NodeError::Refused(format!("--dataset-url is {text:?}, expected an http:// or https:// URL")))
+    s3_location: Option<S3Location>,
 }
 
 /// Keeps the cause, and omits the URL, which may hold a credential.
@@ -30,22 +28,42 @@ fn convert_error(error: reqwest::Error) -> io::Error {
 }
 
 impl HttpSource {
-    pub fn new(url: &str) -> Result<Self, NodeError> {
+    /// Checks `url`, and the file of `--s3-config` if it needs one. No request is sent.
+    pub fn new(url: &str, s3_config_path: Option<&Path>) -> Result<Self, NodeError> {
+        let refuse = |reason: String| NodeError::Refused(format!("--dataset-url: {reason}"));
+        let url = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https" | "s3"));
+        let url = url.ok_or_else(|| refuse("expected an http://, https:// or s3:// URL".into()))?;
+        let s3_location = match (url.scheme(), s3_config_path) {
+            ("s3", Some(path)) => Some(S3Location::new(&url, path).map_err(refuse)?),
+            ("s3", None) => return Err(refuse("an s3:// URL needs --s3-config FILE, which names the endpoint".into())),
+            _ => None,
+        };
         // A redirect would lead to an address that no option names.
         let builder = Client::builder().redirect(Policy::none()).no_proxy();
         let client = builder.connect_timeout(CHUNK_TIMEOUT).read_timeout(CHUNK_TIMEOUT).build();
-        let client = client.map_err(|error| NodeError::Refused(format!("--dataset-url: {}", convert_error(error))))?;
-        Ok(Self { client, url: parse_dataset_url(url)? })
+        let client = client.map_err(|error| refuse(convert_error(error).to_string()))?;
+        let source = Self { client, url, s3_location };
+        source.locate_file("").map_err(NodeError::Refused)?;
+        Ok(source)
     }
 
     /// Returns the URL without its credentials and query.
-    pub fn describe_location(&self) -> String {
-        self.url.origin().ascii_serialization() + self.url.path()
+    pub(super) fn describe_location(&self) -> String {
+        let host = self.url.authority().rsplit('@').next().unwrap_or_default();
+        format!("{}://{host}{}", self.url.scheme(), self.url.path())
     }
 
-    pub async fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<FileRange> {
+    fn locate_file(&self, name: &str) -> Result<Url, String> {
+        if let Some(location) = &self.s3_location {
+            return location.sign_request(name);
+        }
         let mut url = self.url.clone();
-        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push(name);
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(name.split('/'));
+        Ok(url)
+    }
+
+    pub(super) async fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<FileRange> {
+        let url = self.locate_file(name).map_err(io::Error::other)?;
         let request = self.client.get(url).header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         let mut response = request.send().await.map_err(convert_error)?;
         let content_range = response.headers().get(CONTENT_RANGE).and_then(|value| value.to_str().ok());

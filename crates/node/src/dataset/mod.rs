@@ -5,6 +5,7 @@ mod http_source;
 mod peer_client;
 mod remote;
 mod replication;
+mod s3;
 mod server;
 mod succession;
 #[cfg(test)]
@@ -13,19 +14,18 @@ mod tests;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use shapeshift_data::{Dataset, DatasetManifest, DirectoryStore, FileStore, VerifiedReader};
-use shapeshift_protocol::config::RunConfig;
+use shapeshift_data::{Dataset, DatasetManifest, DirectoryStore, FileStore, Prefetcher, VerifiedReader};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::status::DownloadProgress;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
-pub use self::http_source::parse_dataset_url;
+pub use self::http_source::HttpSource;
 pub(crate) use self::peer_client::PeerClient;
 use self::remote::RemoteSources;
 use self::replication::Replication;
-use self::server::ServedFiles;
-pub(crate) use self::succession::DatasetTask;
+use self::server::{ServedDatasets, ServedFiles};
+pub(crate) use self::succession::DatasetTracker;
 pub use self::succession::locate_dataset;
 use crate::error::NodeError;
 use crate::file_transfer::{FileMessage, RETRY_DELAY};
@@ -46,13 +46,31 @@ pub(crate) struct DatasetStatus {
 pub(crate) struct DatasetLocations {
     /// The manifest's digest in the ledger.
     pub digest: [u8; 32],
+    /// Precedes the names of its files in requests: nothing for the genesis's dataset, and otherwise `DIGEST/`.
+    pub name_prefix: String,
     /// Receives the files that the node fetches.
     pub own_directory: PathBuf,
     /// The value of `--dataset`, which the node only reads.
     pub given_directory: Option<PathBuf>,
-    pub url: Option<String>,
+    pub object_store: Option<Arc<HttpSource>>,
     /// What `--max-disk` leaves for a background copy.
     pub disk_byte_limit: Option<u64>,
+}
+
+/// What all datasets of a node share.
+pub(crate) struct DatasetExchange {
+    client: Arc<PeerClient>,
+    served_datasets: ServedDatasets,
+    prefetcher: OnceLock<Option<Arc<Prefetcher>>>,
+}
+
+impl DatasetExchange {
+    /// Starts to handle the `incoming` messages of peers.
+    pub fn start(client: PeerClient, incoming: mpsc::Receiver<(PublicKey, FileMessage)>) -> Arc<Self> {
+        let (client, served_datasets) = (Arc::new(client), ServedDatasets::default());
+        tokio::spawn(server::handle_messages(incoming, client.clone(), served_datasets.clone()));
+        Arc::new(Self { client, served_datasets, prefetcher: OnceLock::new() })
+    }
 }
 
 /// Opens the dataset, and then keeps the local copy intact.
@@ -60,7 +78,7 @@ pub(crate) struct DatasetLoader {
     locations: DatasetLocations,
     sources: Arc<RemoteSources>,
     reader: Arc<VerifiedReader>,
-    served_files: Arc<OnceLock<ServedFiles>>,
+    exchange: Arc<DatasetExchange>,
     pub status: watch::Sender<DatasetStatus>,
 }
 
@@ -87,11 +105,12 @@ impl DatasetLocations {
         std::iter::once(&self.own_directory).chain(&self.given_directory)
     }
 
-    /// Fails if `--dataset` names another dataset.
+    /// Fails if `--dataset` names another dataset than the genesis. A later one need not be there.
     fn read_local_manifest(&self) -> Result<Option<DatasetManifest>, NodeError> {
         let expected_digest = self.digest;
-        let Some(directory) = self.given_directory.clone() else {
-            return Ok(DatasetManifest::read(&self.own_directory).ok().filter(|it| it.get_digest() == expected_digest));
+        let Some(directory) = self.given_directory.clone().filter(|_| self.name_prefix.is_empty()) else {
+            let mut manifests = self.list_directories().filter_map(|directory| DatasetManifest::read(directory).ok());
+            return Ok(manifests.find(|manifest| manifest.get_digest() == expected_digest));
         };
         let manifest = DatasetManifest::read(&directory)?;
         match manifest.get_digest() {
@@ -102,30 +121,26 @@ impl DatasetLocations {
 }
 
 impl DatasetLoader {
-    /// Starts to handle the `incoming` messages of peers.
-    pub fn start(
-        locations: DatasetLocations,
-        client: PeerClient,
-        incoming: mpsc::Receiver<(PublicKey, FileMessage)>,
-    ) -> Result<Self, NodeError> {
-        let (client, served_files) = (Arc::new(client), Arc::new(OnceLock::new()));
-        tokio::spawn(server::handle_messages(incoming, client.clone(), served_files.clone()));
-        let sources = Arc::new(RemoteSources::new(locations.url.as_deref(), client)?);
+    pub fn new(locations: DatasetLocations, exchange: Arc<DatasetExchange>) -> Self {
+        let (object_store, name_prefix) = (locations.object_store.clone(), locations.name_prefix.clone());
+        let sources = Arc::new(RemoteSources::new(object_store, exchange.client.clone(), name_prefix));
         let create_store = |path: &PathBuf| -> Arc<dyn FileStore> {
             Arc::new(DirectoryStore { path: path.clone(), is_writable: *path == locations.own_directory })
         };
         let (local_stores, remote) = (locations.list_directories().map(create_store).collect(), sources.clone());
         let reader = Arc::new(VerifiedReader::new(local_stores, Box::new(move || remote.list_stores())));
-        Ok(Self { locations, sources, reader, served_files, status: watch::Sender::default() })
+        Self { locations, sources, reader, exchange, status: watch::Sender::default() }
     }
 
     /// Retries for as long as no source has what it needs. The caller then runs the returned [`Replication`].
-    pub async fn open_dataset(self, config: &RunConfig) -> Result<(Arc<Dataset>, Replication), NodeError> {
+    pub async fn open_dataset(self) -> Result<(Arc<Dataset>, Replication), NodeError> {
         let manifest = Arc::new(self.obtain_manifest().await?);
         let list_object_stores = Box::new(move || self.sources.list_object_stores());
-        self.served_files.get_or_init(|| ServedFiles::new(manifest.clone(), self.reader.clone(), list_object_stores));
+        let served_files = Arc::new(ServedFiles::new(manifest.clone(), self.reader.clone(), list_object_stores));
+        self.exchange.served_datasets.lock().insert(self.locations.name_prefix.clone(), Arc::downgrade(&served_files));
         let mut replication =
-            Replication::plan(self.locations, manifest.clone(), self.reader.clone(), self.status.clone()).await;
+            Replication::plan(self.locations, manifest.clone(), self.reader.clone(), self.status.clone(), served_files)
+                .await;
         if manifest.count_token_bytes() <= MAX_EAGER_BYTES {
             replication.copy_missing_files().await;
         }
@@ -138,18 +153,18 @@ impl DatasetLoader {
             tokio::time::sleep(RETRY_DELAY).await;
         };
         if !replication.is_complete() {
-            dataset.enable_prefetching(config.get_sequences_per_step() as u64, config.model.sequence_length);
+            dataset.set_prefetcher(self.exchange.prefetcher.get_or_init(Prefetcher::start).clone());
         }
         self.status.send_replace(DatasetStatus::default());
         Ok((Arc::new(dataset), replication))
     }
 
     async fn obtain_manifest(&self) -> Result<DatasetManifest, NodeError> {
-        let locations = self.locations.clone();
-        if let Some(manifest) = run_blocking(move || locations.read_local_manifest()).await? {
-            return Ok(manifest);
-        }
         let manifest = loop {
+            let locations = self.locations.clone();
+            if let Some(manifest) = run_blocking(move || locations.read_local_manifest()).await? {
+                return Ok(manifest);
+            }
             match self.sources.fetch_manifest(self.locations.digest).await {
                 Ok(manifest) => break manifest,
                 Err(error) => report_error(&self.status, Some(error)),

@@ -15,7 +15,6 @@ use tokio::runtime::Handle;
 
 use super::http_source::HttpSource;
 use super::{PeerClient, run_blocking};
-use crate::error::NodeError;
 
 /// A source that has failed is tried after the others for this long.
 const DEMOTION_DURATION: Duration = Duration::from_secs(60);
@@ -31,6 +30,8 @@ pub(super) struct RemoteSources {
     runtime: Handle,
     http: Option<Arc<HttpSource>>,
     client: Arc<PeerClient>,
+    /// See [`super::DatasetLocations::name_prefix`].
+    name_prefix: String,
     /// By [`Source::get_peer`].
     failure_times: Mutex<BTreeMap<Option<PublicKey>, Instant>>,
 }
@@ -54,9 +55,8 @@ impl Source {
 }
 
 impl RemoteSources {
-    pub fn new(url: Option<&str>, client: Arc<PeerClient>) -> Result<Self, NodeError> {
-        let http = url.map(HttpSource::new).transpose()?.map(Arc::new);
-        Ok(Self { runtime: Handle::current(), http, client, failure_times: Mutex::default() })
+    pub fn new(http: Option<Arc<HttpSource>>, client: Arc<PeerClient>, name_prefix: String) -> Self {
+        Self { runtime: Handle::current(), http, client, name_prefix, failure_times: Mutex::default() }
     }
 
     /// Prefers the object store, which spares the peers' uplinks, and then available replicas in random order.
@@ -98,6 +98,7 @@ impl RemoteSources {
 
 impl RemoteStore {
     async fn fetch_range(&self, name: &str, range: Range<u64>) -> io::Result<FileRange> {
+        let name = &format!("{}{name}", self.sources.name_prefix);
         match &self.source {
             Source::Http(http) => http.read_range(name, range).await,
             Source::Peer(peer) => self.sources.client.read_range(*peer, name, range).await,
@@ -116,7 +117,7 @@ impl RemoteStore {
             let [digest, expected_digest] = [manifest.get_digest(), expected_digest].map(hex::encode);
             if digest != expected_digest {
                 return Err(io::Error::other(format!(
-                    "its digest is {digest}, but the genesis names {expected_digest}"
+                    "its digest is {digest}, but the ledger names {expected_digest}"
                 )));
             }
             Ok(manifest)
@@ -134,6 +135,7 @@ impl FileStore for RemoteStore {
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
+        let name = format!("{}{name}", self.sources.name_prefix);
         match &self.source {
             Source::Http(http) => PathBuf::from(http.describe_location()).join(name),
             Source::Peer(peer) => format!("{name} of peer {peer}").into(),

@@ -9,6 +9,7 @@ use shapeshift_protocol::status::DownloadProgress;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::server::ServedFiles;
 use super::{DatasetLocations, DatasetStatus, MAX_EAGER_BYTES, report_error, run_blocking};
 use crate::file_transfer::RETRY_DELAY;
 use crate::resources::get_available_disk_bytes;
@@ -26,13 +27,15 @@ pub(crate) struct Replication {
     pending_files: VecDeque<DatasetFile>,
     /// Otherwise absent files are only ever read remotely.
     keeps_whole_copy: bool,
+    /// Peers can read the dataset for as long as its copy is maintained.
+    _served_files: Arc<ServedFiles>,
 }
 
 /// Lists the files that are in no directory, or returns `None` if the node should not store them.
 fn list_files_to_copy(locations: &DatasetLocations, manifest: &DatasetManifest) -> Option<VecDeque<DatasetFile>> {
     let mut spare_bytes = if manifest.count_token_bytes() <= MAX_EAGER_BYTES {
         u64::MAX
-    } else if locations.url.is_some() {
+    } else if locations.object_store.is_some() {
         0
     } else {
         let free_bytes = locations.own_directory.ancestors().find_map(get_available_disk_bytes).unwrap_or(0);
@@ -43,7 +46,7 @@ fn list_files_to_copy(locations: &DatasetLocations, manifest: &DatasetManifest) 
         spare_bytes = spare_bytes.checked_sub(file.byte_count)?;
         Some(file)
     };
-    manifest.list_files().into_iter().filter(is_absent).map(reserve_space).collect()
+    manifest.iterate_files().filter(is_absent).map(reserve_space).collect()
 }
 
 impl Replication {
@@ -52,9 +55,17 @@ impl Replication {
         manifest: Arc<DatasetManifest>,
         reader: Arc<VerifiedReader>,
         status: watch::Sender<DatasetStatus>,
+        served_files: Arc<ServedFiles>,
     ) -> Self {
-        let mut replication =
-            Self { locations, manifest, reader, status, pending_files: VecDeque::new(), keeps_whole_copy: false };
+        let mut replication = Self {
+            locations,
+            manifest,
+            reader,
+            status,
+            pending_files: VecDeque::new(),
+            keeps_whole_copy: false,
+            _served_files: served_files,
+        };
         replication.queue_absent_files().await;
         replication
     }

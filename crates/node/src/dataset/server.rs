@@ -1,11 +1,12 @@
 //! Answers the requests of stage 0's members with verified ranges of the local files, or else of the object store.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use hex::FromHex;
+use parking_lot::Mutex;
 use shapeshift_data::{DatasetFile, DatasetManifest, RemoteStores, Shard, VerifiedReader, get_hash_file_name};
 use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::identity::PublicKey;
@@ -24,6 +25,9 @@ struct Request {
     offset: u64,
     byte_count: Option<u64>,
 }
+
+/// The open datasets, by the prefix of their files' names.
+pub(super) type ServedDatasets = Arc<Mutex<BTreeMap<String, Weak<ServedFiles>>>>;
 
 pub(super) struct ServedFiles {
     manifest: Arc<DatasetManifest>,
@@ -67,11 +71,11 @@ impl ServedFiles {
     }
 }
 
-/// Passes replies to `client`, and answers requests from `files` once they are set.
+/// Passes replies to `client`, and answers requests from `files`.
 pub(super) async fn handle_messages(
     mut incoming: mpsc::Receiver<(PublicKey, FileMessage)>,
     client: Arc<PeerClient>,
-    files: Arc<OnceLock<ServedFiles>>,
+    files: ServedDatasets,
 ) {
     let ((request_sender, mut requests), client) = (mpsc::channel(MAX_QUEUED_REQUEST_COUNT), &client);
     let route_messages = async move {
@@ -92,16 +96,19 @@ pub(super) async fn handle_messages(
     tokio::join!(route_messages, requests.for_each_concurrent(CONCURRENT_READ_COUNT, answer));
 }
 
-async fn answer_request(client: Arc<PeerClient>, files: Arc<OnceLock<ServedFiles>>, request: Request) {
+async fn answer_request(client: Arc<PeerClient>, files: ServedDatasets, request: Request) {
     let Request { peer, name, offset, byte_count } = request;
     let max_byte_count = byte_count.unwrap_or(u64::MAX).min(CHUNK_SIZE as u64);
-    let create_reply = move || match files.get().and_then(|files| files.read_chunk(&name, offset, max_byte_count)) {
-        None if byte_count.is_none() => FileMessage::Unavailable,
-        chunk => {
-            let (bytes, file_byte_count) = chunk.unwrap_or_default();
-            FileMessage::Chunk { name, offset, bytes, file_byte_count }
-        }
-    };
+    let prefix_length = name.find('/').map_or(0, |index| index + 1);
+    let files = files.lock().get(&name[..prefix_length]).and_then(Weak::upgrade);
+    let create_reply =
+        move || match files.and_then(|files| files.read_chunk(&name[prefix_length..], offset, max_byte_count)) {
+            None if byte_count.is_none() => FileMessage::Unavailable,
+            chunk => {
+                let (bytes, file_byte_count) = chunk.unwrap_or_default();
+                FileMessage::Chunk { name, offset, bytes, file_byte_count }
+            }
+        };
     let reply = run_blocking(create_reply).await;
     (client.send_message)(peer, reply);
 }

@@ -1,19 +1,21 @@
-//! Follows the ledger from one dataset to the next. A later one is in a subdirectory of each location of the first.
+//! Loads the datasets that the ledger names. A later one is in a subdirectory of each location of the first.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use shapeshift_data::Dataset;
 use shapeshift_protocol::version::Digest;
-use shapeshift_protocol::{Event, Genesis, Input, PublicKey};
+use shapeshift_protocol::{Event, Genesis, Input, Ledger, PublicKey};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
-use super::{DatasetLoader, DatasetLocations, DatasetStatus, PeerClient, parse_dataset_url};
-use crate::error::NodeError;
+use super::{DatasetExchange, DatasetLoader, DatasetLocations, DatasetStatus, PeerClient};
+use crate::driver::Driver;
 use crate::file_transfer::FileMessage;
 use crate::handle::NodeHandle;
 use crate::serving::Inference;
-use crate::transport::Transport;
 
 /// Returns where the dataset with `digest` is, if `directory` is for the first one, which has `first_digest`.
 pub fn locate_dataset(directory: &Path, first_digest: [u8; 32], digest: Digest) -> PathBuf {
@@ -22,78 +24,127 @@ pub fn locate_dataset(directory: &Path, first_digest: [u8; 32], digest: Digest) 
 
 impl DatasetLocations {
     /// Returns the locations of the dataset with `digest`. `self` has those of the first.
-    pub fn select_dataset(&self, digest: Digest) -> Result<Self, NodeError> {
+    fn select_dataset(&self, digest: Digest) -> Self {
         if digest.0 == self.digest {
-            return Ok(self.clone());
-        }
-        let mut url = self.url.as_deref().map(parse_dataset_url).transpose()?;
-        if let Some(url) = &mut url {
-            url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push(&hex::encode(digest.0));
+            return self.clone();
         }
         let get_subdirectory = |directory: &PathBuf| locate_dataset(directory, self.digest, digest);
-        Ok(Self {
+        Self {
             digest: digest.0,
+            name_prefix: format!("{}/", hex::encode(digest.0)),
             own_directory: get_subdirectory(&self.own_directory),
-            given_directory: self.given_directory.as_ref().map(get_subdirectory).filter(|path| path.exists()),
-            url: url.map(String::from),
-            disk_byte_limit: self.disk_byte_limit,
-        })
+            given_directory: self.given_directory.as_ref().map(get_subdirectory),
+            ..self.clone()
+        }
     }
 }
 
-/// Loads and serves the dataset that the ledger names.
-pub(crate) struct DatasetTask {
-    pub genesis: Arc<Genesis>,
-    pub locations: DatasetLocations,
-    pub transport: Transport,
-    pub handle: NodeHandle,
-    pub inference: Arc<Inference>,
-    pub peers: watch::Receiver<BTreeMap<PublicKey, bool>>,
-    pub status: watch::Sender<DatasetStatus>,
+/// One dataset that is loading or loaded. Dropping it ends its task.
+struct TrackedDataset {
+    status: watch::Receiver<DatasetStatus>,
+    dataset: Option<Arc<Dataset>>,
+    _task: JoinSet<()>,
 }
 
-impl DatasetTask {
-    pub async fn follow_ledger(
-        self,
-        mut digests: watch::Receiver<Digest>,
-        mut incoming: mpsc::Receiver<(PublicKey, FileMessage)>,
-    ) {
-        loop {
-            let (digest, (sender, receiver)) = (*digests.borrow(), mpsc::channel(1));
-            let forward_messages = async {
-                while let Some(message) = incoming.recv().await {
-                    let _ = sender.send(message).await;
-                }
-            };
-            let wait_for_change = async { digests.wait_for(|next| *next != digest).await.is_ok() };
-            tokio::select! {
-                Err(error) = self.serve_dataset(digest, receiver) => {
-                    return self.handle.post_call(|driver| driver.state.failure = Some(error));
-                }
-                true = wait_for_change => {}
-                () = forward_messages => return,
-            }
+#[derive(Default)]
+struct TrackedState {
+    /// Those of the unsaved steps.
+    present_digests: Vec<Digest>,
+    datasets: BTreeMap<Digest, TrackedDataset>,
+    /// The settings and the validation dataset with which requests are served, and the task of the validation.
+    serving: Option<(Arc<Genesis>, Digest, JoinSet<()>)>,
+}
+
+/// Loads and serves the datasets of the unsaved steps and of the next scheduled mixture.
+pub(crate) struct DatasetTracker {
+    locations: DatasetLocations,
+    exchange: Arc<DatasetExchange>,
+    handle: NodeHandle,
+    inference: Arc<Inference>,
+    state: Arc<Mutex<TrackedState>>,
+}
+
+impl TrackedState {
+    fn send_datasets(&self, handle: &NodeHandle) {
+        handle.send_input(Input::Datasets(self.datasets.values().filter_map(|it| it.dataset.clone()).collect()));
+    }
+}
+
+fn spawn_owned_task(task: impl Future<Output = ()> + Send + 'static) -> JoinSet<()> {
+    JoinSet::from_iter([task])
+}
+
+impl DatasetTracker {
+    /// `locations` are those of the genesis's dataset.
+    pub fn start(
+        driver: &Driver,
+        locations: DatasetLocations,
+        peers: watch::Receiver<BTreeMap<PublicKey, bool>>,
+        incoming: mpsc::Receiver<(PublicKey, FileMessage)>,
+    ) -> Self {
+        let transport = driver.transport.clone();
+        let send_message = Box::new(move |peer, message| transport.send_dataset_message(peer, &message));
+        let exchange = DatasetExchange::start(PeerClient::new(peers, send_message), incoming);
+        let (handle, inference) = (driver.handle.clone(), driver.inference.clone());
+        Self { locations, exchange, handle, inference, state: Arc::default() }
+    }
+
+    pub fn follow_ledger(&self, ledger: &Ledger) {
+        let mut state = self.state.lock();
+        state.present_digests = ledger.get_mixture().list_digests().collect();
+        let next_mixture = ledger.list_pending_changes().find_map(|change| change.mixture.as_ref());
+        let mut digests = state.present_digests.clone();
+        digests.extend(next_mixture.iter().flat_map(|mixture| mixture.list_digests()));
+        if state.datasets.extract_if(.., |digest, _| !digests.contains(digest)).count() > 0 {
+            state.send_datasets(&self.handle);
+        }
+        for digest in &digests {
+            state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
+        }
+        let is_current =
+            |(genesis, digest, _): &(_, Digest, _)| Arc::ptr_eq(genesis, &ledger.genesis) && *digest == digests[0];
+        if let Some(dataset) = state.datasets[&digests[0]].dataset.clone()
+            && !state.serving.as_ref().is_some_and(is_current)
+        {
+            let task = spawn_owned_task(self.inference.clone().serve_run(ledger.get_config().clone(), dataset));
+            state.serving = Some((ledger.genesis.clone(), digests[0], task));
         }
     }
 
-    async fn serve_dataset(
-        &self,
-        digest: Digest,
-        incoming: mpsc::Receiver<(PublicKey, FileMessage)>,
-    ) -> Result<(), NodeError> {
-        let transport = self.transport.clone();
-        let send_message = Box::new(move |peer, message| transport.send_dataset_message(peer, &message));
-        let client = PeerClient::new(self.peers.clone(), send_message);
-        let mut loader = DatasetLoader::start(self.locations.select_dataset(digest)?, client, incoming)?;
-        loader.status = self.status.clone();
-        let (dataset, replication) = loader.open_dataset(&self.genesis.config).await?;
-        self.handle.send_input(Input::Dataset(dataset.clone()));
-        let report_corruption =
-            |reason| self.handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
-        tokio::join!(
-            self.inference.clone().serve_run(self.genesis.config.clone(), dataset),
-            replication.maintain_copy(report_corruption)
-        );
-        Ok(())
+    fn start_loading(&self, digest: Digest) -> TrackedDataset {
+        let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
+        let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
+        let task = spawn_owned_task(async move {
+            let (dataset, replication) = match loader.open_dataset().await {
+                Ok(opened) => opened,
+                Err(error) => return handle.post_call(|driver| driver.state.failure = Some(error)),
+            };
+            if let Some(state) = state.upgrade() {
+                let mut state = state.lock();
+                state.datasets.entry(digest).and_modify(|tracked| tracked.dataset = Some(dataset));
+                state.send_datasets(&handle);
+            }
+            handle.post_call(|driver| driver.follow_datasets());
+            let report_corruption =
+                |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
+            replication.maintain_copy(report_corruption).await;
+        });
+        TrackedDataset { status, dataset: None, _task: task }
+    }
+
+    /// Returns the state of the datasets of the unsaved steps.
+    pub fn get_status(&self) -> DatasetStatus {
+        let state = self.state.lock();
+        let mut statuses = state.present_digests.iter().map(|digest| state.datasets[digest].status.borrow().clone());
+        let progress = statuses.clone().find_map(|status| status.progress);
+        DatasetStatus { progress, wait_reason: statuses.find_map(|status| status.wait_reason) }
+    }
+
+    /// Describes the scheduled datasets that no source has, while there is time to supply them.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let scheduled = state.datasets.iter().filter(|(digest, _)| !state.present_digests.contains(digest));
+        let reasons = scheduled.filter_map(|(_, tracked)| tracked.status.borrow().wait_reason.clone());
+        reasons.map(|reason| format!("for a scheduled dataset, {reason}")).collect()
     }
 }

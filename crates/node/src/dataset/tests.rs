@@ -19,11 +19,18 @@ async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
         let peers = watch::channel(BTreeMap::from_iter(peer.map(|peer| (peer, true)))).1;
         let client = PeerClient::new(peers, Box::new(move |_, message| drop(outgoing.try_send((key, message)))));
         let own_directory = root.join(name);
-        let locations =
-            DatasetLocations { digest, own_directory, given_directory: None, url: None, disk_byte_limit: None };
-        DatasetLoader::start(locations, client, incoming).unwrap()
+        let locations = DatasetLocations {
+            digest,
+            name_prefix: String::new(),
+            own_directory,
+            given_directory: None,
+            object_store: None,
+            disk_byte_limit: None,
+        };
+        DatasetLoader::new(locations, DatasetExchange::start(client, incoming))
     });
-    server.open_dataset(&RunConfig::default()).await.unwrap();
+    let (_, replication) = server.open_dataset().await.unwrap();
+    tokio::spawn(replication.maintain_copy(drop));
     client
 }
 
@@ -31,7 +38,7 @@ async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
 async fn member_fetches_the_dataset_and_replaces_a_corrupt_or_deleted_shard() {
     let root = tempfile::tempdir().unwrap();
     let (client, directory) = (connect_to_server(root.path(), true).await, root.path().join("client"));
-    let (dataset, replication) = client.open_dataset(&RunConfig::default()).await.unwrap();
+    let (dataset, replication) = client.open_dataset().await.unwrap();
     let manifest = dataset.get_manifest().unwrap();
     assert_eq!(manifest.find_missing_files(&directory), []);
     let (reason_sender, mut reasons) = mpsc::unbounded_channel();

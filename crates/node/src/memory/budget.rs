@@ -50,7 +50,13 @@ impl MemoryBudget {
         (self.stage, self.has_gpu) = (Some((genesis, stage_index)), None);
     }
 
-    /// After a change of the stage or of `has_gpu`, sets the budget of the allocator and of the buffer pools, and returns
+    pub fn update_settings(&mut self, genesis: &Arc<Genesis>) {
+        if let Some((_, stage_index)) = self.stage.as_ref().filter(|(previous, _)| previous.config != genesis.config) {
+            self.set_stage(genesis.clone(), *stage_index);
+        }
+    }
+
+    /// After a change of the stage, of its settings or of `has_gpu`, sets the budget of the allocator and of the buffer pools, and returns
     /// the new limits of the protocol.
     pub fn update_limits(&mut self, has_gpu: bool) -> Option<MemoryLimits> {
         let (genesis, stage_index) = self.stage.as_ref().filter(|_| self.has_gpu != Some(has_gpu))?;

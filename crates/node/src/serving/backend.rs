@@ -199,7 +199,7 @@ impl ClusterBackend {
 impl Backend for ClusterBackend {
     fn get_model(&self) -> Result<ServedModel, Refusal> {
         let run = self.inference.get_run().map_err(convert_error)?;
-        let context_length = run.config.model.sequence_length;
+        let context_length = *run.sequence_length.lock();
         Ok(ServedModel { name: MODEL_NAME.to_owned(), context_length, tokenizer: run.get_dataset().get_tokenizer() })
     }
 

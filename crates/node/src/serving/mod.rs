@@ -49,7 +49,7 @@ pub(crate) struct Inference {
 
 /// What a node of stage 0 knows once it has the dataset.
 struct Run {
-    config: RunConfig,
+    sequence_length: Mutex<usize>,
     /// A proposal can replace it with one that has the same tokenizer.
     dataset: Mutex<Arc<Dataset>>,
     ngrams: OnceCell<Arc<NgramModel>>,
@@ -82,8 +82,13 @@ impl Inference {
     pub async fn serve_run(self: Arc<Self>, config: RunConfig, dataset: Arc<Dataset>) {
         let interval = config.serving.validation_interval;
         let sequence_count = config.serving.validation_tokens.div_ceil(config.model.sequence_length);
-        let run = self.run.get_or_init(|| Run { config, dataset: dataset.clone().into(), ngrams: OnceCell::new() });
+        let run = self.run.get_or_init(|| Run {
+            sequence_length: config.model.sequence_length.into(),
+            dataset: dataset.clone().into(),
+            ngrams: OnceCell::new(),
+        });
         *run.dataset.lock() = dataset;
+        *run.sequence_length.lock() = config.model.sequence_length;
         let mut validated_step = 0;
         while !interval.is_zero() {
             tokio::time::sleep(interval).await;
@@ -123,7 +128,7 @@ impl Inference {
     /// Scores at most `max_sequence_count` validation sequences, and has the ledger record their loss.
     pub async fn validate_model(self: &Arc<Self>, max_sequence_count: usize) -> Result<Scores, NodeError> {
         let run = self.get_run()?;
-        let (dataset, sequence_length) = (run.get_dataset(), run.config.model.sequence_length);
+        let (dataset, sequence_length) = (run.get_dataset(), *run.sequence_length.lock());
         let sequences =
             run_blocking(move || dataset.read_validation_sequences(max_sequence_count, sequence_length)).await?;
         let (inputs, targets) = (sequences.inputs, sequences.targets);

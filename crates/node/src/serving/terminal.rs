@@ -86,7 +86,7 @@ impl Inference {
             Prompt::Tokens(tokens) => tokens,
             Prompt::Chat(content) => tokenizer.encode_chat(&[ChatMessage::from_text("user", content)])?,
         };
-        let free_token_count = run.config.model.sequence_length.saturating_sub(prompt.len()).max(1);
+        let free_token_count = run.sequence_length.lock().saturating_sub(prompt.len()).max(1);
         let context = if is_chat { &[] } else { &prompt[..] };
         let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, context));
         let pending = self.submit_request(ServingRequest::Generate(GenerationRequest {

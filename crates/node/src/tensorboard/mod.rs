@@ -49,7 +49,9 @@ impl TensorBoardLog {
         }
         self.next_step = Some(step + 1);
         self.log_scalar("train/loss", step, loss);
-        for (group, rate) in crate::overview::list_learning_rates(ledger, step) {
+        // The save of the last step before a change has already replaced that step's rates.
+        let rates = ledger.has_settings_of(step).then(|| crate::overview::list_learning_rates(ledger, step));
+        for (group, rate) in rates.into_iter().flatten() {
             self.log_scalar(&format!("learning_rate/{group}"), step, rate);
         }
         let (first_step, start_time) = *self.window_start.get_or_insert((step, Instant::now()));

@@ -76,6 +76,7 @@ impl Schedule {
         }
         if std::mem::replace(&mut self.attempt, ledger.attempt) != ledger.attempt {
             (self.progress_time, self.is_recovering) = (now, true);
+            self.work_limits = WorkLimits::new(ledger.get_config());
             self.abort_count = self.abort_count.saturating_add(1);
         }
         let previous = std::mem::replace(&mut self.saved_position, ledger.get_saved_position());

@@ -81,6 +81,19 @@ impl ScoringRequest {
         let get_tokens = |start: usize| (start..start + SEQUENCE_COUNT * sequence_length).map(get_token).collect();
         Self { inputs: get_tokens(0), targets: get_tokens(1), sequence_length, is_validation: false }
     }
+
+    /// Makes every target a valid token, and returns the indices of those that were not ignored.
+    pub(crate) fn replace_ignored_targets(&mut self) -> Result<Vec<usize>, ServingError> {
+        let is_ignored = |target: u32| target == shapeshift_model::IGNORED_TARGET;
+        let indices = Vec::from_iter((0..self.targets.len()).filter(|index| !is_ignored(self.targets[*index])));
+        self.targets.iter_mut().filter(|target| is_ignored(**target)).for_each(|target| *target = 0);
+        if indices.is_empty() && !self.targets.is_empty() {
+            return Err(ServingError::InvalidRequest(
+                "no target of the sequences is part of an assistant's reply".into(),
+            ));
+        }
+        Ok(indices)
+    }
 }
 
 /// The result of a [`ScoringRequest`], computed from one saved version.
@@ -88,7 +101,7 @@ impl ScoringRequest {
 pub struct Scores {
     pub step: u64,
     pub epoch: u64,
-    /// One value for each target.
+    /// One value for each target that is not ignored.
     pub log_probabilities: Vec<f32>,
 }
 

@@ -34,7 +34,7 @@ pub struct GradientPart {
     pub parent_digest: Digest,
     pub shard_index: usize,
     /// The summed loss of the microbatches in this part; zero before the last stage.
-    pub loss: f64,
+    pub loss: shapeshift_model::LossSum,
     /// The wrapping sum of those microbatches' `VersionChecksums::total`. A shard's sum has none before
     /// `Feature::VersionChecksums`, because older replicas would sign a record without it.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use shapeshift_model::{FoldKind, Seed};
 
 use crate::blob::{BlobId, ProvenChunk};
+use crate::ledger::amendments::SettingChanges;
 use crate::version::{Digest, Position, Version, VersionRecord};
 
 /// The most operations in one message.
@@ -58,6 +59,8 @@ pub enum OperationOffer {
         learning_rate_scale: f32,
         root: Digest,
         byte_count: usize,
+        #[serde(default, skip_serializing_if = "SettingChanges::is_empty")]
+        setting_changes: SettingChanges,
     },
     Fold {
         seeds: Vec<Seed>,

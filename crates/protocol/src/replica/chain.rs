@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use shapeshift_model::compute::{DeriveJob, DerivedState, SnapshotJob, StateId, StoredState};
+use shapeshift_model::compute::{DeriveJob, DerivedState, Job, ReplayJob, SnapshotJob, StateId, StoredState};
 use shapeshift_model::{EncodedBases, FoldKind, Seed};
 
 use super::ReplicaJobResult;
@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::event::Event;
 use crate::io::{JobLane, JobPriority};
 use crate::ledger::Transition;
+use crate::ledger::amendments::SettingChanges;
 use crate::version::{Acknowledgement, Digest, Position, Version, VersionRecord};
 
 /// A deterministic step from one version to the next.
@@ -20,6 +21,7 @@ pub(crate) enum Operation {
     Update {
         learning_rate_scale: f32,
         gradient: Blob,
+        setting_changes: SettingChanges,
     },
     /// The incoming boundary's seed, then the outgoing one's. Seeds are never written to disk.
     Fold {
@@ -216,6 +218,17 @@ impl Chain {
 
     /// Starts to compute the successor of the tip, or the initial weights if the chain is empty.
     pub fn derive_version(&mut self, context: &mut Context, derivation: Derivation, job: DeriveJob) {
+        self.replay_operation(context, derivation, job, context.ledger.get_update_changes());
+    }
+
+    /// Like [`Self::derive_version`], with the `setting_changes` of the operation's step.
+    pub fn replay_operation(
+        &mut self,
+        context: &mut Context,
+        derivation: Derivation,
+        job: DeriveJob,
+        setting_changes: SettingChanges,
+    ) {
         let parent = self.get_tip_version();
         let (learning_rate_scale, fold) = match &job {
             DeriveJob::Update { inputs, .. } => (Some(inputs.learning_rate_scale), None),
@@ -225,13 +238,17 @@ impl Chain {
             }
             _ => (None, None),
         };
+        let job = ReplayJob { job, settings: context.ledger.genesis.derive_update_settings(&setting_changes) };
         self.start_job(context, derivation.position, job, move |derived| {
             let DerivedState { state, digest, bases, gradient, gradient_norm } = derived;
             let Derivation { position, attempt, seed_commitments, training_loss, checksum, expected_digest } =
                 derivation;
             let version = Version { position, digest: Digest(digest) };
-            let create_update =
-                |learning_rate_scale| Operation::Update { learning_rate_scale, gradient: Blob::new(version, gradient) };
+            let create_update = |learning_rate_scale| Operation::Update {
+                learning_rate_scale,
+                gradient: Blob::new(version, gradient),
+                setting_changes,
+            };
             let operation = learning_rate_scale.map(create_update).or(fold);
             if let Some(expected) = expected_digest.filter(|expected| *expected != version.digest) {
                 return Err(format!("a fetched operation gives {version:?}, not the digest {expected:?}"));
@@ -265,7 +282,7 @@ impl Chain {
         &mut self,
         context: &mut Context,
         Position { step, epoch }: Position,
-        job: DeriveJob,
+        job: impl Job<Output = DerivedState>,
         build_version: impl FnOnce(DerivedState) -> Result<HeldVersion, String> + Send + 'static,
     ) {
         debug_assert!(!self.is_deriving);

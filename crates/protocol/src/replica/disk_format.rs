@@ -12,9 +12,10 @@ use shapeshift_model::compute::{LoggedUpdate, StoredBases, StoredState};
 use shapeshift_model::{ModelError, StageState, read_basis_digest};
 
 use super::basis_files::read_basis_files;
-use crate::config::RunConfig;
 use crate::encoding::{DecodeError, POSITIONAL_FORMAT, decode_known_fields};
+use crate::genesis::Genesis;
 use crate::io::StoredContents;
+use crate::ledger::amendments::SettingChanges;
 use crate::migration::version1;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 use crate::version::{Digest, Position, Version};
@@ -31,13 +32,22 @@ pub(super) struct StoredUpdate<'a> {
     /// Present if the record is a boundary fold, which has no gradient.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub basis_digest: Option<Digest>,
+    #[serde(default, skip_serializing_if = "SettingChanges::is_empty")]
+    pub setting_changes: SettingChanges,
 }
 
 /// Borrows the gradient from `record`. The general decoders would copy it, which takes time on the event loop.
 fn decode_update(record: &[u8]) -> Result<StoredUpdate<'_>, DecodeError> {
     let [POSITIONAL_FORMAT, content @ ..] = record else { return decode_known_fields(record) };
     let (parent, version, learning_rate_scale, gradient): version1::StoredUpdate = postcard::from_bytes(content)?;
-    Ok(StoredUpdate { parent, version, learning_rate_scale, gradient, basis_digest: None })
+    Ok(StoredUpdate {
+        parent,
+        version,
+        learning_rate_scale,
+        gradient,
+        basis_digest: None,
+        setting_changes: SettingChanges::new(),
+    })
 }
 
 /// Why a version cannot be read back.
@@ -136,12 +146,13 @@ impl StoredSegment {
     }
 
     /// Returns the snapshot and the updates that lead to `version`, which must be one of [`Self::get_versions`].
-    pub fn select_state(&self, version: Version) -> StoredState {
+    pub fn select_state(&self, genesis: &Genesis, version: Version) -> StoredState {
         let (updates, basis_digests) = (self.get_updates(), self.get_basis_digests());
         let path: Vec<_> =
             std::iter::successors(updates.get(&version), |(update, _)| updates.get(&update.parent)).collect();
         let updates = path.into_iter().rev().filter(|(update, _)| update.basis_digest.is_none());
         let updates = updates.map(|(update, record)| LoggedUpdate {
+            settings: genesis.derive_update_settings(&update.setting_changes),
             learning_rate_scale: update.learning_rate_scale,
             gradient: record.slice_ref(update.gradient),
             digest: update.version.digest.0,
@@ -157,14 +168,14 @@ impl StoredSegment {
 /// Reads `version` from the segments of a node that is not running.
 pub fn restore_stored_version(
     contents: &StoredContents,
-    config: &RunConfig,
+    genesis: &Genesis,
     stage_index: usize,
     version: Version,
 ) -> Result<StageState, RestoreError> {
     check_update_records(contents)?;
     let segment = read_segments(contents).into_iter().find(|segment| segment.get_versions().contains(&version));
-    let stored = segment.ok_or(RestoreError::Missing(version))?.select_state(version);
-    Ok(stored.restore(config.get_stage_config(stage_index))?)
+    let stored = segment.ok_or(RestoreError::Missing(version))?.select_state(genesis, version);
+    Ok(stored.restore(genesis.config.get_stage_config(stage_index))?)
 }
 
 #[cfg(test)]

@@ -104,10 +104,10 @@ impl Replica {
         }
     }
 
-    pub fn set_dataset(&mut self, context: &mut Context, dataset: Arc<Dataset>) {
-        let digest =
-            dataset.get_manifest().map_or(context.ledger.genesis.dataset_digest, |manifest| manifest.get_digest());
-        self.trainer.dataset = Some((Digest(digest), dataset));
+    pub fn set_datasets(&mut self, context: &mut Context, datasets: Vec<Arc<Dataset>>) {
+        let get_digest =
+            |dataset: &Dataset| Digest(dataset.get_digest().unwrap_or(context.ledger.genesis.dataset_digest));
+        self.trainer.set_datasets(datasets.into_iter().map(|dataset| (get_digest(&dataset), dataset)).collect());
         self.reconcile_with_ledger(context);
     }
 
@@ -353,7 +353,7 @@ impl Replica {
             "distributing the imported model; a first voter must run with --import".to_owned()
         } else if ledger.saved.is_none() {
             "creating the initial weights".to_owned()
-        } else if status.stage_index == Some(0) && self.trainer.get_dataset(ledger).is_none() && ledger.is_training() {
+        } else if status.stage_index == Some(0) && self.trainer.get_datasets(ledger).is_none() && ledger.is_training() {
             "waiting for the training data".to_owned()
         } else if !self.is_current {
             format!("catching up to step {saved_step} of epoch {epoch}")

@@ -107,8 +107,8 @@ impl Persistence {
     }
 
     /// Returns `version` as the disk had it at the start, unless the ledger has passed it since.
-    pub fn find_stored_state(&self, version: Version) -> Option<StoredState> {
-        self.unsaved_versions.get(&version).map(|segment| segment.select_state(version))
+    pub fn find_stored_state(&self, context: &Context, version: Version) -> Option<StoredState> {
+        self.unsaved_versions.get(&version).map(|segment| segment.select_state(&context.ledger.genesis, version))
     }
 
     /// Keeps the segments from before a recovery until its generation saves a version. A restarted process cannot tell
@@ -153,7 +153,7 @@ impl Persistence {
         };
         let segment = candidates.swap_remove(index);
         *running = Some((version, segment.base));
-        chain.load_base(context, version, segment.select_state(version));
+        chain.load_base(context, version, segment.select_state(&context.ledger.genesis, version));
     }
 
     fn select_newly_saved_segment(&mut self, context: &mut Context, chain: &mut Chain) {
@@ -251,18 +251,28 @@ impl Persistence {
         let (version, parent) = (held.version, held.record.as_ref()?.parent?);
         let segment = *self.durable_versions.get(&parent)?;
         let LogLength { update_count, fold_count } = self.segments[&segment];
-        let record = StoredUpdate { parent, version, learning_rate_scale: 0.0, gradient: &[], basis_digest: None };
+        let record = StoredUpdate {
+            parent,
+            version,
+            learning_rate_scale: 0.0,
+            gradient: &[],
+            basis_digest: None,
+            setting_changes: Default::default(),
+        };
         if version.position.epoch != parent.position.epoch {
             let basis_digest = Some(Digest(held.bases.as_ref()?.digest));
             let is_appendable = self.basis_files.has_bases(parent) && fold_count < MAX_SEGMENT_FOLD_COUNT;
             return is_appendable.then_some((segment, StoredUpdate { basis_digest, ..record }, Bytes::new()));
         }
-        let &Operation::Update { learning_rate_scale, ref gradient } = held.operation.as_ref()? else { return None };
+        let &Operation::Update { learning_rate_scale, ref gradient, ref setting_changes } = held.operation.as_ref()?
+        else {
+            return None;
+        };
         let is_appendable = update_count < MIN_SEGMENT_UPDATE_COUNT
             || update_count < context.ledger.get_config().compute_segment_update_count(context.stage_index);
         is_appendable.then_some((
             segment,
-            StoredUpdate { learning_rate_scale, ..record },
+            StoredUpdate { learning_rate_scale, setting_changes: setting_changes.clone(), ..record },
             gradient.get_bytes()?.clone(),
         ))
     }

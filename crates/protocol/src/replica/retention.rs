@@ -49,7 +49,7 @@ impl Replica {
         if let Some(state) = held.or_else(|| self.archive.acquire_state(context, version.digest)) {
             self.archive.store_state(key, state);
         } else if self.archive.can_load(context.now)
-            && let Some(stored) = self.persistence.find_stored_state(version)
+            && let Some(stored) = self.persistence.find_stored_state(context, version)
         {
             self.archive.load_state(context, version.digest, stored);
         }

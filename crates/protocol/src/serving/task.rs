@@ -23,7 +23,7 @@ pub(super) struct Task {
 }
 
 enum TaskKind {
-    Scoring { request: ScoringRequest, log_probabilities: Vec<f32> },
+    Scoring { request: ScoringRequest, counted_indices: Vec<usize>, log_probabilities: Vec<f32> },
     Generation(GenerationRequest),
 }
 
@@ -31,7 +31,8 @@ enum TaskKind {
 pub(super) struct InvalidResult;
 
 impl Task {
-    pub fn from_scoring(request: ScoringRequest, config: &RunConfig) -> Result<Self, ServingError> {
+    pub fn from_scoring(mut request: ScoringRequest, config: &RunConfig) -> Result<Self, ServingError> {
+        let counted_indices = request.replace_ignored_targets()?;
         let ScoringRequest { inputs, targets, sequence_length, .. } = &request;
         let (token_count, max_length) = (inputs.len(), config.model.sequence_length);
         if !(1..=max_length).contains(sequence_length)
@@ -51,7 +52,7 @@ impl Task {
             inputs.chunks(*sequence_length).map(|tokens| Stream::new(tokens.to_vec(), tokens.len())).collect();
         Ok(Self {
             streams,
-            kind: TaskKind::Scoring { request, log_probabilities: vec![0.0; token_count] },
+            kind: TaskKind::Scoring { request, counted_indices, log_probabilities: vec![0.0; token_count] },
             prompt_scores: Vec::new(),
         })
     }
@@ -178,14 +179,18 @@ impl Task {
         }
         let stream = &mut self.streams[stream_index];
         match (&mut self.kind, chunk.tree) {
-            (TaskKind::Scoring { request, log_probabilities }, _) => {
+            (TaskKind::Scoring { request, counted_indices, log_probabilities }, _) => {
                 let start_index = stream_index * request.sequence_length + chunk.token_range.start;
                 for (slot, sample) in log_probabilities[start_index..].iter_mut().zip(tokens) {
                     *slot = sample.log_probability;
                 }
                 stream.is_complete = chunk.token_range.end == request.sequence_length;
                 let Position { step, epoch } = position;
-                let create_scores = || Scores { step, epoch, log_probabilities: std::mem::take(log_probabilities) };
+                let create_scores = || Scores {
+                    step,
+                    epoch,
+                    log_probabilities: counted_indices.iter().map(|index| log_probabilities[*index]).collect(),
+                };
                 let is_complete = self.streams.iter().rev().all(|stream| stream.is_complete);
                 Ok(is_complete.then(create_scores).map(ServingResponse::Scores))
             }

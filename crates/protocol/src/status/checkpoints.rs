@@ -12,6 +12,9 @@ pub struct CheckpointStatus {
     pub step: u64,
     pub epoch: u64,
     pub kind: CheckpointKind,
+    /// Whether a rollback has left its timeline, so that the saved version does not descend from it.
+    #[serde(default)]
+    pub is_abandoned: bool,
     pub training_loss: Option<f32>,
     /// The number of holders in the stage that has the fewest.
     pub min_holder_count: usize,
@@ -20,12 +23,14 @@ pub struct CheckpointStatus {
 impl fmt::Display for CheckpointStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let note = match self.kind {
-            _ if self.min_holder_count == 0 => " (a stage has no holder)",
+            _ if self.min_holder_count == 0 => ", a stage has no holder",
+            CheckpointKind::Superseded => ", before the last rollback",
+            CheckpointKind::Periodic if self.is_abandoned => ", rolled back",
+            CheckpointKind::Pinned if self.is_abandoned => ", pinned, rolled back",
             CheckpointKind::Periodic => "",
-            CheckpointKind::Pinned => " (pinned)",
-            CheckpointKind::Superseded => " (before the last rollback)",
+            CheckpointKind::Pinned => ", pinned",
         };
-        write!(formatter, "step {}{note}", self.step)
+        write!(formatter, "step {} (epoch {}{note})", self.step, self.epoch)
     }
 }
 
@@ -35,6 +40,7 @@ pub(super) fn list_checkpoints(ledger: &Ledger) -> Vec<CheckpointStatus> {
         step: checkpoint.saved.position.step,
         epoch: checkpoint.saved.position.epoch,
         kind: checkpoint.kind,
+        is_abandoned: checkpoint.is_abandoned,
         training_loss: checkpoint.saved.training_loss,
         min_holder_count: ledger.find_min_holder_count(checkpoint).0,
     }));

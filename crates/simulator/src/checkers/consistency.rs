@@ -9,7 +9,7 @@ use std::sync::Arc;
 use shapeshift_model::{
     ClusterEmulation, CodecConfig, ReferenceTrainer, RowCoding, Seed, StageState, compute_log_probabilities,
 };
-use shapeshift_protocol::ledger::{Ledger, StaleSource};
+use shapeshift_protocol::ledger::{Genesis, Ledger, StaleSource};
 use shapeshift_protocol::version::{Position, Version, VersionRecord};
 
 use super::Promise;
@@ -30,7 +30,8 @@ pub(super) const PROBE_TOLERANCE: f32 = 1e-3;
 #[derive(Clone)]
 pub(crate) struct StepSchedule {
     total_steps: u64,
-    data_step: u64,
+    genesis: Arc<Genesis>,
+    first_sequence_index: u64,
     learning_rate_factor: f32,
     /// By stage.
     stale_sources: Vec<Option<StaleSource>>,
@@ -41,7 +42,8 @@ impl StepSchedule {
         Self {
             total_steps: ledger.total_steps,
             learning_rate_factor: ledger.get_learning_rate_factor(ledger.get_saved_step() + 1),
-            data_step: ledger.get_data_step(ledger.get_saved_step() + 1),
+            genesis: ledger.genesis.clone(),
+            first_sequence_index: ledger.locate_microbatch(ledger.get_saved_step() + 1, 0)[0].1.start,
             stale_sources: (0..ledger.get_stage_count())
                 .map(|index| ledger.get_stale_source(index, ledger.get_saved_step() + 1))
                 .collect(),
@@ -140,19 +142,21 @@ impl World {
     fn check_update(
         &self,
         position @ Position { step, .. }: Position,
-        StepSchedule { total_steps, data_step, learning_rate_factor, stale_sources }: StepSchedule,
+        StepSchedule { total_steps, genesis, first_sequence_index, learning_rate_factor, stale_sources }: StepSchedule,
         parents: &[Arc<StageState>],
         stages: &[Arc<StageState>],
     ) -> Result<(), String> {
-        let config = &self.scenario.genesis.config;
+        let config = &genesis.config;
+        let set_length = |state: &Arc<StageState>| Arc::new(state.with_sequence_length(config.model.sequence_length));
         let step_size = config.get_sequences_per_step() as u64;
-        let (data_seed, sequences) = (parents[0].get_data_seed(), (data_step - 1) * step_size..data_step * step_size);
+        let (data_seed, sequences) =
+            (parents[0].get_data_seed(), first_sequence_index..first_sequence_index + step_size);
         let batch = self.scenario.dataset.read_training_sequences(&data_seed, sequences, config.model.sequence_length);
         let batch = batch.map_err(|error| error.to_string())?;
         let stale_stages = stale_sources.iter().enumerate().map(|(index, source)| {
             source.map_or_else(
-                || Ok(parents[index].clone()),
-                |source| self.get_stale_state(source, position.epoch, index),
+                || Ok(set_length(&parents[index])),
+                |source| self.get_stale_state(source, position.epoch, index).map(|state| set_length(&state)),
             )
         });
         // Rows are rounded alike on every route, so the reference does the same. Reductions depend on the plan.
@@ -170,10 +174,11 @@ impl World {
         optimizer.boundary_learning_rate *= learning_rate_factor;
         optimizer.embedding_learning_rate *= learning_rate_factor;
         optimizer.head_learning_rate *= learning_rate_factor;
-        let mut reference = ReferenceTrainer::from_stages(parents.to_vec(), &optimizer, step - 1, total_steps)
-            .and_then(|reference| reference.with_emulation(emulation))
-            .map_err(|error| error.to_string())?
-            .with_stale_stages(stale_stages.collect::<Result<_, _>>()?);
+        let mut reference =
+            ReferenceTrainer::from_stages(parents.iter().map(set_length).collect(), &optimizer, step - 1, total_steps)
+                .and_then(|reference| reference.with_emulation(emulation))
+                .map_err(|error| error.to_string())?
+                .with_stale_stages(stale_stages.collect::<Result<_, _>>()?);
         reference.train_step(&batch.inputs, &batch.targets).map_err(|error| error.to_string())?;
         let tolerance =
             if config.codec == CodecConfig::UNCOMPRESSED { UPDATE_TOLERANCE } else { QUANTIZED_UPDATE_TOLERANCE };

@@ -35,7 +35,7 @@ impl World {
         disk.crash(&mut self.rng);
         let (contents, stage_index) = (StoredContents::from(read_contents(&disk).ok()?), machine.stage_index?);
         let config = &self.scenario.genesis.config;
-        restore_stored_version(&contents, config, stage_index, version).ok().or_else(|| {
+        restore_stored_version(&contents, &self.scenario.genesis, stage_index, version).ok().or_else(|| {
             let files = contents.archives.keys().filter_map(|name| disk.read_file(name).ok());
             let mut states =
                 files.filter_map(|bytes| StageState::from_safetensors(&config.model, stage_index, &bytes).ok());

@@ -317,7 +317,7 @@ impl TestCluster {
                     self.world.handle_input(index, Input::InitialWeights(InitialWeights::Seed(seed)));
                 }
                 if stage_index == 0 {
-                    self.world.handle_input(index, Input::Dataset(self.world.scenario.dataset.clone()));
+                    self.world.handle_input(index, Input::Datasets(vec![self.world.scenario.dataset.clone()]));
                 }
             }
             Output::Event(Event::Rejected { reason, .. }) => self.nodes[index].rejections.push(reason),

@@ -30,7 +30,7 @@ fn form_paused_cluster() -> TestCluster {
 
 fn has_saved_version(cluster: &TestCluster, index: usize) -> bool {
     let version = cluster.ledger.get_saved_version(1).unwrap();
-    restore_stored_version(&cluster.read_disk(index), cluster.ledger.get_config(), 1, version).is_ok()
+    restore_stored_version(&cluster.read_disk(index), &cluster.ledger.genesis, 1, version).is_ok()
 }
 
 #[test]

@@ -175,7 +175,7 @@ fn resume_a_download_that_the_first_release_began() {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(1));
     let (index, version) = (cluster.list_replicas(1)[2], cluster.ledger.get_saved_version(1).unwrap());
-    let state = restore_stored_version(&cluster.read_disk(index), &config, 1, version).unwrap();
+    let state = restore_stored_version(&cluster.read_disk(index), &cluster.ledger.genesis, 1, version).unwrap();
     let snapshot = state.to_safetensors(version.position.step, version.position.epoch);
     let digests: Vec<_> = snapshot.chunks(CHUNK_SIZE).map(|chunk| Digest::from_content(chunk).0).collect();
     // Format 1, then postcard: the header, and chunk 1 with a length of 2^18.

@@ -21,7 +21,7 @@ fn list_steps(cluster: &TestCluster) -> Vec<u64> {
     cluster.get_status(0).checkpoints.iter().map(|checkpoint| checkpoint.step).collect()
 }
 
-fn roll_back(cluster: &mut TestCluster, step: u64, skipped_step_count: u64) {
+pub fn roll_back(cluster: &mut TestCluster, step: u64, skipped_step_count: u64) {
     cluster.execute_action(0, FounderAction::RollBack { step, skipped_step_count });
     cluster.wait_until(|cluster| cluster.ledger.checkpoints.rollback.is_none());
     assert_eq!(cluster.ledger.get_saved_step(), step);
@@ -32,7 +32,7 @@ fn wait_for_loss(cluster: &mut TestCluster, step: u64) -> f32 {
     cluster.ledger.saved.as_ref().unwrap().training_loss.unwrap()
 }
 
-fn get_refusal(cluster: &mut TestCluster, action: FounderAction) -> String {
+pub fn get_refusal(cluster: &mut TestCluster, action: FounderAction) -> String {
     cluster.ledger.check_proposal(&cluster.run.create_proposal(action, 2), 0).unwrap_err().to_string()
 }
 
@@ -50,12 +50,37 @@ fn rollback_repeats_or_skips_batches_and_can_be_undone() {
     cluster.execute_action(0, FounderAction::Pause);
     let superseded_step = cluster.ledger.get_saved_step();
     roll_back(&mut cluster, 4, 0);
-    assert_eq!(cluster.ledger.get_data_step(5), 5);
+    assert_eq!(cluster.ledger.locate_microbatch(5, 0)[0].1.start, 4 * 6);
     cluster.wait_until(|cluster| list_steps(cluster).contains(&superseded_step));
     roll_back(&mut cluster, superseded_step, 0);
-    assert_eq!(cluster.ledger.get_data_step(20), 22);
+    assert_eq!(cluster.ledger.locate_microbatch(20, 0)[0].1.start, 21 * 6);
     cluster.execute_action(0, FounderAction::Resume);
     cluster.wait_for_steps(2);
+}
+
+#[test]
+fn epoch_selects_among_the_checkpoints_of_one_step() {
+    let mut cluster = form_cluster();
+    cluster.execute_action(0, FounderAction::Configure([("checkpoints.periodic_count".into(), "8".into())].into()));
+    let list_versions = |cluster: &TestCluster| {
+        let complete = cluster.ledger.checkpoints.retained.iter().filter(|checkpoint| checkpoint.is_complete);
+        Vec::from_iter(complete.map(|checkpoint| checkpoint.saved.clone()).filter(|saved| saved.position.step == 8))
+    };
+    cluster.wait_until(|cluster| list_versions(cluster).len() == 1);
+    roll_back(&mut cluster, 4, 10);
+    cluster.wait_until(|cluster| list_versions(cluster).len() == 2);
+    cluster.execute_action(0, FounderAction::Pause);
+    let [abandoned, present] = list_versions(&cluster).try_into().unwrap();
+    assert_ne!(abandoned.training_loss, present.training_loss);
+    roll_back(&mut cluster, 8, 0);
+    assert_eq!(Some(wait_for_loss(&mut cluster, 8)), present.training_loss);
+    for saved in [abandoned, present] {
+        roll_back(&mut cluster, 4, 0);
+        let refusal = get_refusal(&mut cluster, FounderAction::RollBack { step: 8, skipped_step_count: 0 });
+        assert!(refusal.contains("select one with --epoch"), "{refusal}");
+        cluster.execute_action(0, FounderAction::RollBackTo { position: saved.position, skipped_step_count: 0 });
+        assert_eq!(Some(wait_for_loss(&mut cluster, 8)), saved.training_loss);
+    }
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn form_cluster(rotation_interval: Duration) -> (TestCluster, usize) {
 
 fn read_saved_state(cluster: &TestCluster, index: usize) -> (Version, StageState) {
     let version = cluster.ledger.get_saved_version(STAGE_INDEX).unwrap();
-    let state = restore_stored_version(&cluster.read_disk(index), cluster.ledger.get_config(), STAGE_INDEX, version);
+    let state = restore_stored_version(&cluster.read_disk(index), &cluster.ledger.genesis, STAGE_INDEX, version);
     (version, state.unwrap())
 }
 

@@ -25,6 +25,7 @@ mod recovery;
 mod relaying;
 mod replaced_versions;
 mod resources;
+mod scheduled_changes;
 mod serving;
 mod slow_steps;
 mod step_order;

@@ -344,8 +344,8 @@ impl Supervisor {
         }
         self.show_new_steps();
         let status = self.run_status.clone().unwrap_or_default();
-        let batch_tokens = self.cluster.genesis.config.training.batch_tokens;
-        let session_tokens = status.saved_step.saturating_sub(self.resumed_from_step) * batch_tokens as u64;
+        let mean_batch_tokens = status.saved_tokens / status.saved_step.max(1);
+        let session_tokens = status.saved_step.saturating_sub(self.resumed_from_step) * mean_batch_tokens;
         let list_totals = |get_value: fn(&Totals) -> u64| self.nodes.iter().map(move |node| get_value(&node.totals));
         let uplink_bytes: u64 = list_totals(|totals| totals.uplink_bytes).sum();
         let control_bytes = list_totals(|totals| totals.control_uplink_bytes).max().unwrap_or(0);
@@ -370,7 +370,7 @@ impl Supervisor {
             rejected_message_count: list_totals(|totals| totals.rejected_message_count).sum(),
             peak_node_memory_bytes: list_totals(|totals| totals.peak_memory_bytes).max().unwrap_or(0),
             cluster: Some(cluster_report),
-            ..Report::from_steps(&log.steps, status.saved_step, batch_tokens)
+            ..Report::from_steps(&log.steps, status.saved_step, status.saved_tokens)
         }
     }
 }

@@ -47,6 +47,18 @@ impl<D: Device> Executor<D> {
         self.resources.get_state(state)
     }
 
+    /// Returns `handle`'s state for sequences of `config`'s length, which a proposal may have changed.
+    fn get_pass_state(&self, config: StageConfig, handle: &StateId) -> Result<D::State, JobError> {
+        let (state, sequence_length) = (self.get_state(handle)?, config.model.sequence_length);
+        let host_state = D::get_host_state(&state);
+        if host_state.get_weights().get_config().sequence_length == sequence_length {
+            return Ok(state);
+        }
+        let state = self.device.create_state(host_state.with_sequence_length(sequence_length));
+        self.resources.replace_state(handle, state.clone());
+        Ok(state)
+    }
+
     fn handle_device_loss<T>(&self, result: Result<T, JobError>) -> Result<T, JobError> {
         if matches!(result, Err(JobError::DeviceLost(_))) {
             self.resources.discard_transients();
@@ -68,8 +80,8 @@ impl<D: Device> Backend for Executor<D> {
         self.handle_device_loss(self.execute_partial_update(config, job))
     }
 
-    fn warm_up_passes(&self, _: StageConfig, job: WarmUpJob) -> Result<(), JobError> {
-        self.handle_device_loss(self.device.warm_up_passes(&self.get_state(&job.state)?, &job))
+    fn warm_up_passes(&self, config: StageConfig, job: WarmUpJob) -> Result<(), JobError> {
+        self.handle_device_loss(self.device.warm_up_passes(&self.get_pass_state(config, &job.state)?, &job))
     }
 
     fn prepare_step(&self, _: StageConfig, job: PrepareJob) -> Result<(), JobError> {

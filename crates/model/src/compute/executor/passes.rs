@@ -9,7 +9,7 @@ use crate::compute::{
     BackwardJob, BackwardOutput, Device, ForwardJob, ForwardOutput, JobError, LossJob, PassInput, StageConfig,
     TensorKind,
 };
-use crate::{Buffer, RowCodec, StageInput, compute_squared_norm};
+use crate::{Buffer, IGNORED_TARGET, LossSum, RowCodec, StageInput, compute_squared_norm};
 
 /// Encodes, decodes and checks the tensors of one microbatch.
 pub(super) struct TensorCodec<'a> {
@@ -52,7 +52,8 @@ impl<'a> TensorCodec<'a> {
     pub fn decode_targets(&self, bytes: &[u8]) -> Result<Vec<u32>, JobError> {
         let (token_count, vocabulary_size) = (self.token_count, self.config.model.vocabulary_size);
         let is_valid = |targets: &Vec<u32>| {
-            targets.len() == token_count && targets.iter().all(|token| (*token as usize) < vocabulary_size)
+            targets.len() == token_count
+                && targets.iter().all(|token| (*token as usize) < vocabulary_size || *token == IGNORED_TARGET)
         };
         postcard::from_bytes(bytes).ok().filter(is_valid).ok_or_else(|| {
             let reason = format!("expected {token_count} token IDs below {vocabulary_size}");
@@ -80,15 +81,13 @@ impl<D: Device> Executor<D> {
         &self,
         codec: &TensorCodec,
         state: &D::State,
-        sequences: &Range<u64>,
         input: &PassInput,
     ) -> Result<ForwardValues<D::Tape>, JobError> {
         let ((output, tape), targets) = match input {
             PassInput::Corpus(corpus) => {
                 let (data_seed, length) =
                     (D::get_host_state(state).get_data_seed(), codec.config.model.sequence_length);
-                let (inputs, targets) =
-                    corpus.read_sequences(&data_seed, sequences.clone(), length).map_err(JobError::Corpus)?;
+                let (inputs, targets) = corpus.read_sequences(&data_seed, length).map_err(JobError::Corpus)?;
                 (self.device.run_forward(state, StageInput::Tokens(&inputs))?, Some(targets))
             }
             PassInput::Activation(bytes) => {
@@ -102,7 +101,7 @@ impl<D: Device> Executor<D> {
     pub(super) fn execute_forward(&self, config: StageConfig, job: &ForwardJob) -> Result<ForwardOutput, JobError> {
         let codec = TensorCodec::new(config, &job.sequences);
         let ForwardValues { output, tape, targets } =
-            self.compute_forward(&codec, &self.get_state(&job.state)?, &job.sequences, &job.input)?;
+            self.compute_forward(&codec, &self.get_pass_state(config, &job.state)?, &job.input)?;
         Ok(ForwardOutput {
             activation: self.encode_result(config, &job.sequences, TensorKind::Activation, output),
             targets: targets.map(|targets| postcard::to_stdvec(&targets).expect("integers are serializable").into()),
@@ -112,25 +111,34 @@ impl<D: Device> Executor<D> {
     }
 
     pub(super) fn execute_backward(&self, config: StageConfig, job: &BackwardJob) -> Result<BackwardOutput, JobError> {
-        let (codec, state) = (TensorCodec::new(config, &job.forward.sequences), self.get_state(&job.forward.state)?);
+        let (codec, state) =
+            (TensorCodec::new(config, &job.forward.sequences), self.get_pass_state(config, &job.forward.state)?);
         let output_gradient = codec.decode(TensorKind::Gradient, &job.output_gradient)?;
         let tape = match job.tape.as_ref().and_then(|tape| self.resources.take_transient(tape).ok()) {
             Some(tape) => tape,
-            None => self.compute_forward(&codec, &state, &job.forward.sequences, &job.forward.input)?.tape,
+            None => self.compute_forward(&codec, &state, &job.forward.input)?.tape,
         };
         let (gradient, weight_tape) = self.device.run_backward(&state, tape, &output_gradient)?;
         let gradient = (config.stage_index > 0)
             .then(|| self.encode_result(config, &job.forward.sequences, TensorKind::Gradient, gradient));
-        Ok(BackwardOutput { gradient, weight_tape: self.resources.insert_transient(weight_tape), loss: 0.0 })
+        Ok(BackwardOutput {
+            gradient,
+            weight_tape: self.resources.insert_transient(weight_tape),
+            loss: LossSum::default(),
+        })
     }
 
     pub(super) fn execute_loss(&self, config: StageConfig, job: &LossJob) -> Result<BackwardOutput, JobError> {
-        let (codec, state) = (TensorCodec::new(config, &job.sequences), self.get_state(&job.state)?);
+        let (codec, state) = (TensorCodec::new(config, &job.sequences), self.get_pass_state(config, &job.state)?);
         let input = codec.decode(TensorKind::Activation, &job.activation)?;
         let (targets, token_weight) = (codec.decode_targets(&job.targets)?, 1.0 / config.batch_tokens as f32);
         let (loss, gradient, weight_tape) =
             self.device.compute_loss(&state, StageInput::Activations(&input), &targets, token_weight)?;
         let gradient = Some(self.encode_result(config, &job.sequences, TensorKind::Gradient, gradient));
-        Ok(BackwardOutput { gradient, weight_tape: self.resources.insert_transient(weight_tape), loss })
+        Ok(BackwardOutput {
+            gradient,
+            weight_tape: self.resources.insert_transient(weight_tape),
+            loss: LossSum::new(loss, &targets),
+        })
     }
 }

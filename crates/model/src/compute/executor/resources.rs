@@ -22,8 +22,13 @@ pub(super) struct Resources {
 impl Resources {
     pub fn insert_state(&self, state: impl Any + Send) -> StateId {
         let handle = StateId::default();
-        self.states.lock().insert(handle.register_id(&self.release_queue), Box::new(state));
+        self.replace_state(&handle, state);
         handle
+    }
+
+    pub fn replace_state(&self, handle: &StateId, state: impl Any + Send) {
+        let previous = self.states.lock().insert(handle.register_id(&self.release_queue), Box::new(state));
+        drop(previous);
     }
 
     pub fn get_state<State: Any + Clone>(&self, handle: &StateId) -> Result<State, JobError> {

@@ -35,12 +35,20 @@ impl<D: Device> Executor<D> {
                 config,
                 |state| device.create_state(state),
                 |state| D::get_host_state(state),
-                |parent, update| self.finish_update(config, parent, update.learning_rate_scale, None, &update.gradient),
+                |parent, update| {
+                    self.finish_update(
+                        update.settings.override_config(config),
+                        parent,
+                        update.learning_rate_scale,
+                        None,
+                        &update.gradient,
+                    )
+                },
             )?,
             DeriveJob::Update { inputs, progress } => {
                 let progress = append_shards(self.resources.take_transient(&progress).ok(), &inputs.shards);
                 gradient = progress.gradient.into();
-                let parent = self.get_state(&inputs.parent)?;
+                let parent = self.get_pass_state(config, &inputs.parent)?;
                 let state =
                     self.finish_update(config, &parent, inputs.learning_rate_scale, progress.update, &gradient)?;
                 D::get_host_state(&state).residual.get_or_init(|| inputs.residual);
@@ -117,7 +125,7 @@ impl<D: Device> Executor<D> {
         let UpdateInputs { parent, learning_rate_scale, .. } = &job.inputs;
         let mut update = match progress.update {
             Some(update) => update,
-            None => self.device.start_update(config, &self.get_state(parent)?, *learning_rate_scale)?,
+            None => self.device.start_update(config, &self.get_pass_state(config, parent)?, *learning_rate_scale)?,
         };
         self.device.apply_prefix(&mut update, &progress.gradient)?;
         self.resources.put_transient(&handle, UpdateProgress { update: Some(update), ..progress });

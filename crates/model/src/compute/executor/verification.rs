@@ -108,7 +108,7 @@ impl<D: Device> Executor<D> {
             }
             _ => {
                 let output_gradient = codec.decode(TensorKind::Gradient, backward_input)?;
-                let tape = self.compute_forward(&codec, state, sequences, input)?.tape;
+                let tape = self.compute_forward(&codec, state, input)?.tape;
                 self.device.run_backward(state, tape, &output_gradient)
             }
         }
@@ -129,7 +129,7 @@ impl<D: Device> Executor<D> {
     }
 
     pub(super) fn execute_sketch(&self, config: StageConfig, job: &SketchJob) -> Result<Sketch, JobError> {
-        let state = self.get_state(&job.state)?;
+        let state = self.get_pass_state(config, &job.state)?;
         let mut sum = self.resources.take_optional(&job.sum)?.map_or_else(|| self.device.create_sum(&state, 0), Ok)?;
         let sketch = self.extend_sketched_sum(config, (&state, &mut sum), &job.microbatch, &job.projection)?;
         self.resources.put_transient(&job.sum, sum);
@@ -168,7 +168,7 @@ impl<D: Device> Executor<D> {
         microbatch: &MicrobatchInputs,
     ) -> Result<Check, JobError> {
         let codec = TensorCodec::new(config, &microbatch.sequences);
-        let run_forward = |state: &_| self.compute_forward(&codec, state, &microbatch.sequences, &microbatch.input);
+        let run_forward = |state: &_| self.compute_forward(&codec, state, &microbatch.input);
         let convert_tokens = |tokens: Vec<u32>| Vec::from_iter(tokens.into_iter().map(|token| token as f32));
         if kind == TensorKind::Targets {
             let expected = run_forward(state)?.targets.ok_or_else(create_invalid_output_error)?;
@@ -197,7 +197,7 @@ impl<D: Device> Executor<D> {
     }
 
     pub(super) fn execute_check(&self, config: StageConfig, job: CheckJob) -> Result<Check, JobError> {
-        let state = self.get_state(&job.state)?;
+        let state = self.get_pass_state(config, &job.state)?;
         let decode_values = |parent, shard, blocks| {
             decode_shard(config, &*self.get_host_state(parent)?, shard, blocks).ok_or_else(create_invalid_output_error)
         };

@@ -172,10 +172,11 @@ impl Backlog {
         let derivation = Derivation { position, attempt, seed_commitments, training_loss, checksum, expected_digest };
         self.deriving_version = Some(version);
         match operation.offer {
-            OperationOffer::Update { learning_rate_scale, root, .. } => {
+            OperationOffer::Update { learning_rate_scale, root, setting_changes, .. } => {
                 let shards = self.downloader.remove_blob(BlobId { version, root });
                 let inputs = UpdateInputs { parent, learning_rate_scale, shards, residual: Default::default() };
-                chain.derive_version(context, derivation, DeriveJob::Update { inputs, progress: UpdateId::default() });
+                let job = DeriveJob::Update { inputs, progress: UpdateId::default() };
+                chain.replay_operation(context, derivation, job, setting_changes);
             }
             OperationOffer::Fold { seeds, is_frozen, is_boundary_only } => {
                 chain.apply_fold(context, derivation, &seeds, FoldKind::new(is_boundary_only, is_frozen))

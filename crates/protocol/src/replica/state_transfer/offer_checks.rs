@@ -19,6 +19,8 @@ pub(super) enum OfferError {
     Fold(Position),
     #[error("the update to {position:?} has learning_rate_scale {received}, expected {expected}")]
     LearningRate { position: Position, received: f32, expected: f32 },
+    #[error("the update to {0:?} has other optimizer or codec settings than the ledger")]
+    Settings(Position),
     #[error("the record of {0:?} has a training_loss or seed_commitments that its operation cannot have")]
     Record(Position),
 }
@@ -94,7 +96,10 @@ fn check_unsaved_operation(
 ) -> Result<Readiness, OfferError> {
     let (ledger, position) = (context.ledger, record.version.position);
     match *offer {
-        OperationOffer::Update { learning_rate_scale: received, .. } => {
+        OperationOffer::Update { learning_rate_scale: received, ref setting_changes, .. } => {
+            if *setting_changes != ledger.get_update_changes() {
+                return Err(OfferError::Settings(position));
+            }
             let expected = ledger.get_learning_rate_scale(position.step);
             if received != expected {
                 return Err(OfferError::LearningRate { position, received, expected });

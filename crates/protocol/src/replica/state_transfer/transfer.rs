@@ -245,9 +245,12 @@ fn send_successors(
 
 fn create_offer((record, operation): (&VersionRecord, &Operation)) -> (VersionRecord, OperationOffer) {
     let offer = match operation.clone() {
-        Operation::Update { learning_rate_scale, gradient } => {
-            OperationOffer::Update { learning_rate_scale, root: gradient.id.root, byte_count: gradient.byte_count }
-        }
+        Operation::Update { learning_rate_scale, gradient, setting_changes } => OperationOffer::Update {
+            learning_rate_scale,
+            root: gradient.id.root,
+            byte_count: gradient.byte_count,
+            setting_changes,
+        },
         Operation::Fold { seeds, kind } => OperationOffer::from_fold(seeds, kind),
     };
     (record.clone(), offer)

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use shapeshift_model::LossSum;
 use shapeshift_model::compute::{
     BackwardJob, BackwardOutput, ForwardJob, ForwardOutput, GradientSumId, JobError, LossJob, PassInput, PrepareJob,
     TapeId,
@@ -53,7 +54,7 @@ struct Microbatch {
     /// Those of the tensors in `received`.
     checksums: [Option<VersionChecksums>; 3],
     progress: Progress,
-    loss: f64,
+    loss: LossSum,
 }
 
 impl Microbatch {
@@ -167,7 +168,7 @@ impl Pipeline {
 
     /// The sum and its metadata, once it contains exactly the microbatches that this node owns.
     pub fn get_finished_sum(&self, scope: &StepScope) -> Option<(GradientSumId, SumMetadata)> {
-        let (mut loss, mut checksum) = (0.0, 0_u32);
+        let (mut loss, mut checksum) = (LossSum::default(), 0_u32);
         for index in scope.routes.owned_indices.iter().rev() {
             let batch = self.microbatches.get(index).filter(|batch| matches!(batch.progress, Progress::Summed))?;
             loss += batch.loss;
@@ -294,17 +295,15 @@ impl Pipeline {
             return;
         }
         let activation = batch.get_received(TensorKind::Activation);
-        let corpus = scope.dataset.clone().filter(|_| context.stage_index == 0);
-        let corpus = corpus.map(|dataset| PassInput::Corpus(Box::new(TrainingCorpus(dataset))));
+        let (step, datasets) = (scope.tag.position.step, scope.datasets.as_ref().filter(|_| context.stage_index == 0));
+        let corpus = datasets.and_then(|datasets| TrainingCorpus::new(context.ledger, datasets, step, index));
+        let corpus = corpus.map(|corpus| PassInput::Corpus(Box::new(corpus)));
         let Some((input, state)) =
             corpus.or(activation.clone().map(PassInput::Activation)).zip(scope.get_pass_state().cloned())
         else {
             return;
         };
-        let sequences = context
-            .ledger
-            .get_config()
-            .get_microbatch_sequences(context.ledger.get_data_step(scope.tag.position.step), index);
+        let sequences = context.ledger.get_config().get_microbatch_sequences(step, index);
         let is_backward = is_last_stage || gradient.is_some();
         if is_backward && !has_weight_tape_memory(context) {
             self.postponed_indices.insert(index);

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use shapeshift_data::Dataset;
 use shapeshift_model::compute::{MicrobatchInputs, PassInput, StateId};
 
-use super::corpus::TrainingCorpus;
+use super::corpus::{Datasets, TrainingCorpus};
 use super::routes::Routes;
 use crate::context::Context;
 use crate::identity::compute_digest;
@@ -65,20 +63,16 @@ pub(super) struct StepRecord {
     pub parent: Option<(Version, StateId)>,
     /// The result of [`compute_settings_digest`] when the step was opened.
     pub settings_digest: Digest,
-    pub dataset: Option<Arc<Dataset>>,
+    pub datasets: Option<Datasets>,
     pub routes: Routes,
     pub tensors: Payloads,
     pub reduction: ReductionRecord,
 }
 
-fn get_sequences(ledger: &Ledger, step: u64, microbatch_index: u32) -> Range<u64> {
-    ledger.get_config().get_microbatch_sequences(ledger.get_data_step(step), microbatch_index)
-}
-
 /// Covers everything in `ledger` that the results of `step` depend on, apart from weights and plans.
 pub(super) fn compute_settings_digest(ledger: &Ledger, step: u64) -> Digest {
     let config = ledger.get_config();
-    let batch = (config.training.batch_tokens, get_sequences(ledger, step, 0), ledger.get_dataset_digest());
+    let batch = (config.training.batch_tokens, config.training.microbatch_sequences, ledger.locate_batch(step));
     Digest(compute_digest("shapeshift step settings v1", &(&config.model, config.codec, batch)))
 }
 
@@ -161,12 +155,14 @@ impl StepRecord {
 
     /// `inputs` are in the order of [`Self::list_inputs`].
     pub fn create_microbatch(&self, context: &Context, index: u32, inputs: &[Bytes]) -> Option<MicrobatchInputs> {
-        let mut inputs = inputs.iter().cloned();
+        let (mut inputs, step) = (inputs.iter().cloned(), self.tag.position.step);
         let input = match context.stage_index {
-            0 => PassInput::Corpus(Box::new(TrainingCorpus(self.dataset.clone()?))),
+            0 => {
+                PassInput::Corpus(Box::new(TrainingCorpus::new(context.ledger, self.datasets.as_ref()?, step, index)?))
+            }
             _ => PassInput::Activation(inputs.next()?),
         };
-        let sequences = get_sequences(context.ledger, self.tag.position.step, index);
+        let sequences = context.ledger.get_config().get_microbatch_sequences(step, index);
         Some(MicrobatchInputs { sequences, input, backward_input: inputs.next().unwrap_or_default() })
     }
 }

@@ -16,7 +16,7 @@ use shapeshift_model::compute::{
     EncodeJob, EncodedShard, GradientSumId, JobError, PartialUpdateJob, ReduceJob, ShardFormat, StateId, UpdateId,
     UpdateInputs, verify_shard,
 };
-use shapeshift_model::{Layout, ReductionCodec, Residual};
+use shapeshift_model::{Layout, LossSum, ReductionCodec, Residual};
 
 use super::record::ReductionRecord;
 use super::step::{StepJobOutput, StepScope};
@@ -35,7 +35,7 @@ const MAX_SHARD_BYTES: usize = 512 << 10;
 /// The fields of a `GradientPart` that are summed over its microbatches.
 #[derive(Clone, Copy)]
 pub(crate) struct SumMetadata {
-    pub loss: f64,
+    pub loss: LossSum,
     pub checksum: Option<u32>,
 }
 
@@ -266,7 +266,7 @@ impl Reduction {
     fn check_part(&self, context: &mut Context, sender: MemberId, part: GradientPart) -> Option<GradientPart> {
         let shard = self.shards.get(part.shard_index).filter(|_| part.revision == self.revision)?;
         let (expected, received, loss) =
-            (self.codec.get_max_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss);
+            (self.codec.get_max_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss.nats);
         if received > expected || !loss.is_finite() {
             context.report_invalid_tensor(
                 sender,

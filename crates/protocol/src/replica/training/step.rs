@@ -1,13 +1,12 @@
 //! One replica's work on one step: its microbatches, then its part of the reduction, then the update.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_data::Dataset;
 use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
 use super::checked_message::CheckedMessage;
+use super::corpus::Datasets;
 use super::pipeline::{Pipeline, PipelineJobOutput};
 use super::record::{ReductionRecord, StepRecord, compute_settings_digest};
 use super::reduction::{Reduction, ReductionJobOutput, SumMetadata, VerifiedShard};
@@ -54,7 +53,7 @@ pub(in crate::replica) struct StepScope {
     pass_state: Option<StateId>,
     /// The digest of the parent, or of the source of the stale weights.
     pub pass_digest: Option<Digest>,
-    pub dataset: Option<Arc<Dataset>>,
+    pub datasets: Option<Datasets>,
     pub routes: Routes,
 }
 
@@ -138,7 +137,7 @@ impl StepWork {
                 parent: None,
                 pass_state: None,
                 pass_digest: None,
-                dataset: None,
+                datasets: None,
                 routes: Routes::default(),
             },
             pipeline: Pipeline::new(context),
@@ -162,25 +161,25 @@ impl StepWork {
 
     /// Returns `None` unless the run verifies work, and all results follow from the present weights and inputs.
     pub(super) fn create_record(&self, context: &Context) -> Option<StepRecord> {
-        let StepScope { tag, parent, pass_state, dataset, routes, .. } = &self.scope;
+        let StepScope { tag, parent, pass_state, datasets, routes, .. } = &self.scope;
         Some(StepRecord {
             weights: self.weights_digest.zip(pass_state.clone()).filter(|_| context.ledger.verifies_work())?,
             tensors: self.pipeline.list_tensors(context.member_id)?,
             tag: *tag,
             parent: parent.clone(),
             settings_digest: self.settings_digest,
-            dataset: dataset.clone(),
+            datasets: datasets.clone(),
             routes: routes.clone(),
             reduction: self.get_reduction_record().clone(),
         })
     }
 
-    /// Follows the plan of an unsaved step, and starts work when weights or `dataset` arrive.
+    /// Follows the plan of an unsaved step, and starts work when weights or `datasets` arrive.
     pub fn follow_ledger(
         &mut self,
         context: &mut Context,
         parent: Option<(Version, StateId)>,
-        dataset: Option<&Arc<Dataset>>,
+        datasets: Option<&Datasets>,
     ) {
         let step = self.scope.tag.position.step;
         // A peer's message can open a later step, whose depth this node's ledger does not fix yet.
@@ -192,8 +191,8 @@ impl StepWork {
         }
         let Some(plan) = context.ledger.get_plan(step) else { return };
         let has_new_parent = self.scope.parent.is_none() && parent.is_some();
-        let has_new_dataset = self.scope.dataset.is_none() && dataset.is_some();
-        (self.scope.parent, self.scope.dataset) = (parent, dataset.cloned());
+        let has_new_dataset = self.scope.datasets.is_none() && datasets.is_some();
+        (self.scope.parent, self.scope.datasets) = (parent, datasets.cloned());
         if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_dataset) {
             return;
         }
@@ -365,7 +364,7 @@ impl StepWork {
         context.emit_event(Event::StepPhase { position, phase: StepPhase::Gathered });
         let config = context.ledger.get_config();
         let is_last_stage = context.stage_index + 1 == config.model.stage_count;
-        let training_loss = is_last_stage.then(|| (loss / config.training.batch_tokens as f64) as f32);
+        let training_loss = is_last_stage.then(|| loss.compute_mean(config.training.batch_tokens) as f32);
         let derivation = Derivation {
             position,
             attempt,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use shapeshift_data::Dataset;
 
 use super::checked_message::{Verdict, check_message};
+use super::corpus::Datasets;
 use super::pipeline::PipelineJobOutput;
 use super::stale_weights::StaleWeights;
 use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
@@ -26,8 +27,7 @@ const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(in crate::replica) struct Trainer {
-    /// With the digest of its manifest.
-    pub dataset: Option<(Digest, Arc<Dataset>)>,
+    datasets: Datasets,
     steps: BTreeMap<u64, StepWork>,
     next_work_id: u64,
     has_blocked_passes: bool,
@@ -39,9 +39,14 @@ pub(in crate::replica) struct Trainer {
 }
 
 impl Trainer {
-    /// Returns the dataset, unless the ledger names another.
-    pub fn get_dataset(&self, ledger: &Ledger) -> Option<&Arc<Dataset>> {
-        self.dataset.as_ref().filter(|(digest, _)| *digest == ledger.get_dataset_digest()).map(|(_, dataset)| dataset)
+    /// Replaces the datasets that this node can read.
+    pub fn set_datasets(&mut self, datasets: BTreeMap<Digest, Arc<Dataset>>) {
+        self.datasets = Arc::new(datasets);
+    }
+
+    /// Returns the datasets, if they include all that the unsaved steps need.
+    pub fn get_datasets(&self, ledger: &Ledger) -> Option<&Datasets> {
+        ledger.get_mixture().list_digests().all(|digest| self.datasets.contains_key(&digest)).then_some(&self.datasets)
     }
 
     pub fn get_last_shard_time(&self) -> Option<Instant> {
@@ -71,7 +76,8 @@ impl Trainer {
             let StepTag { position, attempt } = work.scope.tag;
             if *step <= saved_step {
                 // Only a replica that is just behind still completes the step from the broadcast.
-                return chain.get_tip_version().is_some_and(|tip| tip.position.step < *step && *step + 1 >= saved_step);
+                return ledger.has_settings_of(*step)
+                    && chain.get_tip_version().is_some_and(|tip| tip.position.step < *step && *step + 1 >= saved_step);
             }
             let has_parent = work.scope.parent.as_ref().is_none_or(|(parent, _)| chain.find(*parent).is_some());
             let is_contradicted = work.stale_weights.as_ref().is_some_and(|weights| weights.is_contradicted(chain));
@@ -114,11 +120,11 @@ impl Trainer {
             !work.scope.routes.owned_indices.is_empty() && work.stale_weights.as_ref().is_some_and(is_impossible)
         });
         !lacks_stale_weights
-            && (context.stage_index > 0 || self.get_dataset(context.ledger).is_some() || !context.ledger.is_training())
+            && (context.stage_index > 0 || self.get_datasets(context.ledger).is_some() || !context.ledger.is_training())
     }
 
     fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
-        let dataset = self.get_dataset(context.ledger).cloned();
+        let datasets = self.get_datasets(context.ledger).cloned();
         let Some(work) = self.steps.get_mut(&step) else { return };
         let position = work.scope.tag.position;
         let find_held = |position| chain.iter().find(|held| held.version.position == position);
@@ -131,7 +137,7 @@ impl Trainer {
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
         if step > context.ledger.get_saved_step() {
-            work.follow_ledger(context, parent, dataset.as_ref());
+            work.follow_ledger(context, parent, datasets.as_ref());
             if let Some(weights) = work.stale_weights.as_mut().filter(|_| chain.is_anchored(context))
                 && let Some(state) = weights.acquire_state(context, &work.scope, chain)
             {

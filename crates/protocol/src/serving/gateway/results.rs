@@ -88,7 +88,7 @@ impl Gateway {
         match response {
             Some(ServingResponse::Scores(scores)) => {
                 if request.task.is_validation() {
-                    let token_count = scores.log_probabilities.len() as u64;
+                    let token_count = request.task.streams.iter().map(|stream| stream.tokens.len() as u64).sum();
                     self.lease.validation = Some(Validation { position, loss: scores.compute_loss(), token_count });
                 }
                 self.end_request(context, request_id, ServingResponse::Scores(scores));
