@@ -20,5 +20,6 @@ fi
 
 python=$(scripts/python-environment.sh)
 source scripts/gpu-environment.sh
+source scripts/object-store-environment.sh
 cargo test --workspace
 SHAPESHIFT_BINARY="${CARGO_TARGET_DIR:-$PWD/target}/debug/shapeshift" "$python" -m pytest
