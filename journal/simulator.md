@@ -89,7 +89,7 @@ Its test had gone from 3 detections in 60 seeds to 3 in 120. The checker had mis
 seldom met all conditions of a rollback, each of which is drawn at random. With that bug planted they now all hold, 12
 of 60 seeds detect it, and the test requires 3 of 60 again.
 
-## Stalls that took thousands of seeds
+## Failures that took thousands of seeds
 
 Of seeds 0 to 19,999 at 6693965, two failed, and seed 8853 with overlapped steps had failed at 72ff417. Every change to a
 message shifts the seeds, so the stalls passed on later commits although their cause remained. They were replayed at their
@@ -100,6 +100,8 @@ own commits. With `opt-level = 0` for the protocol and the simulator, such a bui
 | 4374 | A saved step used tensors of a replaced version | [A checksum of the versions](replaced-versions.md) |
 | 9855, 8853 | A deposed coordinator did not reach its successor, so consensus never told it. It received the ledger from other members, and each entry reset its commit timeout. Its replies told leads that their reports were accepted, so they did not look for a relay | It accepts no report once it has an announcement of a later term. An earlier fix had covered only a coordinator that was also evicted |
 | 21947, `--operator-machines` | Only an operator's second machine had finished a step. Its peers refused its offer because it had no vote, and it kept its share because it was vetted | Any vetted replica's offer is adopted |
+| 796 on a later build | A stage's quorum needed a quarantined replica that did not reach the only worker. It asked only available peers for the update | It also asks quarantined ones |
+| 168 on a later build | A wiped voter fetched lost entries from a returning one. The two then looked like the remains of a confirmation, so the whole run stopped at a fork, and the founders chose the history without the confirmed step | An unregistered node reports only the entries that it had stored before its start, or has called durable |
 
 The first guess for seed 9855 was that the coordinator preferred a minority's direct reports to a majority's relayed ones.
 A log of all reports showed two coordinators instead. Real consensus ends that state after 4.5 s, and the model does not.

@@ -69,6 +69,7 @@ impl Node {
         let ledger =
             read_endorsed_ledger(&contents)?.or_else(|| options.genesis.map(|genesis| Ledger::new(genesis).into()));
         ledger.iter().try_for_each(|stored| environment.check_ledger_version(&stored.ledger))?;
+        environment.ledger_log.attested_index = ledger.as_ref().map_or(0, |stored| stored.ledger.index);
         let identity = environment.public_key;
         let stored_invitation = read_stored_invitation(&contents)?;
         let stored_terms = stored_invitation.as_ref().map(InvitationToken::get_terms);

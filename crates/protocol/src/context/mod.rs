@@ -42,6 +42,9 @@ const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 pub(crate) struct LedgerLogState {
     /// A power loss leaves the ledger at this index or a later one.
     pub durable_index: u64,
+    /// No confirmation relies on this disk for a later entry. It covers what earlier processes have stored, and what this
+    /// one has called durable.
+    pub attested_index: u64,
     /// A role waits until `durable_index` has reached this.
     pub required_index: u64,
     /// The error of the last write, if it failed.

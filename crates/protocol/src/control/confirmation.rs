@@ -108,6 +108,8 @@ impl LedgerConfirmer {
         let durable_index = context.environment.ledger_log.durable_index;
         for (requester, state) in self.requests.extract_if(.., |_, state| state.index <= durable_index) {
             if feed.has_recent_state(state) {
+                let log = &mut context.environment.ledger_log;
+                log.attested_index = log.attested_index.max(state.index);
                 context.send(requester, Message::Feed(FeedMessage::Durable(state)));
             }
         }

@@ -43,7 +43,10 @@ impl Participant {
                 survey.record_report(sender, *report);
             }
             FeedMessage::LineageRequest => {
-                environment.send_public_message(peer, FeedMessage::Lineage(self.get_ledger().get_lineage().clone()))
+                // A starting node can fetch lost entries from a peer, which is no evidence of their confirmation.
+                let index = if self.is_registered { u64::MAX } else { environment.ledger_log.attested_index };
+                let lineage = self.get_ledger().get_lineage().get_prefix(index);
+                environment.send_public_message(peer, FeedMessage::Lineage(lineage))
             }
             FeedMessage::Lineage(lineage) => self.record_lineage(&peer, lineage),
             FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),

@@ -13,6 +13,7 @@ mod durability;
 mod equivocation;
 mod false_offers;
 mod forgery;
+mod forks;
 mod founders;
 mod grace_periods;
 mod joining;

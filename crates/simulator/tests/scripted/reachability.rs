@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shapeshift_protocol::io::{ConsensusEvent, LinkState, TICK_INTERVAL};
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::{Command, QuarantineCause};
 use shapeshift_protocol::{Input, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -94,6 +95,29 @@ fn quarantined_replica_votes_until_its_link_is_repaired() {
     assert!(cluster.get_status(target).activity.contains("quarantined"));
     cut_links(&mut cluster, &[]);
     cluster.wait_until(|cluster| cluster.is_serving(target));
+}
+
+#[test]
+fn quarantined_replica_gets_updates_from_another_if_it_reaches_no_worker() {
+    let mut cluster = TestCluster::form(create_rotating_config(2, 4));
+    let [lead, worker, voter, stopped] = cluster.list_replicas(1).try_into().unwrap();
+    cluster.stop_node(stopped);
+    cluster.wait_for_steps(5);
+    cluster.entry_filter = Box::new(|ledger, bytes| {
+        let mut commands = ledger.decode_entry(&bytes).unwrap();
+        commands.retain(|command| !matches!(command, Command::SetAvailability { .. }));
+        ledger.encode_entry(&commands).into()
+    });
+    let quarantined_ids = [lead, voter].map(|index| cluster.get_member_id(index).unwrap());
+    cluster.forge_ledger(|ledger| {
+        for member_id in quarantined_ids {
+            ledger.set_availability(member_id, false);
+            ledger.members.get_mut(&member_id).unwrap().quarantine = Some(QuarantineCause::UnreachablePeers);
+        }
+        ledger.abort_attempt();
+    });
+    cut_links(&mut cluster, &[(worker, voter)]);
+    wait_for_progress(&mut cluster);
 }
 
 #[test]

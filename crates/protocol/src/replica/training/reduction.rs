@@ -418,12 +418,13 @@ impl Reduction {
                 }
             }
         }
-        // An open replica may have finished, and its update is adopted only from a vetted one.
+        // An open replica may have finished, and its update is adopted only from a vetted one. A replica without
+        // work may reach no participant. The peer may be quarantined too, because it also fetches every update.
         let Context { ledger, member_id, .. } = *context;
-        if requests.keys().any(|peer| !ledger.is_quorum_member(*peer)) {
+        let is_unreachable = |peer| context.get_link(peer).is_some_and(|link| !link.unreachable_duration.is_zero());
+        if requests.keys().any(|peer| !ledger.is_quorum_member(*peer) || is_unreachable(*peer)) {
             let peers = ledger.get_quorum_replicas(context.stage_index);
-            let peer =
-                peers.filter(|id| *id != member_id && ledger.is_available(*id)).choose(&mut context.environment.rng);
+            let peer = peers.filter(|id| *id != member_id && ledger.is_live(*id)).choose(&mut context.environment.rng);
             peer.into_iter().for_each(|peer| _ = requests.entry(peer).or_default());
         }
         for (peer, (contribution_indices, shard_indices)) in requests {
