@@ -66,6 +66,11 @@ width 128, 12 tokens a parameter instead of 3 lowered it from 61% to 44%. Nothin
 
 384 leads by 8% at width 256 and by 13% at 192, but its shorter steps would write about 225 GB a day to each disk, against a limit of 200.
 
+## A stale last stage
+
+The configuration once made all 32 stages stale, and now 31. In the `convergence` example with 32 stages of width 32 and 1,000 steps
+of 1,024 bytes of dictionary text, seeds 1 to 3 end at 1.415, 1.410 and 1.415 with 31, and at 1.421, 1.418 and 1.423 with 32: 0.5% higher.
+
 ## Codecs and staleness
 
 32 stages of width 128 with a boundary of 32, over 1,248 steps, with four replicas. Synchronous and uncompressed, the loss is

@@ -26,6 +26,9 @@ struct Arguments {
     /// Gives some operators several machines.
     #[arg(long)]
     operator_machines: bool,
+    /// Makes lasting partitions and restarts with old disks more frequent.
+    #[arg(long)]
+    rare_faults: bool,
     /// Plants a defect, such as `SkipSync`, to measure on how many seeds a checker detects it.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
@@ -40,11 +43,18 @@ fn main() -> ExitCode {
         byzantine_member,
         overlap_steps,
         operator_machines,
+        rare_faults,
         planted_bug,
     } = Arguments::parse();
     let (seeds, options) = (
         first_seed..first_seed + seed_count,
-        Options { planted_bug, trace, overlaps_steps: overlap_steps, adds_operator_machines: operator_machines },
+        Options {
+            planted_bug,
+            trace,
+            overlaps_steps: overlap_steps,
+            favors_rare_faults: rare_faults,
+            adds_operator_machines: operator_machines,
+        },
     );
     if invalid_input {
         let (message_count, failed_seeds) = simulate_invalid_input(seeds, options);

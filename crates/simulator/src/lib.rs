@@ -66,6 +66,8 @@ pub struct Options {
     pub overlaps_steps: bool,
     /// Gives some operators several machines.
     pub adds_operator_machines: bool,
+    /// Makes lasting partitions and restarts with old disks, which have exposed most rare failures, more frequent.
+    pub favors_rare_faults: bool,
 }
 
 /// What happened in one or more runs, to show that the faults had something to disturb.

@@ -17,7 +17,7 @@ impl World {
     pub(crate) fn cut_minority_links(&mut self, minorities: &BTreeSet<MachineIndex>) -> bool {
         if self.scenario.loses_majorities
             || !self.consensus.ledger.is_active(Feature::Reachability)
-            || !self.rng.random_bool(PARTIAL_PARTITION_PROBABILITY)
+            || !(self.rng.random_bool(PARTIAL_PARTITION_PROBABILITY) || self.options.favors_rare_faults)
         {
             return false;
         }

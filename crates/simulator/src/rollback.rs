@@ -39,7 +39,8 @@ impl World {
     pub(crate) fn advance_rollback(&mut self, may_start: bool) {
         let has_planted_bug =
             matches!(self.options.planted_bug, Some(PlantedBug::TrustBareMajority | PlantedBug::ReportUnconfirmed));
-        let start_probability = START_PROBABILITY * if has_planted_bug { 20.0 } else { 1.0 };
+        let is_frequent = has_planted_bug || self.options.favors_rare_faults;
+        let start_probability = START_PROBABILITY * if is_frequent { 20.0 } else { 1.0 };
         if let Some(rollback) = self.rollback.take_if(|rollback| self.now >= rollback.phase_end_time) {
             if let Some((restored_machines, holders)) = rollback.next_phase {
                 self.restore_old_disks(&restored_machines, holders, rollback.is_worst_case);
