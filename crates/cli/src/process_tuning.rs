@@ -3,19 +3,15 @@
 #![allow(unsafe_code)]
 
 use std::process::Command;
-use std::time::Duration;
 
 use libmimalloc_sys::mi_option_t;
 use shapeshift_model::{Layout, ModelConfig};
-use shapeshift_node::get_peak_memory_bytes;
 use shapeshift_testbed::cluster::is_supervised_child;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
-const PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 10_000;
-/// A process whose peak memory exceeds this returns freed memory at `PURGE_INTERVAL` instead.
-const MAX_RETAINING_BYTES: u64 = 1 << 30;
-const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+/// mimalloc returns all free memory at this interval, however recently it was freed, so it must span several steps.
+const PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 300_000;
 /// With more nodes a core, context switches cost more than the latency that they save.
 const MAX_PREEMPTING_NODES_PER_CORE: usize = 10;
 const MAX_SMALL_STAGE_PARAMETER_COUNT: usize = 1 << 20;
@@ -51,23 +47,11 @@ pub fn configure_node_memory() {
 }
 
 /// Keeps freed memory between two steps, because a page fault on a virtual machine costs more than the work on the
-/// page. `MIMALLOC_PURGE_DELAY` takes precedence.
+/// page (journal/cpu-cost.md). The memory budget and `MIMALLOC_PURGE_DELAY` take precedence.
 fn retain_freed_memory() {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         // SAFETY: the option exists, and no other thread reads it yet.
         unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) };
-    }
-}
-
-/// Runs forever. A large stage frees whole copies of its weights, and retaining those would raise its peak memory.
-/// It overrides any purge delay, and also applies where the peak is unknown.
-pub async fn purge_large_heap() {
-    while get_peak_memory_bytes().is_some_and(|byte_count| byte_count <= MAX_RETAINING_BYTES) {
-        tokio::time::sleep(10 * PURGE_INTERVAL).await;
-    }
-    loop {
-        let _ = tokio::task::spawn_blocking(crate::allocator::purge_freed_memory).await;
-        tokio::time::sleep(PURGE_INTERVAL).await;
     }
 }
 

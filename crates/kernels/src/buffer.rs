@@ -76,12 +76,15 @@ pub(crate) fn advise_huge_pages(lines: &mut [MaybeUninit<CacheLine>]) {
     }
 }
 
-/// Allocates zeroed lines.
+/// Allocates lines with arbitrary contents. Zeroing them would be a further pass over memory, on a single thread.
 fn allocate_lines(line_count: usize) -> Box<[CacheLine]> {
-    let mut lines = Vec::with_capacity(line_count);
-    advise_huge_pages(lines.spare_capacity_mut());
-    lines.resize(line_count, CacheLine::ZERO);
-    lines.into_boxed_slice()
+    let mut lines = Box::new_uninit_slice(line_count);
+    advise_huge_pages(&mut lines);
+    // SAFETY: the compiler must assume that the assembly has written every line, and all bit patterns are valid.
+    unsafe {
+        std::arch::asm!("/* {0} */", in(reg) lines.as_mut_ptr(), options(nostack, preserves_flags));
+        lines.assume_init()
+    }
 }
 
 impl Pool {

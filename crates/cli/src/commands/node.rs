@@ -227,7 +227,6 @@ async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
 }
 
 async fn run_node(options: StartOptions) -> anyhow::Result<()> {
-    tokio::spawn(crate::process_tuning::purge_large_heap());
     let mut signals = StopSignals::register()?;
     let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
     print_line(&format!("Identity {}", options.secret_key.get_public_key()));
