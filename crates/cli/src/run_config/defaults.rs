@@ -1,6 +1,6 @@
 //! Every default of a new run that depends on another setting. Constant defaults are in `RunConfig::default`.
 
-use shapeshift_model::{CodecConfig, Layout, OptimizerConfig, ReductionCodec, compute_stage_lag};
+use shapeshift_model::{CodecConfig, Layout, ModelConfig, OptimizerConfig, ReductionCodec, compute_stage_lag};
 use shapeshift_protocol::config::{RunConfig, TrainingConfig};
 
 use super::settings::ExplicitSettings;
@@ -17,6 +17,10 @@ const MAX_VALUES_IN_FLIGHT: usize = 100_000_000;
 const MAX_DEFAULT_DEPTH: u64 = 8;
 /// With more than two steps in flight, the stages without a lag limit the period unless they are few.
 const DEEP_STALE_STAGE_FRACTION: f32 = 0.6;
+/// Each multiple of this in the largest stage adds the default `serving.validation_interval`, so that validation
+/// occupies a replica with two cores for about 1% of the time (`journal/cpu-cost.md`).
+const VALUES_PER_VALIDATION_INTERVAL: usize = 16 << 20;
+const MAX_VALIDATION_INTERVAL_FACTOR: usize = 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum InitialWeights {
@@ -70,7 +74,16 @@ pub fn derive_defaults(
             config.codec = config.codec.fit_to_overlap();
         }
     })?;
+    settings.apply_defaults(config, |RunConfig { model, serving, .. }| {
+        let factor = count_max_stage_values(model).div_ceil(VALUES_PER_VALIDATION_INTERVAL);
+        serving.validation_interval =
+            RunConfig::default().serving.validation_interval * factor.min(MAX_VALIDATION_INTERVAL_FACTOR) as u32;
+    })?;
     Ok(config.validate()?)
+}
+
+fn count_max_stage_values(model: &ModelConfig) -> usize {
+    (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index).get_value_count()).fold(1, usize::max)
 }
 
 /// Returns a fraction at which the last stage has no lag, which would raise the loss and gain no speed.
@@ -89,8 +102,7 @@ fn choose_max_depth(RunConfig { model, codec, training, .. }: &RunConfig, settin
     if (0..model.stage_count).any(is_whitened) {
         return training.min_steps_in_flight.max(2);
     }
-    let value_counts = (0..model.stage_count).map(|stage_index| Layout::new(model, stage_index).get_value_count());
-    let memory_limit = (MAX_VALUES_IN_FLIGHT / value_counts.fold(1, usize::max)) as u64;
+    let memory_limit = (MAX_VALUES_IN_FLIGHT / count_max_stage_values(model)) as u64;
     let length_limit = (1 + training.steps / STEPS_PER_DEPTH).min(MAX_DEFAULT_DEPTH);
     let mut depth = length_limit.min(memory_limit).min(model.stage_count as u64);
     if settings.has_setting("training", "max_unsaved_steps") {

@@ -243,6 +243,21 @@ pub mod tests {
     }
 
     #[test]
+    fn large_stages_are_validated_less_often_unless_the_interval_is_set() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (settings, expected_seconds) in [
+            ("", 60),
+            ("model = { width = 2048, ffn_width = 6912 }", 240),
+            ("model = { width = 4096, ffn_width = 14336 }", 600),
+            ("model.width = 4096\nserving.validation_interval = '5s'", 5),
+        ] {
+            std::fs::write(&file, settings).unwrap();
+            let serving = create_options(file.path()).build_config().unwrap().serving;
+            assert_eq!(serving.validation_interval.as_secs(), expected_seconds, "{settings}");
+        }
+    }
+
+    #[test]
     fn imported_stage_files_without_a_block_layout_are_even() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let imported_digests = vec![shapeshift_protocol::version::Digest([0; 32]); 32];
