@@ -6,8 +6,9 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use shapeshift_kernels::{
-    Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, Scalar, WriteMode, multiply_matrices, multiply_packed,
-    multiply_symmetric, multiply_with_precision, run_on_instruction_set, run_vectorized,
+    Buffer, MatrixView, MatrixViewMut, OperandSide, PackedMatrix, Precision, QuantizedMatrix, Scalar, WriteMode,
+    has_quantized_products, multiply_matrices, multiply_packed, multiply_quantized, multiply_symmetric,
+    multiply_with_precision, run_on_instruction_set, run_vectorized,
 };
 
 const DEFAULT_SHAPES: [&str; 8] = [
@@ -83,6 +84,17 @@ fn print_rates(shape: [usize; 3]) {
         print_rate(&format!("{name}-AtB"), &|output| {
             multiply_with_precision(output, transposed_left, right, WriteMode::Add, precision)
         });
+    }
+    if has_quantized_products() {
+        let quantize_left = |left| QuantizedMatrix::new(left, OperandSide::Left, Buffer::allocate);
+        let (quantized_left, right) =
+            (quantize_left(left), QuantizedMatrix::new(right, OperandSide::Right, Buffer::allocate));
+        print_rate("int8-rounded", &|output| multiply_quantized(output, &[[&quantized_left, &right]], WriteMode::Add));
+        for (name, left) in [("int8-packed", left), ("int8-At-packed", transposed_left)] {
+            print_rate(name, &|output| {
+                multiply_quantized(output, &[[&quantize_left(left), &right]], WriteMode::Overwrite)
+            });
+        }
     }
     let [mut output, left, right] = create_buffers::<f64>(shape);
     let (left, right) = (MatrixView::new(&left, row_count, depth), MatrixView::new(&right, depth, column_count));

@@ -15,7 +15,7 @@ pub enum InstructionSet {
     Avx2,
     /// AVX-512 F, BW, DQ and VL.
     Avx512,
-    /// AVX-512 with bf16 dot products.
+    /// AVX-512 with bf16 and int8 dot products.
     Avx512Bf16,
 }
 
@@ -33,7 +33,7 @@ impl InstructionSet {
                     && has_feature!("avx512bw")
                     && has_feature!("avx512dq")
                     && has_feature!("avx512vl");
-                return match (has_avx512, has_feature!("avx512bf16")) {
+                return match (has_avx512, has_feature!("avx512bf16") && has_feature!("avx512vnni")) {
                     (true, true) => Self::Avx512Bf16,
                     (true, false) => Self::Avx512,
                     (false, _) => Self::Avx2,

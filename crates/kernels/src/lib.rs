@@ -2,7 +2,8 @@
 //!
 //! Every element of a product is one chain of fused multiply-adds in ascending order of the inner index, and every
 //! other reduction uses 16 lanes and a fixed tree. Results therefore have the same bits on every instruction set, for
-//! every thread count and for every tiling. The one exception is opt-in: [`Precision::select_bf16`].
+//! every thread count and for every tiling. The exceptions are opt-in: [`Precision::select_bf16`] and
+//! [`multiply_quantized`].
 
 mod arena;
 mod attention;
@@ -12,6 +13,7 @@ mod fused;
 mod gemm;
 mod inverse;
 mod matrix;
+mod quantized;
 mod rope;
 mod rows;
 mod stored;
@@ -29,6 +31,7 @@ pub use gemm::{
 };
 pub use inverse::{get_elimination_block_size, invert_shifted};
 pub use matrix::{MatrixView, MatrixViewMut};
+pub use quantized::{OperandSide, QuantizedMatrix, has_quantized_products, multiply_quantized};
 pub use rope::RopeTable;
 pub use rows::{
     IGNORED_TARGET, add_values, apply_swiglu, backpropagate_rms_norm, backpropagate_swiglu, compute_cross_entropy,

@@ -1,9 +1,9 @@
 //! Every product has the bits of the scalar multiply-add chain, on every instruction set and thread count.
 
 use shapeshift_kernels::{
-    InstructionSet, MatrixView, MatrixViewMut, PackedMatrix, Precision, Scalar, WriteMode, multiply_add_matrices,
-    multiply_by_transpose, multiply_matrices, multiply_packed, multiply_with_precision, run_on_instruction_set,
-    run_vectorized,
+    Buffer, InstructionSet, MatrixView, MatrixViewMut, OperandSide, PackedMatrix, Precision, QuantizedMatrix, Scalar,
+    WriteMode, has_quantized_products, multiply_add_matrices, multiply_by_transpose, multiply_matrices,
+    multiply_packed, multiply_quantized, multiply_with_precision, run_on_instruction_set, run_vectorized,
 };
 
 /// Rows, depth and columns: empty, tiny and ragged shapes, several blocks in each dimension, and one parallel shape.
@@ -203,6 +203,50 @@ fn bf16_products_match_products_of_rounded_operands() {
         }
         let packed = PackedMatrix::new(right, precision);
         assert!(output.compute_copy(|output| multiply_packed(output, left, &packed, mode)).has_bits_of(&actual));
+    }
+}
+
+fn quantize_operands(left: &TestMatrix<f32>, right: &TestMatrix<f32>) -> [QuantizedMatrix; 2] {
+    [(left, OperandSide::Left), (right, OperandSide::Right)]
+        .map(|(matrix, side)| QuantizedMatrix::new(matrix.get_view(), side, Buffer::allocate))
+}
+
+#[test]
+fn int8_products_are_within_their_rounding_error_for_any_thread_count() {
+    for ([output, left, right], mode) in list_cases::<f32>().filter(|_| has_quantized_products()) {
+        let expected = output.compute_expected(&left, &right, mode).compute_expected(&left, &right, WriteMode::Add);
+        let [actual, parallel] = [1, 3].map(|thread_count| {
+            run_on_instruction_set(InstructionSet::get_current(), thread_count, || {
+                let operands = quantize_operands(&left, &right);
+                output.compute_copy(|output| multiply_quantized(output, &[operands.each_ref(); 2], mode))
+            })
+        });
+        assert!(actual.has_bits_of(&parallel));
+        // Seven standard deviations, for two equal terms of operands that are uniform between -1 and 1.
+        let max_error = 0.026 * (left.get_view().get_column_count() as f32).sqrt();
+        for (actual, expected) in actual.values.iter().zip(&expected.values) {
+            assert!((actual - expected).abs() <= max_error, "{actual} != {expected} in {:?}", output.stored_shape);
+        }
+    }
+}
+
+#[test]
+fn int8_products_confine_extreme_values_to_their_row() {
+    for is_transposed in [false, true].into_iter().filter(|_| has_quantized_products()) {
+        let row_values = [0.0, 1e-40, 1e-20, 1e20, f32::INFINITY, f32::NAN];
+        let (mut left, mut right) =
+            (TestMatrix::generate(6, 300, is_transposed, 1), TestMatrix::generate(300, 1, false, 2));
+        let stride = left.stored_shape[1] + ROW_PADDING;
+        for (index, value) in left.values.iter_mut().enumerate() {
+            *value = *row_values.get(if is_transposed { index % stride } else { index / stride }).unwrap_or(&f32::NAN);
+        }
+        right.values.fill(1.0 / 300.0);
+        let (operands, mut means) = (quantize_operands(&left, &right), [1.0; 6]);
+        multiply_quantized(MatrixViewMut::new(&mut means, 6, 1), &[operands.each_ref()], WriteMode::Overwrite);
+        for (mean, expected) in means.into_iter().zip(row_values) {
+            let is_close = (mean - expected).abs() <= 1e-5 * expected + 1e-39;
+            assert!(if expected.is_finite() { is_close } else { !mean.is_finite() }, "{mean}, expected {expected}");
+        }
     }
 }
 
