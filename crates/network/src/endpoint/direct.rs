@@ -48,13 +48,16 @@ impl DirectEndpoint {
         let runtime = Arc::new(QuicRuntime(timers.clone()));
         let credentials = tls::Credentials::new(&config.secret_key, local_id);
         let build_path_config = |configure_mtu: &dyn Fn(&mut TransportConfig)| {
-            let mut transport = TransportConfig::default();
-            apply_transport_settings!(transport, controller_factory).keep_alive_interval(Some(KEEP_ALIVE_INTERVAL));
-            transport.ack_frequency_config(Some(build_ack_frequency_config()));
-            configure_mtu(&mut transport);
-            let (transport, mut server) =
-                (Arc::new(transport), ServerConfig::with_crypto(credentials.build_server_config()));
-            server.transport_config(transport.clone());
+            // The dialer's keep-alives and their acknowledgements refresh both sides.
+            let [transport, server_transport] = [Some(KEEP_ALIVE_INTERVAL), None].map(|keep_alive_interval| {
+                let mut transport = TransportConfig::default();
+                apply_transport_settings!(transport, controller_factory).keep_alive_interval(keep_alive_interval);
+                transport.ack_frequency_config(Some(build_ack_frequency_config()));
+                configure_mtu(&mut transport);
+                Arc::new(transport)
+            });
+            let mut server = ServerConfig::with_crypto(credentials.build_server_config());
+            server.transport_config(server_transport);
             PathConfig { transport, server: Arc::new(server) }
         };
         let mut endpoint_config = EndpointConfig::default();

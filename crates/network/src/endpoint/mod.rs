@@ -31,8 +31,9 @@ pub(crate) const MAX_STANDARD_DATAGRAM_BYTES: u16 = 1472;
 /// The same in every protocol version; the version is negotiated in the hello message.
 const ALPN: &[u8] = b"shapeshift";
 /// A connection that receives nothing for this long is closed.
-const IDLE_TIMEOUT_MILLISECONDS: u32 = 40_000;
-/// For plain connections; iroh's is fixed at 5 s. Home routers keep a UDP mapping for at least 30 s.
+const IDLE_TIMEOUT_MILLISECONDS: u32 = 48_000;
+/// For plain connections; iroh's is fixed at 5 s. Home routers keep a UDP mapping for at least 30 s, and
+/// `runtime::ALIGNMENT` adds up to 8 s.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(12);
 /// Covers a retransmission at 200 Mbit/s and 120 ms.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
