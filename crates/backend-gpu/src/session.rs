@@ -76,7 +76,7 @@ impl Session {
     pub fn get_training_type(&self, weights: &StageWeights) -> ElementType {
         match weights.get_config().training_precision {
             TrainingPrecision::F32 => ElementType::F32,
-            TrainingPrecision::Bf16 => self.scaling.operand_type,
+            TrainingPrecision::Bf16 | TrainingPrecision::Int8 => self.scaling.operand_type,
         }
     }
 

@@ -73,6 +73,8 @@ pub enum Feature {
     /// Proposals can change the optimizer, the batch, the sequence length, the codecs and the mixture of datasets from a
     /// named step, and can select a checkpoint by its epoch. A dataset may exclude targets from the loss.
     ScheduledChanges,
+    /// A genesis may set `model.training_precision` to `int8`.
+    Int8Passes,
 }
 
 impl Feature {

@@ -135,13 +135,15 @@ impl<'a, T> MatrixViewMut<'a, T> {
         selected_rows.split_at_column(columns.end).0.split_at_column(columns.start).1
     }
 
-    /// Splits the view into disjoint blocks of `row_count` x `column_count`, in row-major order.
+    /// Splits the view into disjoint blocks of at most `row_count` x `column_count`, in row-major order.
     pub(crate) fn split_into_blocks(mut self, row_count: usize, column_count: usize) -> Vec<Self> {
         let mut blocks = Vec::new();
         while self.row_count > 0 {
             let (mut band, mut block);
+            let row_count = row_count.min(self.row_count);
             (band, self) = self.split_at_row(row_count);
             while band.column_count > 0 {
+                let column_count = column_count.min(band.column_count);
                 (block, band) = band.split_at_column(column_count);
                 blocks.push(block);
             }

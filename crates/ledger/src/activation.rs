@@ -51,7 +51,7 @@ impl Ledger {
             Feature::PipelineDepth | Feature::EpochStart => {}
             Feature::StepBoundReceipts | Feature::WhitenedReduction | Feature::PlannedOverlap => {}
             Feature::CompressedEntries | Feature::Lineage | Feature::BoundarySettings | Feature::BlockLayout => {}
-            Feature::EmbeddingWidth | Feature::Reversals => {}
+            Feature::EmbeddingWidth | Feature::Int8Passes | Feature::Reversals => {}
             Feature::QueuedRotations | Feature::ScheduledChanges => {}
             // A fold, and the stale weights that follow it, must be of one kind on every replica.
             Feature::BoundaryFolds => self.abort_attempt(),

@@ -73,6 +73,6 @@ impl StageSizes {
 impl ModelConfig {
     /// Returns whether this machine's CPU computes the training passes in bf16.
     pub fn has_bf16_passes(&self) -> bool {
-        self.training_precision == TrainingPrecision::Bf16 && Precision::select_bf16().is_bf16()
+        self.training_precision != TrainingPrecision::F32 && Precision::select_bf16().is_bf16()
     }
 }

@@ -124,8 +124,8 @@ fn released_packed_matrices_are_made_again() {
 }
 
 #[test]
-fn evaluation_has_the_bits_of_decoding_in_either_training_precision() {
-    for training_precision in [TrainingPrecision::F32, TrainingPrecision::Bf16] {
+fn evaluation_has_the_bits_of_decoding_in_any_training_precision() {
+    for training_precision in [TrainingPrecision::F32, TrainingPrecision::Bf16, TrainingPrecision::Int8] {
         let (model, tokens) =
             (TwoStageModel::new(&ModelConfig { training_precision, ..create_config() }), generate_tokens(45, 0));
         let [first, last] = model.get_stages();
@@ -312,19 +312,33 @@ fn bf16_gradients_of_tiled_shapes_are_close_to_f32() {
         let key_value_head_count = Some(key_value_head_count);
         let config =
             ModelConfig { width, ffn_width: 160, head_count, key_value_head_count, sequence_length, ..create_config() };
-        let tokens = generate_tokens(sequence_count * sequence_length, 0);
-        let model = TwoStageModel::new(&ModelConfig { training_precision: TrainingPrecision::Bf16, ..config });
-        let (loss, sums) = model.compute_gradients(&[&tokens, &tokens]);
-        let (expected_loss, expected_sums) = TwoStageModel::new(&config).compute_gradients(&[&tokens, &tokens]);
-        assert!((loss / expected_loss - 1.0).abs() < 1e-3, "loss {loss}, expected {expected_loss}");
-        for ((weights, sum), expected_sum) in model.get_stages().into_iter().zip(sums).zip(expected_sums) {
-            for matrix in weights.get_layout().get_trainable_matrices() {
-                let [actual, expected] = [&sum, &expected_sum].map(|sum| &sum.as_slice()[matrix.get_range()]);
-                let errors: Vec<f32> =
-                    actual.iter().zip(expected).map(|(actual, expected)| actual - expected).collect();
-                let error = (compute_squared_norm(&errors) / compute_squared_norm(expected)).sqrt();
-                assert!(error < 2e-2, "{} has relative error {error}, for {config:?}", matrix.name);
-            }
+        compare_gradients_with_f32(config, TrainingPrecision::Bf16, sequence_count, 2e-2);
+    }
+}
+
+#[test]
+fn int8_gradients_are_close_to_f32() {
+    let config = ModelConfig { width: 120, ffn_width: 300, sequence_length: 45, ..create_config() };
+    compare_gradients_with_f32(config, TrainingPrecision::Int8, 7, 5e-2);
+}
+
+fn compare_gradients_with_f32(
+    config: ModelConfig,
+    training_precision: TrainingPrecision,
+    sequence_count: usize,
+    max_error: f64,
+) {
+    let tokens = generate_tokens(sequence_count * config.sequence_length, 0);
+    let model = TwoStageModel::new(&ModelConfig { training_precision, ..config });
+    let (loss, sums) = model.compute_gradients(&[&tokens, &tokens]);
+    let (expected_loss, expected_sums) = TwoStageModel::new(&config).compute_gradients(&[&tokens, &tokens]);
+    assert!((loss / expected_loss - 1.0).abs() < max_error / 20.0, "loss {loss}, expected {expected_loss}");
+    for ((weights, sum), expected_sum) in model.get_stages().into_iter().zip(sums).zip(expected_sums) {
+        for matrix in weights.get_layout().get_trainable_matrices() {
+            let [actual, expected] = [&sum, &expected_sum].map(|sum| &sum.as_slice()[matrix.get_range()]);
+            let errors: Vec<f32> = actual.iter().zip(expected).map(|(actual, expected)| actual - expected).collect();
+            let error = (compute_squared_norm(&errors) / compute_squared_norm(expected)).sqrt();
+            assert!(error < max_error, "{} has relative error {error}, for {config:?}", matrix.name);
         }
     }
 }

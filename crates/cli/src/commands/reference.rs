@@ -77,6 +77,10 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     let tokenizer_path = Some(import_directory.join("tokenizer.json")).filter(|path| path.exists());
     let corpus = arguments.corpus.with_default_tokenizer(tokenizer_path);
     let dataset = corpus.prepare_for_run(&mut config, dataset_directory.path())?;
+    // A cluster's loss is judged against this run, so it must not share the cluster's default rounding to int8.
+    if !arguments.run.has_setting("model", "training_precision")? {
+        config.model.training_precision = Default::default();
+    }
 
     let (total_steps, sequence_length) = (config.training.steps, config.model.sequence_length);
     let mut trainer = if arguments.import.is_some() {

@@ -1,6 +1,8 @@
 //! Every default of a new run that depends on another setting. Constant defaults are in `RunConfig::default`.
 
-use shapeshift_model::{CodecConfig, Layout, ModelConfig, OptimizerConfig, ReductionCodec, compute_stage_lag};
+use shapeshift_model::{
+    CodecConfig, Layout, ModelConfig, OptimizerConfig, ReductionCodec, TrainingPrecision, compute_stage_lag,
+};
 use shapeshift_protocol::config::{RunConfig, TrainingConfig};
 
 use super::settings::ExplicitSettings;
@@ -21,6 +23,8 @@ const DEEP_STALE_STAGE_FRACTION: f32 = 0.6;
 /// occupies a replica with two cores for about 1% of the time (`journal/cpu-cost.md`).
 const VALUES_PER_VALIDATION_INTERVAL: usize = 16 << 20;
 const MAX_VALIDATION_INTERVAL_FACTOR: usize = 10;
+/// Products take most of a CPU's step from this width on (`journal/int8-passes.md`).
+const MIN_INT8_WIDTH: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum InitialWeights {
@@ -75,6 +79,8 @@ pub fn derive_defaults(
         }
     })?;
     settings.apply_defaults(config, |RunConfig { model, serving, .. }| {
+        let is_int8 = !is_imported && model.width >= MIN_INT8_WIDTH;
+        model.training_precision = if is_int8 { TrainingPrecision::Int8 } else { TrainingPrecision::Bf16 };
         let factor = count_max_stage_values(model).div_ceil(VALUES_PER_VALIDATION_INTERVAL);
         serving.validation_interval =
             RunConfig::default().serving.validation_interval * factor.min(MAX_VALIDATION_INTERVAL_FACTOR) as u32;

@@ -258,6 +258,18 @@ pub mod tests {
     }
 
     #[test]
+    fn only_wide_models_train_in_int8_by_default() {
+        use shapeshift_model::TrainingPrecision::{Bf16, Int8};
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (settings, expected) in
+            [("width = 512", Bf16), ("width = 1024", Int8), ("width = 1024\ntraining_precision = 'bf16'", Bf16)]
+        {
+            std::fs::write(&file, format!("[model]\n{settings}")).unwrap();
+            assert_eq!(create_options(file.path()).build_config().unwrap().model.training_precision, expected);
+        }
+    }
+
+    #[test]
     fn imported_stage_files_without_a_block_layout_are_even() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let imported_digests = vec![shapeshift_protocol::version::Digest([0; 32]); 32];

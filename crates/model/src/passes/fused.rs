@@ -6,6 +6,7 @@ use shapeshift_kernels::{BlockShape, FusedBlock, FusedTape, FusedWeightTape, Pac
 
 use super::BlockIndices;
 use super::projection::Projector;
+use crate::TrainingPrecision;
 
 impl Projector<'_> {
     /// Returns the fused kernels for this precision and shape, if there are any.
@@ -18,7 +19,9 @@ impl Projector<'_> {
             row_count: self.row_count,
         };
         let is_full_width = self.weights.list_blocks().all(|block| block.entry.or(block.exit).is_none());
-        FusedBlock::new(shape, self.precision).filter(|_| is_full_width && config.get_query_width() == config.width)
+        FusedBlock::new(shape, self.precision)
+            .filter(|_| is_full_width && config.get_query_width() == config.width)
+            .filter(|_| config.training_precision != TrainingPrecision::Int8)
     }
 
     fn get_block_matrices(&self, block: BlockIndices, is_backward: bool) -> [Arc<PackedMatrix>; 7] {

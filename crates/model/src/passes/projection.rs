@@ -3,15 +3,20 @@
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use shapeshift_kernels::{
-    Allocator, AttentionShape, Buffer, MatrixView, MatrixViewMut, PackedMatrix, Precision, RopeTable, WriteMode,
-    multiply_packed,
+    Allocator, AttentionShape, Buffer, MatrixView, MatrixViewMut, OperandSide, PackedMatrix, Precision,
+    QuantizedMatrix, RopeTable, WriteMode, has_quantized_products, multiply_packed, multiply_quantized,
 };
 
 use super::BlockIndices;
-use crate::{Basis, Direction, MatrixRole, ModelConfig, Side, StageWeights, TrainingPrecision};
+use crate::{Basis, Direction, MatrixLayout, MatrixRole, ModelConfig, Side, StageWeights, TrainingPrecision};
 
-/// One matrix's packed copies, indexed by `[is_bf16][is_transposed]`.
-type PackedCopies = [[Option<Arc<PackedMatrix>>; 2]; 2];
+/// One matrix's packed copies. The last index is `is_backward`.
+#[derive(Default)]
+struct PackedCopies {
+    /// The first index is `is_bf16`.
+    floats: [[Option<Arc<PackedMatrix>>; 2]; 2],
+    quantized: [Option<Arc<QuantizedMatrix>>; 2],
+}
 
 /// Data that the passes derive from a stage's weights and configuration.
 #[derive(Default)]
@@ -50,8 +55,12 @@ impl StageWeights {
         let projector = self.create_training_projector(0);
         let matrices = self.get_layout().get_matrices().iter().enumerate();
         let is_unused = |role| role == MatrixRole::Embedding || (role == MatrixRole::Exit && self.has_identity_exit());
-        for (index, _) in matrices.filter(|(_, matrix)| !is_unused(matrix.role)) {
-            drop([false, true].map(|is_backward| projector.get_packed_matrix(index, is_backward)));
+        for (index, matrix) in matrices.filter(|(_, matrix)| !is_unused(matrix.role)) {
+            if projector.is_quantized(matrix) {
+                drop([false, true].map(|is_backward| projector.get_quantized_matrix(index, is_backward)));
+            } else {
+                drop([false, true].map(|is_backward| projector.get_packed_matrix(index, is_backward)));
+            }
         }
     }
 
@@ -65,8 +74,17 @@ impl StageWeights {
     pub(crate) fn get_training_precision(&self) -> Precision {
         match self.get_config().training_precision {
             TrainingPrecision::F32 => Precision::EXACT,
-            TrainingPrecision::Bf16 => Precision::select_bf16(),
+            TrainingPrecision::Bf16 | TrainingPrecision::Int8 => Precision::select_bf16(),
         }
+    }
+
+    /// Returns whether training multiplies `matrix` in int8. The errors of the other matrices would reach the residual
+    /// stream or the logits at full size.
+    pub(super) fn is_trained_in_int8(&self, matrix: &MatrixLayout) -> bool {
+        use MatrixRole::{AttentionOutput, Down, Gate, Key, Query, Up, Value};
+        self.get_config().training_precision == TrainingPrecision::Int8
+            && matches!(matrix.role, Query | Key | Value | AttentionOutput | Gate | Up | Down)
+            && has_quantized_products()
     }
 
     /// Returns the layout index of the head or the exit.
@@ -145,19 +163,42 @@ impl Projector<'_> {
         if is_backward == (matrix.role == MatrixRole::Head) { view } else { view.transpose() }
     }
 
-    pub fn get_packed_matrix(&self, index: usize, is_backward: bool) -> Arc<PackedMatrix> {
+    fn is_quantized(&self, matrix: &MatrixLayout) -> bool {
+        self.precision != Precision::EXACT && self.weights.is_trained_in_int8(matrix)
+    }
+
+    /// Returns the copy of the matrix at `index` that `select_slot` chooses, after making it if there is none.
+    fn get_or_create_copy<T>(
+        &self,
+        index: usize,
+        select_slot: impl Fn(&mut PackedCopies) -> &mut Option<Arc<T>>,
+        create_copy: impl FnOnce(Allocator) -> T,
+    ) -> Arc<T> {
         let cache = &self.weights.pass_cache;
-        let (precision_index, direction_index) = (usize::from(self.precision.is_bf16()), usize::from(is_backward));
-        let cached =
-            cache.lock_packed_matrices().get(index).and_then(|copies| copies[precision_index][direction_index].clone());
+        let cached = cache.lock_packed_matrices().get_mut(index).and_then(|copies| select_slot(copies).clone());
         cached.unwrap_or_else(|| {
             // Packing may run other rayon tasks on this thread, so it must not hold the lock. A race packs twice.
-            let (matrix, allocator) = (self.get_matrix(index, is_backward), self.weights.get_step_allocator());
-            let packed = Arc::new(PackedMatrix::with_allocator(matrix, self.precision, allocator));
+            let packed = Arc::new(create_copy(self.weights.get_step_allocator()));
             let mut packed_matrices = cache.lock_packed_matrices();
             packed_matrices.resize_with(self.weights.get_layout().get_matrices().len(), PackedCopies::default);
-            packed_matrices[index][precision_index][direction_index].get_or_insert(packed).clone()
+            select_slot(&mut packed_matrices[index]).get_or_insert(packed).clone()
         })
+    }
+
+    pub fn get_packed_matrix(&self, index: usize, is_backward: bool) -> Arc<PackedMatrix> {
+        self.get_or_create_copy(
+            index,
+            |copies| &mut copies.floats[usize::from(self.precision.is_bf16())][usize::from(is_backward)],
+            |allocator| PackedMatrix::with_allocator(self.get_matrix(index, is_backward), self.precision, allocator),
+        )
+    }
+
+    fn get_quantized_matrix(&self, index: usize, is_backward: bool) -> Arc<QuantizedMatrix> {
+        self.get_or_create_copy(
+            index,
+            |copies| &mut copies.quantized[usize::from(is_backward)],
+            |allocator| QuantizedMatrix::new(self.get_matrix(index, is_backward), OperandSide::Right, allocator),
+        )
     }
 
     /// Returns the sum of the products of each input with the matrix at its index. All must have one output width.
@@ -166,12 +207,14 @@ impl Projector<'_> {
         let mut output = (self.allocate_buffer)(self.row_count * output_width);
         let mut mode = WriteMode::Overwrite;
         for &(index, input) in terms {
-            multiply_packed(
-                MatrixViewMut::new(&mut output, self.row_count, output_width),
-                MatrixView::new(input, self.row_count, self.get_matrix(index, is_backward).get_row_count()),
-                &self.get_packed_matrix(index, is_backward),
-                mode,
-            );
+            let output = MatrixViewMut::new(&mut output, self.row_count, output_width);
+            let input = MatrixView::new(input, self.row_count, self.get_matrix(index, is_backward).get_row_count());
+            if self.is_quantized(&self.weights.get_layout().get_matrices()[index]) {
+                let input = QuantizedMatrix::new(input, OperandSide::Left, Buffer::allocate);
+                multiply_quantized(output, &[[&input, &self.get_quantized_matrix(index, is_backward)]], mode);
+            } else {
+                multiply_packed(output, input, &self.get_packed_matrix(index, is_backward), mode);
+            }
             mode = WriteMode::Add;
         }
         output

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shapeshift_model::{
     CodecConfig, GradientAccumulator, GradientCodec, GradientSum, ModelConfig, OptimizerConfig, PartialUpdate,
-    StageInput, StageState, compute_squared_norm,
+    StageInput, StageState, TrainingPrecision, compute_squared_norm,
 };
 
 use crate::fixtures::{create_batch, create_config, create_gradient, list_configs, train_stages};
@@ -49,7 +49,11 @@ fn report_gradient_norm_before_clipping() {
 
 #[test]
 fn give_same_sum_with_deferred_products() {
-    let config = ModelConfig { stage_count: 1, block_count: Some(2), ..create_config() };
+    [TrainingPrecision::Bf16, TrainingPrecision::Int8].into_iter().for_each(check_deferred_products);
+}
+
+fn check_deferred_products(training_precision: TrainingPrecision) {
+    let config = ModelConfig { stage_count: 1, block_count: Some(2), training_precision, ..create_config() };
     let state: Arc<StageState> = train_stages(&config, 1).remove(0);
     let weights = state.get_weights();
     let create_tape = |index: u64| {
