@@ -212,15 +212,16 @@ fn quantize_operands(left: &TestMatrix<f32>, right: &TestMatrix<f32>) -> [Quanti
 }
 
 #[test]
-fn int8_products_are_within_their_rounding_error_for_any_thread_count() {
+fn int8_products_are_within_their_rounding_error_and_equal_on_all_paths() {
     for ([output, left, right], mode) in list_cases::<f32>().filter(|_| has_quantized_products()) {
         let expected = output.compute_expected(&left, &right, mode).compute_expected(&left, &right, WriteMode::Add);
-        let [actual, parallel] = [1, 3].map(|thread_count| {
-            run_on_instruction_set(InstructionSet::get_current(), thread_count, || {
-                let operands = quantize_operands(&left, &right);
-                output.compute_copy(|output| multiply_quantized(output, &[operands.each_ref(); 2], mode))
-            })
-        });
+        let [actual, parallel] =
+            [(InstructionSet::Avx2, 1), (InstructionSet::get_current(), 3)].map(|(instruction_set, thread_count)| {
+                run_on_instruction_set(instruction_set, thread_count, || {
+                    let operands = quantize_operands(&left, &right);
+                    output.compute_copy(|output| multiply_quantized(output, &[operands.each_ref(); 2], mode))
+                })
+            });
         assert!(actual.has_bits_of(&parallel));
         // Seven standard deviations, for two equal terms of operands that are uniform between -1 and 1.
         let max_error = 0.026 * (left.get_view().get_column_count() as f32).sqrt();

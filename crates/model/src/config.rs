@@ -22,8 +22,8 @@ pub enum TrainingPrecision {
     /// bf16 dot products on CPUs with AVX-512 BF16, and f32 on the others.
     #[default]
     Bf16,
-    /// Like `Bf16`, except that those CPUs round the operands of a block's weight products to 8 bits. That almost halves
-    /// the passes of wide models, which have it by default, and slows down small ones (journal/int8-passes.md).
+    /// Like `Bf16`, except that most x86 CPUs round the operands of a block's weight products to 8 bits. That almost
+    /// halves the passes of wide models, which have it by default. Small ones lose their fused path (journal/int8-passes.md).
     Int8,
 }
 

@@ -6,7 +6,7 @@ use crate::{Allocator, Buffer, MatrixView, MatrixViewMut, run_vectorized, transp
 
 /// The most values of a lane that share a scale.
 const MAX_BLOCK_DEPTH: usize = 256;
-const MAX_STEP_COUNT: usize = MAX_BLOCK_DEPTH / STEP_DEPTH;
+pub(super) const MAX_STEP_COUNT: usize = MAX_BLOCK_DEPTH / STEP_DEPTH;
 const MAX_CODE: f32 = 127.0;
 /// Keeps the reciprocal of a scale finite.
 const MIN_MAGNITUDE: f32 = 1e-30;

@@ -1,18 +1,19 @@
-//! Multiplies panels of 8-bit codes with AVX-512 VNNI. Each block's integer sums are exact.
+//! Divides a product of 8-bit codes into tasks and pairs of panels. Each block's integer sums are exact.
 
 use std::arch::x86_64::*;
-use std::mem::transmute;
 
-use super::{HEADER_ROW_COUNT, PANEL_WIDTH, PanelRow, QuantizedMatrix};
+use super::{PANEL_WIDTH, PanelRow, QuantizedMatrix, avx2, avx512};
 use crate::dispatch::run_tasks;
 use crate::vector::LANE_COUNT;
-use crate::{MatrixViewMut, WriteMode};
+use crate::{InstructionSet, MatrixViewMut, WriteMode};
 
-/// The rows whose sums are held in registers.
-const REGISTER_ROW_COUNT: usize = 8;
 /// A task reads each right panel from memory once, and its left panels from the L2 cache.
-const TASK_ROW_COUNT: usize = 4 * PANEL_WIDTH;
+pub(super) const TASK_ROW_COUNT: usize = 4 * PANEL_WIDTH;
 const TASK_COLUMN_COUNT: usize = 2 * PANEL_WIDTH;
+
+/// Adds the product of a left and a right panel to the sums. Prefetches a quarter of a panel at the address, and
+/// advances it.
+pub(super) type PanelKernel = unsafe fn(&mut [PanelRow; PANEL_WIDTH], &[PanelRow], &[PanelRow], &mut *const i8);
 
 /// One block of both operands.
 struct BlockPair<'a> {
@@ -22,7 +23,7 @@ struct BlockPair<'a> {
 }
 
 /// # Safety
-/// The CPU must have AVX-512 VNNI.
+/// The CPU must have AVX2 and FMA.
 pub(super) unsafe fn multiply_terms(output: MatrixViewMut<f32>, terms: &[[&QuantizedMatrix; 2]], mode: WriteMode) {
     let blocks = Vec::from_iter(terms.iter().flat_map(|[left, right]| {
         let (pairs, panel_row_count) = (left.list_blocks().zip(right.list_blocks()), left.panel_row_count);
@@ -39,13 +40,15 @@ pub(super) unsafe fn multiply_terms(output: MatrixViewMut<f32>, terms: &[[&Quant
 }
 
 /// Computes the part of the output that starts at the panels with the given indices.
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+#[target_feature(enable = "avx2,fma")]
 fn compute_task(
     mut output: MatrixViewMut<f32>,
     [left_start, right_start]: [usize; 2],
     blocks: &[BlockPair],
     mode: WriteMode,
 ) {
+    let has_vnni = InstructionSet::get_current() == InstructionSet::Avx512Bf16;
+    let multiply_panels: PanelKernel = if has_vnni { avx512::multiply_panels } else { avx2::multiply_panels };
     let (row_count, column_count) = (output.row_count, output.column_count);
     for (right_index, first_column) in (right_start..).zip((0..column_count).step_by(PANEL_WIDTH)) {
         let columns = first_column..column_count.min(first_column + PANEL_WIDTH);
@@ -63,63 +66,14 @@ fn compute_task(
                     lines.for_each(|line| _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()));
                 }
                 let (left, right) = (&block.left[left_index * length..], &block.right[right_index * length..]);
-                multiply_panels(sums, &left[..length], &right[..length], &mut prefetch_address);
+                // SAFETY: the CPU supports the current instruction set.
+                unsafe { multiply_panels(sums, &left[..length], &right[..length], &mut prefetch_address) };
             }
         }
         for (row, sums) in sums.as_flattened()[..row_count].iter().enumerate() {
             for (value, sum) in output.get_row_mut(row)[columns.clone()].iter_mut().zip(sums) {
                 *value = if mode == WriteMode::Add { *value + sum } else { *sum };
             }
-        }
-    }
-}
-
-#[inline(always)]
-fn load_vectors(row: &PanelRow) -> [__m512; 2] {
-    // SAFETY: both types are 128 bytes without invalid bit patterns.
-    unsafe { transmute::<PanelRow, [__m512; 2]>(*row) }
-}
-
-/// Adds the product of two panels to `sums`. Prefetches a quarter of a panel at `prefetch_address`, and advances it.
-#[inline(never)]
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
-fn multiply_panels(
-    sums: &mut [PanelRow; PANEL_WIDTH],
-    left: &[PanelRow],
-    right: &[PanelRow],
-    prefetch_address: &mut *const i8,
-) {
-    let mut prefetch_part = || {
-        _mm_prefetch::<_MM_HINT_T1>(*prefetch_address);
-        *prefetch_address = prefetch_address.wrapping_add(size_of::<PanelRow>() * REGISTER_ROW_COUNT / TASK_ROW_COUNT);
-    };
-    let splat_word = |word: f32| _mm512_set1_epi32(word.to_bits() as i32);
-    for (group_index, sums) in sums.as_chunks_mut::<REGISTER_ROW_COUNT>().0.iter_mut().enumerate() {
-        let first_row = group_index * REGISTER_ROW_COUNT;
-        let mut products = [[_mm512_setzero_si512(); 2]; REGISTER_ROW_COUNT];
-        for (row, products) in products.iter_mut().enumerate() {
-            *products = [splat_word(left[1][first_row + row]); 2];
-        }
-        (0..HEADER_ROW_COUNT).for_each(|_| prefetch_part());
-        for (left_step, right_step) in left[HEADER_ROW_COUNT..].iter().zip(&right[HEADER_ROW_COUNT..]) {
-            prefetch_part();
-            let right_codes = load_vectors(right_step);
-            for (row, products) in products.iter_mut().enumerate() {
-                let left_codes = splat_word(left_step[first_row + row]);
-                for (product, right_codes) in products.iter_mut().zip(right_codes) {
-                    *product = _mm512_dpbusd_epi32(*product, _mm512_castps_si512(right_codes), left_codes);
-                }
-            }
-        }
-        let right_scales = load_vectors(&right[0]);
-        for (row, (sums, products)) in sums.iter_mut().zip(products).enumerate() {
-            let (left_scale, mut vectors) = (_mm512_set1_ps(left[0][first_row + row]), load_vectors(sums));
-            for half in 0..2 {
-                let scaled = _mm512_mul_ps(_mm512_cvtepi32_ps(products[half]), right_scales[half]);
-                vectors[half] = _mm512_fmadd_ps(scaled, left_scale, vectors[half]);
-            }
-            // SAFETY: as in `load_vectors`.
-            *sums = unsafe { transmute::<[__m512; 2], PanelRow>(vectors) };
         }
     }
 }

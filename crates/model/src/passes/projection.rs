@@ -141,17 +141,24 @@ pub(super) struct Projector<'a> {
     pub weights: &'a StageWeights,
     pub row_count: usize,
     pub precision: Precision,
+    is_training: bool,
     pub allocate_buffer: Allocator,
 }
 
 impl StageWeights {
     pub(super) fn create_training_projector(&self, row_count: usize) -> Projector<'_> {
         let (precision, allocate_buffer) = (self.get_training_precision(), self.get_step_allocator());
-        Projector { weights: self, row_count, precision, allocate_buffer }
+        Projector { weights: self, row_count, precision, is_training: true, allocate_buffer }
     }
 
     pub(super) fn create_exact_projector(&self, row_count: usize) -> Projector<'_> {
-        Projector { weights: self, row_count, precision: Precision::EXACT, allocate_buffer: Buffer::allocate }
+        Projector {
+            weights: self,
+            row_count,
+            precision: Precision::EXACT,
+            is_training: false,
+            allocate_buffer: Buffer::allocate,
+        }
     }
 }
 
@@ -164,7 +171,7 @@ impl Projector<'_> {
     }
 
     fn is_quantized(&self, matrix: &MatrixLayout) -> bool {
-        self.precision != Precision::EXACT && self.weights.is_trained_in_int8(matrix)
+        self.is_training && self.weights.is_trained_in_int8(matrix)
     }
 
     /// Returns the copy of the matrix at `index` that `select_slot` chooses, after making it if there is none.
