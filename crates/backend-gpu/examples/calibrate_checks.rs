@@ -193,7 +193,7 @@ fn run_experiment(corpus: &ByteCorpus, gpu: &dyn Backend, experiment: &Experimen
             .read_sequences(&[0; 32], model.sequence_length)
             .map_err(JobError::Corpus)?;
         trainer.train_step(&inputs, &targets)?;
-        let mut devices: Vec<(_, &dyn Backend, _)> = vec![("f32", &cpu, &f32_model), ("bf16", &cpu, model)];
+        let mut devices: Vec<(_, &dyn Backend, _)> = vec![("f32", &cpu, &f32_model), ("bf16 or int8", &cpu, model)];
         devices.extend(step.is_multiple_of(gpu_interval).then_some(("gpu", gpu, model)));
         let producer_index = rand::rngs::SmallRng::seed_from_u64(step).random_range(0..devices.len());
         devices.swap(0, producer_index);

@@ -15,12 +15,11 @@ use crate::compute::{
 use crate::numeric::are_all_finite;
 use crate::sampler::mix_bits;
 use crate::{
-    Buffer, ModelError, ReductionCodec, Sketch, StageInput, StageState, compute_distance, compute_squared_norm,
+    Buffer, ModelConfig, ModelError, ReductionCodec, Sketch, StageInput, StageState, TrainingPrecision,
+    compute_distance, compute_squared_norm,
 };
 
-/// The relative distance that any two devices may have without further evidence.
-const PRECISION_TOLERANCE: f64 = 0.02;
-/// The tolerated multiple of the change that rounding the weights like bf16 causes.
+/// The tolerated multiple of the change that rounding the weights to the training precision causes.
 const SENSITIVITY_FACTOR: f64 = 8.0;
 /// Codecs flush smaller values to zero.
 const MIN_TOLERANCE: f64 = 1e-25;
@@ -28,6 +27,23 @@ const MIN_TOLERANCE: f64 = 1e-25;
 const CANCELLATION_TOLERANCE: f64 = 1e-5;
 /// The relative error of a block of 64 values with one outlier, times the largest code.
 const BLOCK_ERROR_FACTOR: f64 = 2.3;
+
+/// The relative errors that a run's least precise devices have.
+struct RoundingErrors {
+    /// The distance that any two devices may have without further evidence.
+    tolerance: f64,
+    /// The bound of a uniform error with about the variance of a weight's rounding error.
+    max_weight_error: f32,
+}
+
+fn get_rounding_errors(model: &ModelConfig) -> RoundingErrors {
+    match model.training_precision {
+        TrainingPrecision::F32 | TrainingPrecision::Bf16 => {
+            RoundingErrors { tolerance: 0.02, max_weight_error: 1.0 / 256.0 }
+        }
+        TrainingPrecision::Int8 => RoundingErrors { tolerance: 0.05, max_weight_error: 1.0 / 64.0 },
+    }
+}
 
 /// A result that this replica has computed.
 struct Recomputation {
@@ -74,15 +90,17 @@ fn compare_terms(config: StageConfig, contribution: &Sketch, terms: &[Sketch], s
     // The producer may have changed its device between the contribution and the terms.
     let scale = norm.max(terms.iter().map(|term| compute_squared_norm(term.as_slice())).sum::<f64>().sqrt());
     let max_code = (1u64 << (config.codec.reduction_bits - 1)) as f64 - 1.0;
-    classify_error(error, BLOCK_ERROR_FACTOR / max_code * norm + PRECISION_TOLERANCE * scale, sensitivity * scale)
+    let tolerance = BLOCK_ERROR_FACTOR / max_code * norm + get_rounding_errors(config.model).tolerance * scale;
+    classify_error(error, tolerance, sensitivity * scale)
 }
 
 impl StageState {
-    /// Returns these weights with errors of the size that rounding to bf16 causes. The result is for passes only.
+    /// Returns these weights with errors of the size that the passes' rounding causes. The result is for passes only.
     fn perturb_weights(&self) -> Self {
-        let perturb_value =
-            |(index, value): (u64, &f32)| value * (1.0 + f32::from(mix_bits(index) as i16) / (1 << 23) as f32);
         let weights = self.get_weights();
+        let error_unit = get_rounding_errors(weights.get_config()).max_weight_error / (1 << 15) as f32;
+        let perturb_value =
+            |(index, value): (u64, &f32)| value * (1.0 + f32::from(mix_bits(index) as i16) * error_unit);
         let weights = weights.with_values((0..).zip(weights.as_slice()).map(perturb_value).collect());
         Self::from_parts(weights, None, Default::default(), self.get_data_seed())
     }
@@ -147,7 +165,8 @@ impl<D: Device> Executor<D> {
     ) -> Result<(Check, f64), JobError> {
         let Recomputation { values, encoding_error } = recompute_result(state)?;
         let (error, norm) = (compute_distance(claimed, &values), compute_squared_norm(&values).sqrt());
-        let (tolerance, mut sensitivity) = (1.25 * encoding_error + PRECISION_TOLERANCE * norm, 0.0);
+        let errors = get_rounding_errors(D::get_host_state(state).get_weights().get_config());
+        let (tolerance, mut sensitivity) = (1.25 * encoding_error + errors.tolerance * norm, 0.0);
         if is_suspected || error > tolerance {
             let perturbed_state = self.device.create_state(D::get_host_state(state).perturb_weights());
             sensitivity = compute_distance(&recompute_result(&perturbed_state)?.values, &values);
