@@ -10,11 +10,12 @@ use crate::{AuditError, Benchmark, GapFitter, Pipeline, Tuning};
 /// Each method's fitting budget, as a share of training from scratch, and its fine-tuning. The best share so far bounds
 /// the next method. `journal/extraction-audit.md` compares these with others.
 const METHODS: [(f64, Tuning); 4] = [
-    (0.05, Tuning { activation_weight: 3.0, ..Tuning::NEXT_TOKEN }),
+    (0.05, Tuning { activation_weight: LOW_ACTIVATION_WEIGHT, ..Tuning::NEXT_TOKEN }),
     (0.0, Tuning { activation_weight: 20.0, ..Tuning::NEXT_TOKEN }),
     (0.03, Tuning::NEXT_TOKEN),
     (0.05, Tuning { missing_rate_factor: 0.3, ..Tuning::NEXT_TOKEN }),
 ];
+const LOW_ACTIVATION_WEIGHT: f32 = 3.0;
 /// `journal/audit-sources.md` compares other weights.
 const GRADIENT_WEIGHT: f32 = 1.0;
 
@@ -108,6 +109,14 @@ impl<'a> MethodSearch<'a> {
     fn add_answers(&mut self, top_count: u8) -> Result<MethodCost, AuditError> {
         self.extend_method(|tuning| Tuning { top_logprob_count: Some(top_count), ..tuning })
     }
+
+    /// Gradients are matched at the served activations, so the copy's own have to stay close to those.
+    fn add_gradients(&mut self) -> Result<MethodCost, AuditError> {
+        self.extend_method(|tuning| {
+            let activation_weight = tuning.activation_weight.max(LOW_ACTIVATION_WEIGHT);
+            Tuning { gradient_weight: GRADIENT_WEIGHT, activation_weight, ..tuning }
+        })
+    }
 }
 
 /// Measures the cost of bringing the copy of `fitter` to the target loss of `baseline`, for a coalition whose account
@@ -126,7 +135,7 @@ pub fn measure_copy_cost(
         skipping_loss,
         activation_share: search.best.best_share,
         answer_share: search.add_answers(top_logprob_count)?.best_share,
-        method: search.extend_method(|tuning| Tuning { gradient_weight: GRADIENT_WEIGHT, ..tuning })?,
+        method: search.add_gradients()?,
     })
 }
 
