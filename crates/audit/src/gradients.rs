@@ -10,9 +10,10 @@ use shapeshift_model::{ModelError, StageState, compute_squared_norm};
 
 use crate::passes::{IndexedTapes, Microbatch, Objective};
 
-/// The finite difference's step relative to the input's norm, if the error is as large as the recorded gradient. It has
-/// to exceed the rounding of bf16 passes.
+/// The finite difference's step relative to the input's norm. It has to exceed the rounding of bf16 passes.
 const RELATIVE_STEP_SIZE: f32 = 0.02;
+/// The factor by which the actual step may be shorter.
+const MAX_STEP_SIZE_RATIO: f32 = 8.0;
 
 /// What the neighbors of one gap see of one microbatch. Gradients are those of the summed next-token loss.
 pub(crate) struct GapRecording<'a> {
@@ -33,9 +34,7 @@ impl GapRecording<'_> {
     ) -> Result<IndexedTapes, ModelError> {
         let [input_norm, gradient_norm] =
             [self.input, self.input_gradient].map(|values| compute_squared_norm(values).sqrt() as f32);
-        let step_size = RELATIVE_STEP_SIZE * input_norm / gradient_norm;
-        let scale = weight / (gradient_norm * gradient_norm * step_size);
-        if !scale.is_normal() {
+        if !(input_norm * gradient_norm).is_normal() {
             return Ok(Vec::new());
         }
         let end_index = stages[0].get_weights().get_stage_index() + stages.len();
@@ -46,13 +45,25 @@ impl GapRecording<'_> {
             };
             microbatch.backpropagate(stages, input, &Objective { token_weight, answers: None, get_boundary_gradient })
         };
-        let mut subtrahend = run_pass(self.input, -scale)?;
-        let gradients = subtrahend.input_gradients[0].iter().zip(self.input_gradient);
-        let errors = gradients.map(|(scaled, recorded)| scaled / -scale - recorded);
-        let shifted_input =
-            Vec::from_iter(self.input.iter().zip(errors).map(|(value, error)| value + step_size * error));
-        subtrahend.tapes.extend(run_pass(&shifted_input, scale)?.tapes);
-        Ok(subtrahend.tapes)
+        // The first pass needs the step size before it gives the error, so it is repeated if that is much smaller.
+        let mut step_size = RELATIVE_STEP_SIZE * input_norm / gradient_norm;
+        for _ in 0..2 {
+            let scale = weight / (gradient_norm * gradient_norm * step_size);
+            let mut subtrahend = run_pass(self.input, -scale)?;
+            let gradients = subtrahend.input_gradients[0].iter().zip(self.input_gradient);
+            let errors = Vec::from_iter(gradients.map(|(scaled, recorded)| scaled / -scale - recorded));
+            let target_step_size = RELATIVE_STEP_SIZE * input_norm / compute_squared_norm(&errors).sqrt() as f32;
+            if !target_step_size.is_normal() {
+                break;
+            }
+            if target_step_size <= MAX_STEP_SIZE_RATIO * step_size {
+                let shifted = self.input.iter().zip(errors).map(|(value, error)| value + step_size * error);
+                subtrahend.tapes.extend(run_pass(&Vec::from_iter(shifted), scale)?.tapes);
+                return Ok(subtrahend.tapes);
+            }
+            step_size = target_step_size;
+        }
+        Ok(Vec::new())
     }
 }
 
