@@ -85,6 +85,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Quorums of vetted replicas](vetted-quorums.md)
 - [Operators and vetters](operators.md)
 - [The extraction audit and the default guarded set](extraction-audit.md)
+- [Gradients, answers, widths and checkpoints in the audit](audit-sources.md)
 - [Changing a run after its genesis](amendments.md)
 - [Changing the optimizer, the batch and the data in mid-run](scheduled-changes.md)
 - [Proposals with an unknown outcome](proposal-outcomes.md)
