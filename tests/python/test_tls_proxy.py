@@ -72,7 +72,10 @@ def test_tokens_arrive_unbuffered_and_disconnect_cancels(proxy: Proxy) -> None:
     account = Account(proxy.cluster, "local", proxy.cluster.read_api_key())
     previous_token_count = account.wait_for_settlement()
     completions = proxy.client.completions
-    with completions.create(model="shapeshift", prompt="a", max_tokens=MAX_TOKEN_COUNT, stream=True) as stream:
+    # Without `logprobs`, a first token that is an incomplete character would be withheld, and free.
+    with completions.create(
+        model="shapeshift", prompt="a", max_tokens=MAX_TOKEN_COUNT, logprobs=0, stream=True
+    ) as stream:
         next(stream)
     assert 2 <= account.wait_for_settlement() - previous_token_count < MAX_TOKEN_COUNT
     # These events fit in one of nginx's buffers, so a buffering proxy would deliver the first after the last.
