@@ -5,6 +5,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use crate::overview::Validation;
+
 const MAX_POINT_COUNT: usize = 512;
 const MAX_GAP_COUNT: usize = 64;
 
@@ -54,6 +56,9 @@ pub(crate) struct Curves {
     /// Validations on other tokens than the periodic ones, such as the final one of `local`.
     #[serde(default)]
     pub(crate) other_validation_loss: Curve,
+    /// The largest token count of a validation that may have been periodic.
+    #[serde(default)]
+    periodic_token_count: u64,
     pub(crate) throughput: Curve,
     /// The first step of each range that this node has not observed, in ascending order.
     #[serde(default)]
@@ -61,6 +66,19 @@ pub(crate) struct Curves {
 }
 
 impl Curves {
+    pub(crate) fn add_validation(&mut self, Validation { step, loss, token_count, may_be_periodic }: Validation) {
+        if may_be_periodic && token_count > self.periodic_token_count {
+            // Files of earlier releases have no token count.
+            if self.periodic_token_count > 0 {
+                self.validation_loss = Curve::default();
+            }
+            self.periodic_token_count = token_count;
+        }
+        let is_periodic = token_count == self.periodic_token_count;
+        let curve = if is_periodic { &mut self.validation_loss } else { &mut self.other_validation_loss };
+        curve.add_point(step, loss);
+    }
+
     /// Records a gap, and returns true, if steps are missing between the last point and `saved_step`.
     pub(crate) fn mark_gap_before(&mut self, saved_step: u64) -> bool {
         let next_step = self.training_loss.points.last().map(|(step, _)| step.saturating_add(1));
@@ -73,7 +91,7 @@ impl Curves {
 
     /// Removes what a rollback to `saved_step` has undone.
     pub(crate) fn truncate_after(&mut self, saved_step: u64) {
-        let Self { training_loss, validation_loss, other_validation_loss, throughput, gap_steps } = self;
+        let Self { training_loss, validation_loss, other_validation_loss, throughput, gap_steps, .. } = self;
         for curve in [training_loss, validation_loss, other_validation_loss, throughput] {
             curve.points.retain(|(step, _)| *step <= saved_step);
         }
@@ -107,6 +125,16 @@ impl Curves {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn validation_curve_has_one_token_count() {
+        let mut curves = Curves::default();
+        for (step, token_count) in [(1, 128), (2, 512), (3, 128), (4, 512), (5, 9999)] {
+            curves.add_validation(Validation { step, loss: 1.0, token_count, may_be_periodic: token_count <= 2048 });
+        }
+        assert_eq!(curves.validation_loss.points, [(2, 1.0), (4, 1.0)]);
+        assert_eq!(curves.other_validation_loss.points, [(3, 1.0), (5, 1.0)]);
+    }
 
     #[test]
     fn curve_is_bounded_and_spans_the_whole_run_evenly() {

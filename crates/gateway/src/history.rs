@@ -62,9 +62,7 @@ impl History {
             self.curves.training_loss.add_point(overview.saved_step, loss.into());
         }
         if let Some(validation) = overview.validation.filter(|validation| validation.step <= overview.saved_step) {
-            let Curves { validation_loss, other_validation_loss, .. } = &mut self.curves;
-            let curve = if validation.is_periodic { validation_loss } else { other_validation_loss };
-            curve.add_point(validation.step, validation.loss);
+            self.curves.add_validation(validation);
         }
         // After a rollback, the earlier token counts are not comparable.
         if self.saved_tokens > Some(overview.saved_tokens) {

@@ -70,8 +70,8 @@ pub struct Validation {
     pub loss: f64,
     /// The number of scored tokens. Losses are comparable only if it is equal.
     pub token_count: u64,
-    /// Whether these are the tokens of the periodic validation.
-    pub is_periodic: bool,
+    /// Whether `token_count` is within the periodic validation's limit, which a small validation split does not reach.
+    pub may_be_periodic: bool,
 }
 
 /// The fractions of the oldest unsaved step's microbatches that have finished each pass in one stage.

@@ -130,7 +130,7 @@ fn describe_validation(ledger: &Ledger) -> Option<Validation> {
         step: result.position.step,
         loss: result.loss,
         token_count: result.token_count,
-        is_periodic: result.token_count == periodic_token_count as u64,
+        may_be_periodic: result.token_count <= periodic_token_count as u64,
     })
 }
 
