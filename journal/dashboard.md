@@ -22,3 +22,12 @@ step count. They restart with that node. The page polls once a second: at 192 no
 The grid at 32 x 20 was checked with generated data and with a real cluster during formation. Limited to 6 cores of a
 shared machine, 640 processes did not finish joining in about 3 minutes, in two attempts. With the whole machine they
 formed and trained within a minute, and the grid read well both healthy and with stage 17 killed.
+
+## Faults from a second test
+
+| Finding | Cause and change |
+| --- | --- |
+| A volunteer's page showed "Waiting" for 52 s after a restart of `local`. | The restart had reset the coordinator's rotation clock, which the ledger's epoch start has fixed. The page now takes the epoch's age from there too. The same restart then showed no wait in 70 s. |
+| Missed steps looked like a collapse of throughput. | They are a gap now. The first version passed its test, but a screenshot after SIGSTOP still fell to zero: the resumed node applied one step before the jump. No rate is drawn for 2 s after an interruption. |
+| A volunteer without a network blamed stage 0. | Connections stay open for 40 s, so their count says nothing. Five seconds without a received byte now name the node's own network. |
+| Customers read about stages and ledgers. | Rewording each cause would lose it for the founders. A 503 has one plain `message`, and the cause in `detail`. |

@@ -18,5 +18,5 @@ batches, `echo` nor top log-probabilities, and the model cannot be exported. The
 | --- | --- | --- |
 | Multiple choice, accuracy | 0.575 | 0.575 |
 | Last word, accuracy | 0.2 | 0.2 |
-| Last word, perplexity | 401.6948 | 401.6935 |
+| Last word, perplexity | 401.6946 | 401.6935 |
 | Rolling, bits per byte | 2.058751 | 2.058750 |

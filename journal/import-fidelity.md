@@ -22,6 +22,17 @@ would have changed the prompts of existing runs while their shards kept the old 
 
 One difference is deliberate: the tokenizer's end-of-sequence token also ends an answer when `eos_token_id` omits it.
 
+## RoPE scaling and `head_dim`
+
+Both backends take the rotary table from the host and the shapes from the layout, so neither setting needed a kernel. The
+fused CPU block assumes that the queries are as wide as the residual stream, and other models use the general passes.
+`transformers` prefers `rope_scaling` to `rope_parameters`, and a top-level `original_max_position_embeddings` to the
+nested one; so does the import.
+
+A random model with scaling, served by a cluster, matched `transformers` within 1e-4 in 59 log-probabilities: with a
+`head_dim` of 16 on the CPU, and of 6 on lavapipe. Ignoring the scaling would be wrong by more than 0.1. The second case
+took 26 s, so the tests keep the first and compare the GPU backend with the CPU's. No published Llama 3 was imported.
+
 ## Cuts in long documents
 
 Each part was encoded as a new text, so a `Prepend` normalizer added a `▁` to it. A later part is now encoded after one

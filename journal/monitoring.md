@@ -19,3 +19,8 @@ once a step is 2 s old.
 
 TensorBoard's losses come from the node's save events instead of the polled overview, which would skip the steps that
 share a ledger entry. The file format is four small messages and a checksum, so it uses `prost` and `crc32c` directly.
+
+## Checks
+
+Every query of the Grafana dashboard returned data from a real Prometheus that scraped a training cluster, and TensorBoard
+2.22 served all 954 steps of a run that had been restarted once. The dashboard has not been opened in Grafana itself.

@@ -51,5 +51,31 @@ the figures are leads. They are p50 in seconds.
 | 10 clients, later tokens | 0.594, 0.581, 0.572 | 0.612, 0.596, 0.649 | 1.05 |
 | The same, first token | 1.850, 1.844, 1.987 | 2.126, 2.196, 2.260 | 1.19 |
 
-The extra hop explains 3%. The first token of 10 clients probably waits for twice the prompt arithmetic on the same three
-cores, which separate machines would compute in parallel. That was not measured.
+The extra hop explains 3%. I guessed that the first token of 10 clients waited for twice the arithmetic on the same three
+cores. That explains little. `benchmarks/verified_answers.py --rounds 3 --shared-cores 1` on an idle 32-core machine, with
+a release build, gave these medians in seconds, in the order of the runs:
+
+| Verified | The gateway is the coordinator | First token, 1 client | 10 clients | 10 clients on one core | Later tokens, 10 clients | On one core |
+| --- | --- | --- | --- | --- | --- | --- |
+| no | yes | 1.477 | 1.603 | 1.952 | 1.299 | 1.424 |
+| yes | no | 1.601 | 1.875 | 2.351 | 1.344 | 1.525 |
+| no | yes | 1.480 | 1.597 | 1.923 | 1.299 | 1.413 |
+| yes | no | 1.604 | 1.872 | 2.285 | 1.348 | 1.584 |
+| no | no | 1.562 | 1.778 | 2.167 | 1.300 | 1.422 |
+| yes | yes | 1.525 | 1.705 | 2.053 | 1.343 | 1.499 |
+
+The ratio of the medians is again 1.17, without any shortage of cores. The cause is the election. A request waits for the
+ledger entry with its pin and reservation: one round trip at the coordinator, and two elsewhere. A gateway has one such
+update in flight, so nine of ten simultaneous clients wait for two entries. The role is therefore worth 0.17 s, with or
+without verification. Among runs with the same role, verification costs 5% to 7% of the first token, and 5% to 8% on one
+core. Each role has only one or two runs of a setting, but repeated ones agree within 6 ms on idle cores. The earlier runs
+did not record the role.
+
+Starting the traversal before the entry commits would save 0.08 to 0.32 s with either setting. It was not built: replicas
+would compute for a request that has neither funds nor a pinned version.
+
+## Removed members
+
+A node refuses messages from a removed member, but later stages carried its attestations, and it stays in its replica set
+until the stage can evict it. Two removed replicas could so confirm a wrong token. The gateway now checks each route's
+members when it accepts a result, which also covers results that waited for the other lane or for a save's confirmation.
