@@ -18,6 +18,11 @@ A change with a step belongs to that step, so a rollback before it restores the 
 again. Otherwise a rollback from instruction tuning into pretraining would continue on conversations. Every point of the
 schedule is therefore validated, also the past ones: a batch of 28 from step 10 is refused if sequences of 8 follow at 20.
 
+The first version let every node start any microbatch that the ledger named. With a mistyped sequence length of 1,048,576,
+nodes with `--max-memory 300MB` began such passes, and the only reason in `status` was a quarantine for slowness. Voters
+that run out of memory at each start could not commit a correction. The ledger does not know the machines' memory, so each
+node now decides: it declines the work, says why and keeps voting.
+
 ## Replaying updates
 
 A restart and a lagging replica both replay updates from before a change.

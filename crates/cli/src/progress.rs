@@ -50,6 +50,10 @@ impl ProgressObserver for ProgressDisplay {
         self.bar.iter().for_each(|bar| bar.set_length(total_steps));
     }
 
+    fn set_batch_tokens(&mut self, batch_tokens: usize) {
+        self.batch_tokens = batch_tokens;
+    }
+
     fn show_step(&mut self, record: &StepRecord) {
         if self.recent_intervals.len() == THROUGHPUT_STEP_COUNT {
             self.recent_intervals.pop_front();

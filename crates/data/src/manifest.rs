@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use rayon::prelude::*;
@@ -112,8 +112,12 @@ impl DatasetManifest {
 
     /// Returns the digest that a genesis records.
     pub fn get_digest(&self) -> [u8; 32] {
-        let encoded = postcard::to_stdvec(self).expect("every sequence in a manifest has a known length");
-        blake3::derive_key("shapeshift dataset manifest", &encoded)
+        let mut hasher = blake3::Hasher::new_derive_key("shapeshift dataset manifest");
+        drop(
+            postcard::to_io(self, BufWriter::new(&mut hasher))
+                .expect("every sequence in a manifest has a known length"),
+        );
+        hasher.finalize().into()
     }
 
     /// Returns whether the dataset holds conversations, of which only the assistant's replies are targets.

@@ -139,7 +139,8 @@ impl Genesis {
         amended
     }
 
-    pub(crate) fn get_original_config(&self) -> &RunConfig {
+    /// Returns the configuration without the changes of proposals.
+    pub fn get_original_config(&self) -> &RunConfig {
         self.original_config.as_deref().unwrap_or(&self.config)
     }
 

@@ -148,6 +148,7 @@ impl Driver {
             self.transport.configure_run(&ledger.genesis);
             self.memory_budget.update_settings(&ledger.genesis);
             self.follow_datasets();
+            self.update_memory_limits();
         }
     }
 
@@ -299,7 +300,7 @@ impl Driver {
         status.wait_reasons.extend(stage_zero.and_then(|stage_zero| consensus::get_wait_reason(&stage_zero.consensus)));
         let dataset = stage_zero.map(|stage_zero| stage_zero.datasets.get_status()).unwrap_or_default();
         status.warnings.extend(stage_zero.iter().flat_map(|stage_zero| stage_zero.datasets.list_warnings()));
-        if let Some(reason) = dataset.wait_reason {
+        if let Some(reason) = dataset.wait_reason.or_else(|| self.memory_budget.wait_reason.clone()) {
             status.activity = format!("waiting: {reason}");
             status.wait_reasons.push(reason);
         } else if let Some(progress) = dataset.progress {

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::capacity::estimate_disk_bytes;
 use crate::consensus::start_consensus;
-use crate::dataset::{DatasetLocations, DatasetTracker, HttpSource};
+use crate::dataset::{CopyBudget, DatasetLocations, DatasetTracker, HttpSource};
 use crate::driver::Driver;
 use crate::error::NodeError;
 use crate::transport::StageZeroRoutes;
@@ -49,10 +49,10 @@ impl StageZero {
             own_directory: driver.directory.get_dataset_path(),
             given_directory: settings.dataset_directory.clone(),
             object_store: settings.dataset_url.as_deref().map(open_store).transpose()?,
-            disk_byte_limit: settings
-                .limits
-                .disk_bytes
-                .map(|it| it.saturating_sub(estimate_disk_bytes(&genesis.config, 0))),
+            copy_budget: CopyBudget::new(
+                &driver.directory.get_dataset_path(),
+                settings.limits.disk_bytes.map(|it| it.saturating_sub(estimate_disk_bytes(&genesis.config, 0))),
+            ),
         };
         let datasets = DatasetTracker::start(driver, locations, dataset_peers.subscribe(), incoming);
         let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);

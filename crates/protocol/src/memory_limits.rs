@@ -10,6 +10,9 @@ pub struct MemoryLimits {
     pub weight_tape_count: usize,
     /// The operands of one step's weight gradients that wait for a striped reduction.
     pub deferred_byte_count: usize,
+    /// The largest microbatch that these limits allow for. It is 0 if a proposal has made microbatches too large for
+    /// this node, which then takes no training work.
+    pub microbatch_token_count: usize,
     /// The updates that are computed ahead of the saved step. At least 1.
     pub unsaved_update_count: usize,
     /// The superseded versions that are kept for the requests that have pinned them.
@@ -28,6 +31,7 @@ impl MemoryLimits {
         tape_byte_count: usize::MAX,
         weight_tape_count: usize::MAX,
         deferred_byte_count: usize::MAX,
+        microbatch_token_count: usize::MAX,
         unsaved_update_count: usize::MAX,
         pinned_version_count: usize::MAX,
         closed_step_count: usize::MAX,

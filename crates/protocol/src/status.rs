@@ -46,6 +46,9 @@ pub struct Status {
     pub is_initialized: bool,
     pub saved_step: u64,
     pub saved_tokens: u64,
+    /// The tokens of the next step.
+    #[serde(default)]
+    pub batch_tokens: usize,
     pub total_steps: u64,
     /// The number of steps in flight that the coordinator has chosen.
     #[serde(default)]
@@ -155,6 +158,7 @@ impl Status {
             is_initialized: ledger.saved.is_some(),
             saved_step,
             saved_tokens: ledger.count_saved_tokens(),
+            batch_tokens: ledger.get_config().training.batch_tokens,
             total_steps: ledger.total_steps,
             steps_in_flight: ledger.get_target_depth(),
             epoch: ledger.get_saved_position().map_or(0, |position| position.epoch),

@@ -9,7 +9,9 @@ use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::{PublicKey, compute_digest};
 use shapeshift_protocol::inference::MAX_TOP_COUNT;
 use shapeshift_protocol::ledger::admission::{Appointment, FounderAction};
-use shapeshift_protocol::ledger::amendments::{LearningRateChange, ScheduledChange, list_changeable_settings};
+use shapeshift_protocol::ledger::amendments::{
+    AmendmentRefusal, LearningRateChange, ScheduledChange, list_changeable_settings,
+};
 use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, validate_name};
 use shapeshift_protocol::version::Position;
 
@@ -260,6 +262,7 @@ pub(super) fn parse_proposal_id(text: &str) -> anyhow::Result<[u8; 16]> {
 
 fn parse_setting(text: &str) -> anyhow::Result<(String, String)> {
     let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    ensure!(list_changeable_settings().contains(&name), AmendmentRefusal::FixedSetting(name.to_owned()));
     Ok((name.to_owned(), value.to_owned()))
 }
 

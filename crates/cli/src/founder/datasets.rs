@@ -50,7 +50,7 @@ pub fn install_mixture(
         format!("--first-dataset {} does not hold the manifest of the genesis's dataset", first_directory.display())
     })?;
     let total_weight: f64 = datasets.iter().map(|dataset| dataset.weight.unwrap_or(1.0)).sum();
-    let mut mixture = Mixture(Vec::new());
+    let (mut mixture, mut new_datasets) = (Mixture(Vec::new()), Vec::new());
     for WeightedDataset { directory, weight } in datasets {
         let name = directory.display().to_string();
         let manifest = DatasetManifest::read(directory)
@@ -59,11 +59,14 @@ pub fn install_mixture(
         fit_config_to_dataset(&mut genesis.config.clone(), &manifest, &name)?;
         let digest = Digest(manifest.get_digest());
         if digest.0 != genesis.dataset_digest && !is_uploaded {
-            link_dataset(&manifest, directory, &locate_dataset(first_directory, genesis.dataset_digest, digest))?;
+            new_datasets.push((manifest, directory, digest));
         }
         mixture.0.push((digest, (weight.unwrap_or(1.0) / total_weight * WEIGHT_SCALE).round() as u32));
     }
     mixture.validate()?;
+    for (manifest, directory, digest) in new_datasets {
+        link_dataset(&manifest, directory, &locate_dataset(first_directory, genesis.dataset_digest, digest))?;
+    }
     Ok(mixture)
 }
 

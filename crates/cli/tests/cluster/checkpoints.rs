@@ -20,7 +20,7 @@ fn assert_same_probe(workspace: &Workspace, (expected_step, expected): &(u64, Ve
     assert!(actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 1e-3));
 }
 
-fn propose_action(workspace: &Workspace, action: &str) {
+pub fn propose_action(workspace: &Workspace, action: &str) {
     workspace.run_successfully(&format!("propose {action} --data-dir cluster"));
 }
 

@@ -30,6 +30,7 @@ mod released_data;
 mod restarts;
 mod resumption;
 mod scenarios;
+mod scheduled_changes;
 mod secrets;
 mod service;
 mod test_peer;

@@ -23,6 +23,7 @@ use tokio::task::spawn_blocking;
 pub use self::http_source::HttpSource;
 pub(crate) use self::peer_client::PeerClient;
 use self::remote::RemoteSources;
+pub(crate) use self::replication::CopyBudget;
 use self::replication::Replication;
 use self::server::{ServedDatasets, ServedFiles};
 pub(crate) use self::succession::DatasetTracker;
@@ -53,8 +54,7 @@ pub(crate) struct DatasetLocations {
     /// The value of `--dataset`, which the node only reads.
     pub given_directory: Option<PathBuf>,
     pub object_store: Option<Arc<HttpSource>>,
-    /// What `--max-disk` leaves for a background copy.
-    pub disk_byte_limit: Option<u64>,
+    pub copy_budget: CopyBudget,
 }
 
 /// What all datasets of a node share.

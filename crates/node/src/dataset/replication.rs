@@ -1,13 +1,16 @@
 //! Copies the files that a node lacks to its own directory, and replaces those that turn out to be corrupt.
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shapeshift_data::{DatasetFile, DatasetManifest, VerifiedReader};
 use shapeshift_protocol::status::DownloadProgress;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use walkdir::WalkDir;
 
 use super::server::ServedFiles;
 use super::{DatasetLocations, DatasetStatus, MAX_EAGER_BYTES, report_error, run_blocking};
@@ -31,22 +34,42 @@ pub(crate) struct Replication {
     _served_files: Arc<ServedFiles>,
 }
 
-/// Lists the files that are in no directory, or returns `None` if the node should not store them.
-fn list_files_to_copy(locations: &DatasetLocations, manifest: &DatasetManifest) -> Option<VecDeque<DatasetFile>> {
-    let mut spare_bytes = if manifest.count_token_bytes() <= MAX_EAGER_BYTES {
-        u64::MAX
-    } else if locations.object_store.is_some() {
-        0
-    } else {
-        let free_bytes = locations.own_directory.ancestors().find_map(get_available_disk_bytes).unwrap_or(0);
-        locations.disk_byte_limit.unwrap_or(u64::MAX).min(free_bytes / 2)
+/// The disk space that is left for the background copies of all datasets.
+#[derive(Clone)]
+pub(crate) struct CopyBudget(Arc<Mutex<u64>>);
+
+impl CopyBudget {
+    /// Allows `directory` to take half of the free space, and to grow to `max_byte_count`.
+    pub fn new(directory: &Path, max_byte_count: Option<u64>) -> Self {
+        let free_bytes = directory.ancestors().find_map(get_available_disk_bytes).unwrap_or(0);
+        let file_sizes =
+            WalkDir::new(directory).into_iter().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
+        let spare_bytes = max_byte_count.map_or(u64::MAX, |byte_count| byte_count.saturating_sub(file_sizes.sum()));
+        Self(Arc::new(Mutex::new(spare_bytes.min(free_bytes / 2))))
+    }
+}
+
+/// Lists the files that are in no directory and reserves their space, or returns `None` if the node should not store
+/// them.
+pub(super) fn list_files_to_copy(
+    locations: &DatasetLocations,
+    manifest: &DatasetManifest,
+) -> Option<VecDeque<DatasetFile>> {
+    let mut spare_bytes = locations.copy_budget.0.lock();
+    let max_bytes = match manifest.count_token_bytes() {
+        ..=MAX_EAGER_BYTES => u64::MAX,
+        _ if locations.object_store.is_some() => 0,
+        _ => *spare_bytes,
     };
     let is_absent = |file: &DatasetFile| !locations.list_directories().any(|path| path.join(&file.name).exists());
-    let reserve_space = |file: DatasetFile| {
-        spare_bytes = spare_bytes.checked_sub(file.byte_count)?;
-        Some(file)
+    let mut byte_count = 0_u64;
+    let count_file = |file: DatasetFile| {
+        byte_count = byte_count.saturating_add(file.byte_count);
+        (byte_count <= max_bytes).then_some(file)
     };
-    manifest.iterate_files().filter(is_absent).map(reserve_space).collect()
+    let files = manifest.iterate_files().filter(is_absent).map(count_file).collect::<Option<_>>()?;
+    *spare_bytes = spare_bytes.saturating_sub(byte_count);
+    Some(files)
 }
 
 impl Replication {

@@ -25,7 +25,7 @@ async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
             own_directory,
             given_directory: None,
             object_store: None,
-            disk_byte_limit: None,
+            copy_budget: CopyBudget::new(root, None),
         };
         DatasetLoader::new(locations, DatasetExchange::start(client, incoming))
     });
@@ -71,4 +71,29 @@ async fn server_refuses_other_stages_unlisted_files_and_corrupt_ranges() {
         let result = run_blocking(move || store.read_range(name.unwrap_or(&file.name), 0..1)).await;
         assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::NotFound);
     }
+}
+
+#[test]
+fn background_copies_share_one_disk_limit_with_the_stored_files() {
+    let root = tempfile::tempdir().unwrap();
+    let create_manifest = |index| DatasetManifest {
+        format_version: 1,
+        vocabulary_size: 256,
+        tokenizer: None,
+        training: vec![shapeshift_data::Shard { hash: [index; 32], token_count: 100_000 }],
+        validation: vec![shapeshift_data::Shard { hash: [0; 32], token_count: MAX_EAGER_BYTES }],
+    };
+    let stored_file = create_manifest(0).get_shard_file(&create_manifest(0).validation[0]);
+    std::fs::File::create(root.path().join(stored_file.name)).unwrap().set_len(stored_file.byte_count).unwrap();
+    let locations = DatasetLocations {
+        digest: [0; 32],
+        name_prefix: String::new(),
+        own_directory: root.path().to_owned(),
+        given_directory: None,
+        object_store: None,
+        copy_budget: CopyBudget::new(root.path(), Some(MAX_EAGER_BYTES + 250_000)),
+    };
+    let is_copied =
+        [1, 2, 3].map(|index| replication::list_files_to_copy(&locations, &create_manifest(index)).is_some());
+    assert_eq!(is_copied, [true, true, false]);
 }

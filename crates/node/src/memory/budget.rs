@@ -20,6 +20,8 @@ pub fn get_memory_budget_bytes() -> Option<u64> {
 pub(crate) struct MemoryBudget {
     limits: Limits,
     available_bytes: u64,
+    /// The lowest of `--max-memory`, the cgroup's limit and the machine's memory.
+    max_bytes: u64,
     /// Present if other nodes share the machine: this node's part of half of its memory.
     max_tape_bytes: Option<u64>,
     stage: Option<(Arc<Genesis>, usize)>,
@@ -27,6 +29,8 @@ pub(crate) struct MemoryBudget {
     has_gpu: Option<bool>,
     /// Present if the budget is below the stage's requirement.
     pub warning: Option<String>,
+    /// Present while the node takes no training work.
+    pub wait_reason: Option<String>,
 }
 
 impl MemoryBudget {
@@ -40,9 +44,11 @@ impl MemoryBudget {
             limits: settings.limits.clone(),
             max_tape_bytes,
             available_bytes,
+            max_bytes: machine_bytes.into_iter().chain(settings.limits.memory_bytes).min().unwrap_or(u64::MAX),
             stage: None,
             has_gpu: None,
             warning: None,
+            wait_reason: None,
         }
     }
 
@@ -71,7 +77,18 @@ impl MemoryBudget {
         let default_bytes = self.available_bytes.clamp(required_bytes, model.estimate_preferred_bytes());
         let budget_bytes =
             self.limits.memory_bytes.unwrap_or(default_bytes).min(get_cgroup_memory_limit().unwrap_or(u64::MAX));
-        let limits = model.limit_tapes(model.select_limits(budget_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
+        let mut limits = model.limit_tapes(model.select_limits(budget_bytes), self.max_tape_bytes.unwrap_or(u64::MAX));
+        // Voters that ran out of memory at every start could not commit the proposal that corrects the settings.
+        let token_count = genesis.config.get_microbatch_tokens();
+        self.wait_reason = None;
+        if token_count > genesis.get_original_config().get_microbatch_tokens() && required_bytes > self.max_bytes {
+            let [max, required] = [self.max_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
+            limits.microbatch_token_count = 0;
+            self.wait_reason = Some(format!(
+                "microbatches of {token_count} tokens need {required} MB of memory, but this node may use {max} MB; raise \
+                 its limit, or lower model.sequence_length or training.microbatch_sequences with `propose configure`"
+            ));
+        }
         self.warning = (budget_bytes < required_bytes).then(|| {
             let [budget, required] = [budget_bytes, required_bytes].map(|byte_count| byte_count.div_ceil(1_000_000));
             format!("the memory budget is {budget} MB, but the stage can need {required} MB on this device")

@@ -151,6 +151,7 @@ impl<'a> MemoryModel<'a> {
         let required_update_count = config.get_max_depth().saturating_sub(config.get_max_lag(stage_index)).max(1);
         MemoryLimits {
             tape_byte_count: interpolate(0, tape_bytes),
+            microbatch_token_count: config.get_microbatch_tokens(),
             weight_tape_count: if processor.has_gpu {
                 DeviceWorkload::WEIGHT_TAPE_COUNT
             } else {

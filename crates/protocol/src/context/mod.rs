@@ -216,6 +216,10 @@ impl Context<'_> {
         step.saturating_sub(self.ledger.get_saved_step()) <= self.environment.memory_limits.unsaved_update_count as u64
     }
 
+    pub fn has_memory_for_passes(&self) -> bool {
+        self.ledger.get_config().get_microbatch_tokens() <= self.environment.memory_limits.microbatch_token_count
+    }
+
     /// Sends to a member, which may be this node. Nothing is sent to an identity that was removed, and state,
     /// tensors and seeds pass through the admission gate.
     pub fn send(&mut self, recipient: MemberId, message: Message) {

@@ -264,7 +264,9 @@ impl Replica {
         self.source.release_expired(context);
         self.source.push_successors(context, &self.chain);
         let has_steps = context.ledger.get_saved_step() < context.ledger.get_last_scheduled_step();
-        if let Some(held) = self.chain.iter().next().filter(|_| has_steps && !self.is_warmed_up) {
+        if let Some(held) =
+            self.chain.iter().next().filter(|_| has_steps && !self.is_warmed_up && context.has_memory_for_passes())
+        {
             self.is_warmed_up = true;
             training::warm_up::submit_warm_up(context, held.state.clone());
         }

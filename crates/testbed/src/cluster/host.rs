@@ -41,6 +41,8 @@ pub trait ClusterHost: Sync {
 pub trait ProgressObserver {
     fn set_total_steps(&mut self, total_steps: u64);
 
+    fn set_batch_tokens(&mut self, batch_tokens: usize);
+
     fn show_step(&mut self, record: &StepRecord);
 
     /// Says why no step is being saved.

@@ -277,6 +277,7 @@ impl Supervisor {
         }
         if reply.status.is_registered {
             self.display.set_total_steps(reply.status.total_steps);
+            self.display.set_batch_tokens(reply.status.batch_tokens);
         }
         self.run_status = Some(reply.status.clone());
     }

@@ -119,8 +119,9 @@ impl Trainer {
             let is_impossible = |weights: &StaleWeights| weights.lacks_saved_inputs(context, chain);
             !work.scope.routes.owned_indices.is_empty() && work.stale_weights.as_ref().is_some_and(is_impossible)
         });
-        !lacks_stale_weights
-            && (context.stage_index > 0 || self.get_datasets(context.ledger).is_some() || !context.ledger.is_training())
+        let has_datasets = context.stage_index > 0 || self.get_datasets(context.ledger).is_some();
+        let has_memory = context.environment.memory_limits.microbatch_token_count > 0;
+        !lacks_stale_weights && ((has_datasets && has_memory) || !context.ledger.is_training())
     }
 
     fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
@@ -136,7 +137,7 @@ impl Trainer {
             let waiters = std::mem::take(&mut work.successor_waiters).into_keys();
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
-        if step > context.ledger.get_saved_step() {
+        if step > context.ledger.get_saved_step() && context.has_memory_for_passes() {
             work.follow_ledger(context, parent, datasets.as_ref());
             if let Some(weights) = work.stale_weights.as_mut().filter(|_| chain.is_anchored(context))
                 && let Some(state) = weights.acquire_state(context, &work.scope, chain)

@@ -1,0 +1,79 @@
+//! Mid-run changes that the nodes cannot follow, and their correction.
+
+use rustix::process::Signal;
+
+use crate::checkpoints::propose_action;
+use crate::harness::{Workspace, send_signal, wait_for};
+use crate::restarts::{get_saved_step, kill_nodes};
+
+fn wait_for_text(workspace: &Workspace, directory: &str, field: &str, text: &str) {
+    workspace.wait_for_status(directory, |status| status[field].to_string().contains(text));
+}
+
+#[test]
+fn founders_can_undo_sequences_that_exceed_the_memory_of_every_voter() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    let mut nodes = workspace.read_nodes();
+    nodes.iter_mut().for_each(|node| node.command.push("--max-memory=300MB".into()));
+    kill_nodes(&nodes);
+    let mut processes = Vec::from_iter(nodes.iter().map(|node| workspace.restart_node(node)));
+    nodes.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+
+    propose_action(&workspace, "configure model.sequence_length=1048576 training.batch_tokens=1048576 --from-step 8");
+    propose_action(&workspace, "extend --steps 10");
+    wait_for_text(&workspace, &nodes[0].data_dir, "wait_reasons", "microbatches of 1048576 tokens");
+    drop(processes.remove(0));
+    let _restarted = workspace.restart_node(&nodes[0]);
+    workspace.wait_for_status(&nodes[0].data_dir, |status| status["is_registered"] == true);
+
+    propose_action(&workspace, "configure model.sequence_length=32 training.batch_tokens=512");
+    let status = workspace.wait_for_status(&nodes[0].data_dir, |status| get_saved_step(status) == 10);
+    assert_eq!(status["saved_tokens"], 7 * 256 + 3 * 512);
+}
+
+#[test]
+fn missing_dataset_is_reported_before_its_step_and_conversations_are_validated() {
+    let workspace = Workspace::new();
+    let create_record = |index: u32| {
+        let prompt = format!("{:08x}", index.wrapping_mul(0x9e37_79b9));
+        format!(
+            "{}\n",
+            serde_json::json!({"messages": [{"role": "user", "content": prompt}, {"role": "assistant", "content": "ok"}]})
+        )
+    };
+    workspace.write_file("chat.jsonl", &String::from_iter((0..2000).map(create_record)));
+    workspace.run_successfully("prepare --corpus chat.jsonl --output chat");
+    let options = "--stages 2 --steps 5 --keep-running";
+    let mut local = workspace.spawn_local(options);
+    local.wait_for_output("Rotating and serving");
+    for (action, expected_error) in [
+        ("dataset chat cluster/dataset=1", "needs a weight"),
+        ("dataset chat=1 chat=2", "more than once"),
+        ("dataset chat=nan", "positive number"),
+        ("dataset chat --uploaded --from-step 5", "at least 6"),
+        ("configure model.width=8", "cannot be changed"),
+        ("rollback --step 0 --epoch 99", "has epoch 99"),
+    ] {
+        workspace.assert_failure(&format!("propose {action} --data-dir cluster"), expected_error);
+    }
+
+    let voter = &workspace.read_stage_nodes(0)[0].data_dir;
+    propose_action(&workspace, "dataset chat --uploaded --from-step 8");
+    propose_action(&workspace, "configure model.sequence_length=64 --from-step 8");
+    wait_for_text(&workspace, voter, "warnings", "for a scheduled dataset");
+    propose_action(&workspace, "extend --steps 80");
+    wait_for_text(&workspace, voter, "wait_reasons", "/manifest.json");
+    propose_action(&workspace, "dataset chat --from-step 8");
+    let status = workspace.wait_for_status(voter, |status| get_saved_step(status) == 80);
+
+    // The random prompts would add 0.65 nats to a mean over all tokens.
+    assert!(status["training_loss"].as_f64().unwrap() < 0.3, "{status}");
+    let scores = wait_for("a validation", || workspace.query_json("probe --validation-sequences 4", "cluster"));
+    // Each sequence has one reply of nine tokens, and six tokens of the next.
+    assert_eq!(scores["log_probabilities"].as_array().unwrap().len(), 4 * 15);
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_success();
+    workspace.check_history();
+}
