@@ -88,5 +88,6 @@ def test_new_replicas_train_without_copying_the_dataset(tmp_path: Path) -> None:
             )
             seconds, megabytes = time.monotonic() - start_time, status["peak_memory_bytes"] / 1e6
             print(f"From {source}, the newcomer's first step was saved after {seconds:.1f} s, in {megabytes:.0f} MB")
-            assert not list(newcomer.home_directory.glob("node/dataset/*.tokens"))
+            # Without a URL, a node copies the three distinct shards in the background, because they fit on its disk.
+            assert not options or not list(newcomer.home_directory.glob("node/dataset/*.tokens"))
             assert newcomer.interrupt_command() == 0
