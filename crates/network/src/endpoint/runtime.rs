@@ -6,7 +6,7 @@ use std::{
     pin::Pin,
     sync::LazyLock,
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use noq::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
@@ -20,9 +20,14 @@ const GRANULARITY: Duration = Duration::from_millis(1);
 const MIN_ALIGNED_DELAY: Duration = Duration::from_secs(10);
 const ALIGNMENT: Duration = Duration::from_secs(8);
 
+/// A multiple of `ALIGNMENT` in Unix time, so that the keep-alives of different peers also arrive together.
+static ORIGIN: LazyLock<Instant> = LazyLock::new(|| {
+    let phase = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % ALIGNMENT.as_nanos();
+    Instant::now() + (ALIGNMENT - Duration::from_nanos(phase as u64))
+});
+
 /// Returns the earliest and the latest expiration time of a timer that is set at `now`.
 fn choose_window(now: Instant, mut deadline: Instant) -> (Instant, Instant) {
-    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
     if deadline >= now + MIN_ALIGNED_DELAY {
         let offset = (deadline - *ORIGIN).as_nanos().next_multiple_of(ALIGNMENT.as_nanos());
         deadline = *ORIGIN + Duration::from_nanos(offset as u64);
