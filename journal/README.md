@@ -9,6 +9,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Runs on separate machines](separate-machines.md)
 - [Headroom at 2,048 nodes](headroom.md)
 - [Where a step's time goes](step-latency.md)
+- [Where a cluster's CPU time goes](cpu-cost.md)
 - [Rehearsal of the 8B model](rehearsal.md)
 - [The real shape](real-shape.md)
 - [The first end-to-end version](first-end-to-end.md)
@@ -42,6 +43,7 @@ the code of its time; [docs/](../docs) describes the present.
 - [Matrix products](matrix-products.md)
 - [Passes of small stages](small-stage-passes.md)
 - [bf16 products in training](bf16-training.md)
+- [int8 products in training](int8-passes.md)
 - [The GPU backend](gpu-backend.md)
 - [The memory budget](memory-budget.md)
 

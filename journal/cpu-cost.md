@@ -1,0 +1,69 @@
+# Where a cluster's CPU time goes
+
+## Problem
+
+On one machine, processors limit `dorado`, `wide` and 2,048 nodes. `benchmarks/measure_cpu.py` prints a cluster's CPU time by
+thread. The profiles below come from `perf` on slices of those clusters, on six vCPUs of a Zen 5 at a load of 100 to 300,
+so they show only proportions.
+
+## dorado
+
+6 x 20 nodes took about 165 ms a node and step, or 25 microseconds a token and stage. The passes' products alone need
+20 ms at a core's peak, and 40 ms on one of two hardware threads.
+
+| Work | Share |
+| --- | --- |
+| Passes and row codec; 26 points are microkernels | 36.5% |
+| QUIC and its encryption | 11.2% |
+| The kernel, on the network thread | 11.6% |
+| Tokio, timers and clocks | 7.6% |
+| Stage 0's event loop and consensus, which 32 stages would dilute | 6.1% |
+| Allocator and copies, on the network thread | 5.0% |
+| Protocol, ledger and message encoding | 5.3% |
+| Update, reduction and digests | 4.7% |
+| Emulator, congestion control and sessions | 3.6% |
+| Disk | 2.3% |
+| Generic code on the network thread | 6.0% |
+
+The microkernels are near their limit. The network thread is half of the cost, in 300 context switches a step, and none of its
+functions exceeds 2%. **Nothing below was adopted, so this cost is unchanged.** Each row is one run of 10 x 4 nodes, beside an
+unchanged cluster on the same vCPUs.
+
+| Variant | Network thread, ms a node and step | Unchanged | Verdict |
+| --- | --- | --- | --- |
+| No address space randomization | 84 | 92 | Within noise, and less safe |
+| Huge pages for the heap | 80 | 92 | The other threads lost over half of that |
+| At least 8 ms between wakeups | 92 | 82 | Each sleep is a further context switch |
+| Four sequences a microbatch | 95 | 82 | No gain; the window held three steps instead of four |
+
+A system call trace shows five wakeups for each heartbeat of a follower. The emulator takes two, for datagrams that arrive
+before they are due. noq never adds a delayed acknowledgement to an outgoing packet, which costs two more.
+
+## 64 replicas a stage
+
+I expected heartbeats to dominate, but overload had already slowed them to one in 0.7 s. Most of a traced node's wakeups were
+keep-alives: it had over 60 idle connections, both sides of each sent one every 12 s, and each exchange took up to six wakeups.
+
+Now only the dialer sends them, at multiples of 8 s in Unix time, which gives a period of 16 s. That is three eighths of the
+packets, and a node handles each round in a few wakeups. The idle timeout rose by 8 s, so that a connection survives as long a pause as
+before. The effect on the rate of 2,048 nodes was not measured.
+
+In 3 x 64 nodes, 159 of the 166 changes of leads in two runs fell in the first 10 s, before the run had formed. Each leaves
+connections to the whole stage. Two further costs remain: periodic scans of all connections take about a tenth of the network thread, and
+an early or stale stage makes every replica a shard owner, which is 126 messages of 3 KB a node and step.
+
+## wide
+
+A profile of two stages with five nodes:
+
+| Work | Share | Change |
+| --- | --- | --- |
+| The kernel zeroes pages | 25% | Freed memory is kept for 5 min, within the budget, instead of 0.5 s. Large buffers are no longer zeroed twice |
+| Microkernel of the passes | 24% | [int8](int8-passes.md) |
+| Microkernel of the update | 16% | None |
+| Microkernel of one periodic validation | 11% | Its default interval grows with the stage, to 4 min here |
+
+That VM returns free pages to its host, which makes a page fault unusually slow.
+
+Three alternating runs of five steps on an idle 32-vCPU Zen 3 that keeps its pages, before int8 had an AVX2 kernel,
+gave 625, 652 and 644 tokens/s before the first and last rows' changes, and 701, 657 and 659 after.
