@@ -27,7 +27,8 @@ a unit test compares that with the error's own slope. Its first version sized th
 gap that was below bf16 rounding, and the result's norm was 2.3 times the slope. No run below has a middle gap.
 
 Gradients were first added to the best method unchanged. On 32 stages that method has no activation term, and they gained
-nothing: 79%. The gradient term now comes with an activation weight of at least 3.
+nothing: 86% with activations, 79% with answers, and 79%. The gradient term now comes with an activation weight of at least 3.
+A second run gave 84%, 78% and 78%, so that was not the reason. Runs of one seed differ because the transforms are random.
 
 ## Further runs
 
