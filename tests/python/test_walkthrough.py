@@ -104,6 +104,7 @@ def test_walkthrough_ends_with_a_chat_model_under_churn(tmp_path: Path) -> None:
         assert all(text in output for text in ["training has diverged", ": 0.75", ": 0.25", '" Lima."']), output
         status = query_gateway("status")
         assert len(status["datasets"]) == 1 and status["changed_settings"]["model.sequence_length"] == "64"
+        assert status["verification"]["verdicts"] == []
         good_step = next(row["step"] for row in status["checkpoints"] if row["kind"] == "pinned")
         assert status["saved_tokens"] == 256 * (good_step + 9) + 512 * (status["saved_step"] - good_step - 9)
 

@@ -165,7 +165,7 @@ impl DatasetLoader {
             if let Some(manifest) = run_blocking(move || locations.read_local_manifest()).await? {
                 return Ok(manifest);
             }
-            match self.sources.fetch_manifest(self.locations.digest).await {
+            match self.sources.fetch_manifest(self.locations.digest, &self.status).await {
                 Ok(manifest) => break manifest,
                 Err(error) => report_error(&self.status, Some(error)),
             }

@@ -11,13 +11,17 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use shapeshift_data::{DatasetManifest, FileStore};
 use shapeshift_protocol::identity::PublicKey;
+use shapeshift_protocol::status::DownloadProgress;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 use super::http_source::HttpSource;
-use super::{PeerClient, run_blocking};
+use super::{DatasetStatus, PeerClient, run_blocking};
 
 /// A source that has failed is tried after the others for this long.
 const DEMOTION_DURATION: Duration = Duration::from_secs(60);
+/// A larger manifest is fetched in parts, and `status` shows its progress.
+const MANIFEST_PART_BYTES: u64 = 8 << 20;
 
 /// The part of a requested range that lies within its file.
 #[derive(Default)]
@@ -82,11 +86,15 @@ impl RemoteSources {
     }
 
     /// Tries each source once. A failure has the object store's error, or else a peer's.
-    pub async fn fetch_manifest(self: &Arc<Self>, digest: [u8; 32]) -> Result<DatasetManifest, String> {
+    pub async fn fetch_manifest(
+        self: &Arc<Self>,
+        digest: [u8; 32],
+        status: &watch::Sender<DatasetStatus>,
+    ) -> Result<DatasetManifest, String> {
         let mut errors = BTreeMap::new();
         for store in self.rank_stores() {
             let path = store.get_path(DatasetManifest::FILE_NAME);
-            match store.fetch_manifest(digest).await {
+            match store.fetch_manifest(digest, status).await {
                 Ok(manifest) => return Ok(manifest),
                 Err(error) => errors.insert(store.source.get_peer(), format!("{}: {error}", path.display())),
             };
@@ -105,13 +113,25 @@ impl RemoteStore {
         }
     }
 
-    async fn fetch_manifest(&self, expected_digest: [u8; 32]) -> io::Result<DatasetManifest> {
+    async fn fetch_manifest(
+        &self,
+        expected_digest: [u8; 32],
+        status: &watch::Sender<DatasetStatus>,
+    ) -> io::Result<DatasetManifest> {
         let (name, max_byte_count) = (DatasetManifest::FILE_NAME, DatasetManifest::MAX_BYTE_COUNT);
         let byte_count = self.fetch_range(name, 0..1).await?.file_byte_count;
         if !(1..=max_byte_count).contains(&byte_count) {
             return Err(io::Error::other(format!("the file has {byte_count} bytes, expected 1 to {max_byte_count}")));
         }
-        let bytes = self.fetch_range(name, 0..byte_count).await?.bytes;
+        let mut bytes = Vec::new();
+        for start in (0..byte_count).step_by(MANIFEST_PART_BYTES as usize) {
+            if byte_count > MANIFEST_PART_BYTES {
+                let progress =
+                    DownloadProgress { received_bytes: start, total_bytes: byte_count, remaining_seconds: None };
+                status.send_replace(DatasetStatus { progress: Some(progress), wait_reason: None });
+            }
+            bytes.extend(self.fetch_range(name, start..byte_count.min(start + MANIFEST_PART_BYTES)).await?.bytes);
+        }
         let parse_manifest = move || {
             let manifest: DatasetManifest = serde_json::from_slice(&bytes)?;
             let [digest, expected_digest] = [manifest.get_digest(), expected_digest].map(hex::encode);
