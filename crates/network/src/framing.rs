@@ -1,8 +1,8 @@
 //! Message frames, with or without parity.
 //!
 //! A plain frame is a header and the payload. A protected frame is a header, then parity blocks that hold a copy of the
-//! header and the payload. One packet cannot carry both headers. Each header says whether the *next* frame is
-//! protected, so the reader knows where the copy is when the first header is lost.
+//! header and the payload. One packet cannot carry both headers. Each header has the *next* frame's number of
+//! parity stripes, so the reader knows where the copy is when the first header is lost.
 //!
 //! A message is one frame, or an announcement frame with its length followed by frames with its chunks.
 
@@ -10,19 +10,21 @@ use bytes::Bytes;
 use noq::{ReadExactError, RecvStream, UnorderedRecvStream};
 
 use crate::{
-    parity::{self, MAX_BLOCK_DATA_BYTES, Reassembler, STRIPE_BYTES},
+    parity::{self, MAX_BLOCK_DATA_BYTES, MAX_STRIPE_COUNT, STRIPE_BYTES},
+    reassembler::Reassembler,
     receive_buffer::{ReceiveBuffer, SMALL_MESSAGE_BYTES},
     stream::{READ_TIMEOUT, StreamError},
 };
 
 const HEADER_BYTES: usize = 4;
-const NEXT_PROTECTED_FLAG: u32 = 1 << 31;
+/// By the number of parity stripes of the next frame.
+const STRIPE_FLAGS: [u32; MAX_STRIPE_COUNT + 1] = [0, 1 << 31, 1 << 31 | 1 << 29];
 /// Replaces the length in the header of an announcement, whose payload is a little-endian `u64`.
 const ANNOUNCEMENT_MARKER: u32 = 1 << 30;
 /// The largest payload of a frame that this node writes.
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
 
-/// The payload's length and `NEXT_PROTECTED_FLAG`, as a little-endian `u32`.
+/// The payload's length and an entry of `STRIPE_FLAGS`, as a little-endian `u32`.
 #[derive(Clone, Copy)]
 pub(crate) struct Header([u8; HEADER_BYTES]);
 
@@ -36,11 +38,11 @@ impl Header {
     }
 
     fn get_length_field(self) -> u32 {
-        u32::from_le_bytes(self.0) & !NEXT_PROTECTED_FLAG
+        u32::from_le_bytes(self.0) & !STRIPE_FLAGS[MAX_STRIPE_COUNT]
     }
 
-    fn is_next_protected(self) -> bool {
-        u32::from_le_bytes(self.0) & NEXT_PROTECTED_FLAG != 0
+    fn get_next_stripe_count(self) -> usize {
+        (u32::from_le_bytes(self.0) & STRIPE_FLAGS[MAX_STRIPE_COUNT]).count_ones() as usize
     }
 }
 
@@ -64,17 +66,18 @@ pub(crate) fn list_frames(prefix: &Bytes, bytes: &Bytes) -> impl Iterator<Item =
 
 #[derive(Default)]
 pub(crate) struct FrameWriter {
-    is_next_protected: bool,
+    next_stripe_count: usize,
 }
 
 impl FrameWriter {
     /// Returns the frame's header and its remainder.
-    pub fn encode_frame(&mut self, frame: Frame, is_next_protected: bool) -> (Bytes, Bytes) {
+    pub fn encode_frame(&mut self, frame: Frame, next_stripe_count: usize) -> (Bytes, Bytes) {
         let length_field = if frame.is_announcement { ANNOUNCEMENT_MARKER } else { frame.payload.len() as u32 };
-        let header = (length_field | if is_next_protected { NEXT_PROTECTED_FLAG } else { 0 }).to_le_bytes();
+        let header = (length_field | STRIPE_FLAGS[next_stripe_count]).to_le_bytes();
         let mut body = frame.payload;
-        if std::mem::replace(&mut self.is_next_protected, is_next_protected) {
-            body = parity::encode_blocks(&[&header[..], &body].concat()).into();
+        let stripe_count = std::mem::replace(&mut self.next_stripe_count, next_stripe_count);
+        if stripe_count > 0 {
+            body = parity::encode_blocks(&[&header[..], &body].concat(), stripe_count).into();
         }
         (Bytes::copy_from_slice(&header), body)
     }
@@ -90,7 +93,7 @@ pub(crate) struct FrameReader {
     source: Source,
     /// The stream offset of the next frame, while the source is ordered.
     ordered_offset: u64,
-    is_protected: bool,
+    stripe_count: usize,
 }
 
 /// Receives chunks until `try_read` succeeds.
@@ -105,13 +108,25 @@ async fn receive_until<T>(
         }
         let chunk = stream.read_chunk(usize::MAX).await?.ok_or(ReadExactError::FinishedEarly(0))?;
         reassembler.insert_chunk(chunk.offset, &chunk.bytes)?;
+        // Reading the rest of a block that has already arrived costs less than restoring it.
+        for _ in 0..MAX_BLOCK_DATA_BYTES / STRIPE_BYTES {
+            tokio::select! {
+                biased;
+                chunk = stream.read_chunk(usize::MAX) => match chunk {
+                    Ok(Some(chunk)) => reassembler.insert_chunk(chunk.offset, &chunk.bytes)?,
+                    // The next read fails too, after the complete messages have been delivered.
+                    _ => break,
+                },
+                () = std::future::ready(()) => break,
+            }
+        }
     }
 }
 
 impl FrameReader {
     /// The caller has read `offset` bytes of `stream`.
     pub fn new(stream: RecvStream, offset: usize) -> Self {
-        Self { source: Source::Ordered(stream), ordered_offset: offset as u64, is_protected: false }
+        Self { source: Source::Ordered(stream), ordered_offset: offset as u64, stripe_count: 0 }
     }
 
     pub async fn read_header(&mut self) -> Result<Header, StreamError> {
@@ -119,7 +134,8 @@ impl FrameReader {
         match &mut self.source {
             Source::Ordered(stream) => stream.read_exact(&mut header).await?,
             Source::Unordered(stream, reassembler) => {
-                let starts = if self.is_protected { &[0, HEADER_BYTES + STRIPE_BYTES][..] } else { &[0] };
+                let copy_start = HEADER_BYTES + self.stripe_count * STRIPE_BYTES;
+                let starts = if self.stripe_count > 0 { &[0, copy_start][..] } else { &[0] };
                 let find_header = |reassembler: &mut Reassembler| {
                     let bytes = starts.iter().find_map(|start| reassembler.peek_bytes(*start..start + HEADER_BYTES));
                     bytes?.try_into().ok()
@@ -138,7 +154,7 @@ impl FrameReader {
             return Err(StreamError::OversizedChunk { length: remaining_bytes, missing_bytes });
         }
         let (mut skipped_bytes, part_bytes) =
-            if self.is_protected { (HEADER_BYTES, MAX_BLOCK_DATA_BYTES) } else { (0, SMALL_MESSAGE_BYTES) };
+            if self.stripe_count > 0 { (HEADER_BYTES, MAX_BLOCK_DATA_BYTES) } else { (0, SMALL_MESSAGE_BYTES) };
         while skipped_bytes + remaining_bytes > 0 {
             let output = buffer.allocate_bytes(remaining_bytes.min(part_bytes - skipped_bytes)).await;
             remaining_bytes -= output.len();
@@ -147,9 +163,9 @@ impl FrameReader {
             skipped_bytes = 0;
         }
         self.ordered_offset += (HEADER_BYTES + header.get_length()) as u64;
-        self.is_protected = header.is_next_protected();
+        self.stripe_count = header.get_next_stripe_count();
         self.source = match self.source {
-            Source::Ordered(stream) if self.is_protected => {
+            Source::Ordered(stream) if self.stripe_count > 0 => {
                 Source::Unordered(stream.into_unordered(), Reassembler::new(self.ordered_offset))
             }
             source => source,
@@ -161,9 +177,10 @@ impl FrameReader {
     async fn read_part(&mut self, skipped_bytes: usize, output: &mut [u8]) -> Result<(), StreamError> {
         match &mut self.source {
             Source::Ordered(stream) => Ok(stream.read_exact(output).await?),
-            Source::Unordered(stream, reassembler) if self.is_protected => {
-                let read_block =
-                    |reassembler: &mut Reassembler| reassembler.read_block(skipped_bytes, output).then_some(());
+            Source::Unordered(stream, reassembler) if self.stripe_count > 0 => {
+                let read_block = |reassembler: &mut Reassembler| {
+                    reassembler.read_block(self.stripe_count, skipped_bytes, output).then_some(())
+                };
                 receive_until(stream, reassembler, read_block).await
             }
             Source::Unordered(stream, reassembler) => {

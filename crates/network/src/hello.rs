@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incompatibility, NetworkConfig};
+use crate::{Incompatibility, NetworkConfig, parity::MAX_STRIPE_COUNT};
 
 pub(crate) const MAX_HELLO_BYTES: usize = 256;
 
@@ -16,13 +16,15 @@ pub(crate) struct Hello {
     /// The Unix time of the process's start in microseconds. It orders processes that use the same key.
     pub start_time: u64,
     max_version: u32,
+    /// The most parity stripes that the sender of this message can read.
+    pub max_stripe_count: usize,
 }
 
 impl Hello {
     pub fn new(config: &NetworkConfig) -> Self {
         let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let (min_version, max_version) = config.protocol_versions.clone().into_inner();
-        Self { min_version, run_id: config.run_id, start_time, max_version }
+        Self { min_version, run_id: config.run_id, start_time, max_version, max_stripe_count: MAX_STRIPE_COUNT }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -30,8 +32,8 @@ impl Hello {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        // Version 1 sends no `max_version`. After a longer hello, the appended byte is ignored.
-        postcard::from_bytes(&[bytes, &[1]].concat()).ok()
+        // Version 1 sends no `max_version`, and 0.2.0 no `max_stripe_count`. Unused appended bytes are ignored.
+        postcard::from_bytes(&[bytes, &[1, 1]].concat()).ok()
     }
 
     pub fn find_incompatibility(&self, remote: &Self) -> Option<Incompatibility> {
@@ -53,8 +55,9 @@ mod tests {
 
     #[test]
     fn hello_extends_the_bytes_of_version_1() {
-        let hello = Hello { min_version: 2, run_id: [7; 32], start_time: 9, max_version: 4 };
-        assert_eq!(hello.encode(), [&[2][..], &[7; 32], &[9, 4]].concat());
+        let hello = Hello { min_version: 2, run_id: [7; 32], start_time: 9, max_version: 4, max_stripe_count: 2 };
+        assert_eq!(hello.encode(), [&[2][..], &[7; 32], &[9, 4, 2]].concat());
+        assert_eq!(Hello::decode(&hello.encode()[..35]).unwrap().max_stripe_count, 1);
         let old_hello = Hello::decode(&[&[1][..], &[7; 32], &[9]].concat()).unwrap();
         assert_eq!(
             hello.find_incompatibility(&old_hello),

@@ -21,6 +21,7 @@ mod network;
 mod parity;
 mod peer;
 mod queue;
+mod reassembler;
 mod receive_buffer;
 mod relay;
 mod scheduler;

@@ -1,231 +1,151 @@
 //! Forward error correction within a stream, so that a lost packet costs no round trip.
 //!
-//! A block is a parity stripe followed by data. The stripe is the XOR of the data in pieces of `STRIPE_BYTES`. A packet
-//! carries one contiguous range of the stream that is no longer than a stripe, so its loss erases at most one byte at
-//! each stripe offset. QUIC still retransmits the packet; the receiver just does not wait for it.
+//! A block is one or two parity stripes followed by data, which is divided into rows of `STRIPE_BYTES`. A packet carries
+//! one contiguous range of the stream that is no longer than a row, so its loss erases at most one byte in each column.
+//! The last stripe is the XOR of the data rows. A stripe before it is the sum in GF(256) of all later rows, each times 2
+//! to the power of its index, as in RAID 6. QUIC still retransmits a lost packet; the receiver does not wait for it.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-};
-
-use bytes::{Buf, BytesMut};
-
-use crate::receive_buffer::SMALL_MESSAGE_BYTES;
+use std::{ops::Range, time::Duration};
 
 /// The stream data of a packet in a 1,500-byte frame is shorter than this.
 pub(crate) const STRIPE_BYTES: usize = 1456;
-/// The data of one block. Parity adds 4.4% to a full block, and 0.2% loss hits one block in 900 twice.
+/// The data of one block. A stripe adds 4.4% to a full block.
 pub(crate) const MAX_BLOCK_DATA_BYTES: usize = 32 << 10;
-/// Reading out of order extends QUIC's window past a gap, so these limits replace it.
-const MAX_BUFFERED_BYTES: u64 = 32 << 20;
-const MAX_GAP_COUNT: usize = 8192;
-const MAX_DISTANT_CHUNK_COUNT: usize = 32_768;
-/// No read looks further ahead. A chunk that starts later is stored by itself, so the gap before it takes no memory.
-const LOOKAHEAD_BYTES: u64 = SMALL_MESSAGE_BYTES as u64;
+pub(crate) const MAX_STRIPE_COUNT: usize = 2;
+/// The low byte of the field's polynomial.
+const FIELD_POLYNOMIAL: u8 = 0x1d;
+/// A stripe would add over a third to smaller messages.
+const MIN_PROTECTED_BYTES: usize = 4 << 10;
+/// The round trips from a packet's loss to its retransmission.
+const RETRANSMISSION_ROUND_TRIPS: f64 = 1.25;
+/// Large messages to different peers alternate and end together, so this much of a backlog hides no retransmission.
+const MAX_CONCURRENT_BYTES: usize = 512 << 10;
+const CONCURRENT_MESSAGE_COUNT: usize = 4;
+/// The delays of retransmissions add up over a step's hops, while the hops' transmissions overlap. A second of the
+/// former therefore counts as this many of the latter.
+const DELAY_WEIGHT: f64 = 8.0;
+
+/// An uplink that loses packets at random.
+#[derive(Clone, Copy)]
+pub(crate) struct LossyUplink {
+    pub loss_fraction: f64,
+    pub bytes_per_second: f64,
+}
+
+impl LossyUplink {
+    /// Chooses the stripes for a message of `byte_count` bytes. Behind a long backlog, a retransmission arrives before
+    /// the backlog's end does, and parity would only lengthen the backlog.
+    pub fn choose_stripe_count(self, byte_count: usize, backlog_bytes: usize, round_trip_time: Duration) -> usize {
+        let retransmission_bytes = RETRANSMISSION_ROUND_TRIPS * round_trip_time.as_secs_f64() * self.bytes_per_second;
+        let concurrent_bytes = MAX_CONCURRENT_BYTES.min(CONCURRENT_MESSAGE_COUNT * byte_count);
+        if byte_count < MIN_PROTECTED_BYTES || backlog_bytes as f64 >= retransmission_bytes + concurrent_bytes as f64 {
+            return 0;
+        }
+        let packet_count = 1 + byte_count.min(MAX_BLOCK_DATA_BYTES).div_ceil(STRIPE_BYTES);
+        let double_loss_probability = (packet_count as f64 * self.loss_fraction).powi(2) / 2.0;
+        1 + usize::from(DELAY_WEIGHT * double_loss_probability * retransmission_bytes > STRIPE_BYTES as f64)
+    }
+}
+
+fn double_element(value: u8) -> u8 {
+    (value << 1) ^ if value >= 0x80 { FIELD_POLYNOMIAL } else { 0 }
+}
+
+fn multiply_elements(left: u8, right: u8) -> u8 {
+    (0..u8::BITS).rev().fold(0, |product, bit| double_element(product) ^ if right >> bit & 1 == 1 { left } else { 0 })
+}
 
 fn compute_parity(bytes: &[u8]) -> [u8; STRIPE_BYTES] {
     let mut parity = [0; STRIPE_BYTES];
-    for stripe in bytes.chunks(STRIPE_BYTES) {
-        parity.iter_mut().zip(stripe).for_each(|(sum, byte)| *sum ^= byte);
+    for row in bytes.chunks(STRIPE_BYTES) {
+        parity.iter_mut().zip(row).for_each(|(sum, byte)| *sum ^= byte);
     }
     parity
 }
 
-pub(crate) fn encode_blocks(data: &[u8]) -> Vec<u8> {
-    let mut output = Vec::with_capacity(data.len() + STRIPE_BYTES * data.len().div_ceil(MAX_BLOCK_DATA_BYTES));
+fn compute_weighted_parity(bytes: &[u8]) -> [u8; STRIPE_BYTES] {
+    let mut parity = [0; STRIPE_BYTES];
+    // Only the last row can be short, and the sums beyond its end are still zero.
+    for row in bytes.chunks(STRIPE_BYTES).rev() {
+        parity.iter_mut().zip(row).for_each(|(sum, byte)| *sum = double_element(*sum) ^ byte);
+    }
+    parity
+}
+
+/// `stripe_count` is 1 or 2.
+pub(crate) fn encode_blocks(data: &[u8], stripe_count: usize) -> Vec<u8> {
+    let parity_bytes = stripe_count * STRIPE_BYTES * data.len().div_ceil(MAX_BLOCK_DATA_BYTES);
+    let mut output = Vec::with_capacity(data.len() + parity_bytes);
     for block in data.chunks(MAX_BLOCK_DATA_BYTES) {
+        let weighted_range = output.len()..output.len() + (stripe_count - 1) * STRIPE_BYTES;
+        output.resize(weighted_range.end, 0);
         output.extend_from_slice(&compute_parity(block));
         output.extend_from_slice(block);
+        if !weighted_range.is_empty() {
+            let weighted_parity = compute_weighted_parity(&output[weighted_range.end..]);
+            output[weighted_range].copy_from_slice(&weighted_parity);
+        }
     }
     output
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("data at stream offset {0} exceeds the limit of {MAX_BUFFERED_BYTES} unread bytes or {MAX_GAP_COUNT} gaps")]
-pub(crate) struct ReassemblyOverflow(u64);
-
-/// The unread part of a stream whose chunks arrive in any order.
-pub(crate) struct Reassembler {
-    /// The stream offset of `buffer`.
-    start_offset: u64,
-    /// Gaps hold zeros.
-    buffer: BytesMut,
-    /// The stream ranges that are not in `buffer`, in order. The last one is the unbounded rest of the stream.
-    gaps: VecDeque<Range<u64>>,
-    /// The chunks beyond `LOOKAHEAD_BYTES`, by stream offset. QUIC delivers each byte once, so they do not overlap.
-    distant_chunks: BTreeMap<u64, Box<[u8]>>,
-}
-
-impl Reassembler {
-    pub fn new(start_offset: u64) -> Self {
-        let gaps = std::iter::once(start_offset..u64::MAX).collect();
-        Self { start_offset, buffer: BytesMut::new(), gaps, distant_chunks: BTreeMap::new() }
+/// Restores the data in the `gaps` of `block`, which hold zeros. Returns `false`, and changes nothing, if a column lacks
+/// more than `stripe_count` bytes.
+pub(crate) fn repair_block(block: &mut [u8], stripe_count: usize, gaps: &[Range<usize>]) -> bool {
+    // Between two of these columns, the same rows are missing.
+    let mut edges: Vec<_> = gaps.iter().flat_map(|gap| [gap.start % STRIPE_BYTES, gap.end % STRIPE_BYTES]).collect();
+    edges.extend([0, STRIPE_BYTES]);
+    edges.sort_unstable();
+    edges.dedup();
+    let block_length = block.len();
+    let list_missing_offsets = |column: usize| {
+        (column..block_length).step_by(STRIPE_BYTES).filter(|offset| {
+            gaps.get(gaps.partition_point(|gap| gap.end <= *offset)).is_some_and(|gap| gap.contains(offset))
+        })
+    };
+    if edges.windows(2).any(|edge| list_missing_offsets(edge[0]).count() > stripe_count) {
+        return false;
     }
-
-    /// Ignores the part of a chunk that was already read or repaired.
-    pub fn insert_chunk(&mut self, offset: u64, bytes: &[u8]) -> Result<(), ReassemblyOverflow> {
-        let range = offset.max(self.start_offset)..offset + bytes.len() as u64;
-        if range.is_empty() {
-            return Ok(());
-        }
-        let is_fragmented = self.gaps.len() > MAX_GAP_COUNT || self.distant_chunks.len() >= MAX_DISTANT_CHUNK_COUNT;
-        if range.end - self.start_offset > MAX_BUFFERED_BYTES || is_fragmented {
-            return Err(ReassemblyOverflow(range.end));
-        }
-        if range.start - self.start_offset > LOOKAHEAD_BYTES {
-            self.distant_chunks.insert(offset, bytes.into());
-        } else {
-            self.copy_to_buffer(range.start, &bytes[(range.start - offset) as usize..]);
-        }
-        Ok(())
-    }
-
-    fn copy_to_buffer(&mut self, offset: u64, bytes: &[u8]) {
-        let start = (offset - self.start_offset) as usize;
-        self.buffer.resize(self.buffer.len().max(start + bytes.len()), 0);
-        self.buffer[start..][..bytes.len()].copy_from_slice(bytes);
-        self.remove_gaps(offset..offset + bytes.len() as u64);
-    }
-
-    fn remove_gaps(&mut self, range: Range<u64>) {
-        let mut index = self.gaps.partition_point(|gap| gap.end <= range.start);
-        while let Some(gap) = self.gaps.get(index).filter(|gap| gap.start < range.end).cloned() {
-            self.gaps.remove(index);
-            for rest in [gap.start..range.start, range.end..gap.end].into_iter().filter(|rest| !rest.is_empty()) {
-                self.gaps.insert(index, rest);
-                index += 1;
+    let (weighted_stripe, rows) = block.split_at_mut((stripe_count - 1) * STRIPE_BYTES);
+    let sums = compute_parity(rows);
+    let weighted_sums = if stripe_count > 1 { compute_weighted_parity(rows) } else { sums };
+    for columns in edges.windows(2).map(|edge| edge[0]..edge[1]) {
+        let offsets =
+            list_missing_offsets(columns.start).filter_map(|offset| offset.checked_sub(weighted_stripe.len()));
+        match Vec::from_iter(offsets.map(|offset| offset / STRIPE_BYTES))[..] {
+            [row_index] => rows[row_index * STRIPE_BYTES..][columns.clone()].copy_from_slice(&sums[columns]),
+            [first_index, second_index] => {
+                let [first_weight, second_weight] =
+                    [first_index, second_index].map(|index| (0..index).fold(1, |weight, _| double_element(weight)));
+                let is_inverse = |value: &u8| multiply_elements(*value, first_weight ^ second_weight) == 1;
+                let inverse = (1..=u8::MAX).find(is_inverse).expect("a block has fewer than 255 rows");
+                for column in columns {
+                    let weighted_sum = weighted_sums[column] ^ weighted_stripe[column];
+                    let first =
+                        multiply_elements(weighted_sum ^ multiply_elements(sums[column], second_weight), inverse);
+                    rows[first_index * STRIPE_BYTES + column] = first;
+                    rows[second_index * STRIPE_BYTES + column] = first ^ sums[column];
+                }
             }
+            _ => {}
         }
     }
-
-    /// The missing parts of `range`. Both are relative to the first unread byte.
-    fn list_gaps(&self, range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
-        let [start, end] = [range.start, range.end].map(|index| self.start_offset + index as u64);
-        let gaps = self.gaps.iter().skip_while(move |gap| gap.end <= start).take_while(move |gap| gap.start < end);
-        let to_index = move |offset: u64| (offset.clamp(start, end) - self.start_offset) as usize;
-        gaps.map(move |gap| to_index(gap.start)..to_index(gap.end))
-    }
-
-    /// Returns the non-empty `range` of the unread bytes, if all of it has arrived.
-    pub fn peek_bytes(&self, range: Range<usize>) -> Option<&[u8]> {
-        self.list_gaps(range.clone()).next().is_none().then(|| &self.buffer[range])
-    }
-
-    /// Discards `byte_count` bytes, at most `LOOKAHEAD_BYTES`, whether or not they have arrived.
-    pub fn skip_bytes(&mut self, byte_count: usize) {
-        self.remove_gaps(self.start_offset..self.start_offset + byte_count as u64);
-        self.buffer.advance(byte_count.min(self.buffer.len()));
-        self.start_offset += byte_count as u64;
-        while let Some(entry) = self.distant_chunks.first_entry()
-            && entry.key() - self.start_offset <= LOOKAHEAD_BYTES
-        {
-            let (offset, bytes) = entry.remove_entry();
-            self.copy_to_buffer(offset, &bytes);
-        }
-    }
-
-    /// Moves the bytes before the first gap to `output`, as far as they fit, and returns their number.
-    pub fn read_prefix(&mut self, output: &mut [u8]) -> usize {
-        let byte_count = self.list_gaps(0..output.len()).next().map_or(output.len(), |gap| gap.start);
-        output[..byte_count].copy_from_slice(&self.buffer[..byte_count]);
-        self.skip_bytes(byte_count);
-        byte_count
-    }
-
-    /// Moves the data of the next block, except its first `skipped_bytes`, to `output`, which has that length.
-    /// Returns `false` if too much is missing.
-    pub fn read_block(&mut self, skipped_bytes: usize, output: &mut [u8]) -> bool {
-        let block_length = STRIPE_BYTES + skipped_bytes + output.len();
-        let gaps: Vec<_> = self.list_gaps(0..block_length).collect();
-        if let Some((first, last)) = gaps.first().zip(gaps.last()) {
-            if last.end - first.start > STRIPE_BYTES {
-                return false;
-            }
-            self.buffer.resize(self.buffer.len().max(block_length), 0);
-            let missing_bytes = compute_parity(&self.buffer[..block_length]);
-            gaps.into_iter().flatten().for_each(|index| self.buffer[index] = missing_bytes[index % STRIPE_BYTES]);
-        }
-        output.copy_from_slice(&self.buffer[STRIPE_BYTES + skipped_bytes..block_length]);
-        self.skip_bytes(block_length);
-        true
-    }
+    true
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-
     use super::*;
 
-    fn create_stream(byte_count: usize) -> (Vec<u8>, Vec<u8>) {
-        let mut data = vec![0; byte_count];
-        StdRng::seed_from_u64(0).fill(&mut data[..]);
-        let stream = encode_blocks(&data);
-        (data, stream)
-    }
-
-    /// Reads as many blocks as possible into `output`, starting at `read_count`, and returns the new count.
-    fn read_blocks(reassembler: &mut Reassembler, output: &mut [u8], read_count: usize) -> usize {
-        let blocks = output[read_count..].chunks_mut(MAX_BLOCK_DATA_BYTES);
-        read_count + blocks.map_while(|block| reassembler.read_block(0, block).then_some(block.len())).sum::<usize>()
-    }
-
     #[test]
-    fn repairs_one_lost_packet_at_any_offset() {
-        for byte_count in [1, STRIPE_BYTES, 17_000, MAX_BLOCK_DATA_BYTES + 1] {
-            let (data, stream) = create_stream(byte_count);
-            for start in (0..stream.len()).step_by(97) {
-                let end = stream.len().min(start + STRIPE_BYTES);
-                let (mut reassembler, mut output) = (Reassembler::new(5), vec![0; byte_count]);
-                reassembler.insert_chunk(5 + end as u64, &stream[end..]).unwrap();
-                reassembler.insert_chunk(5, &stream[..start]).unwrap();
-                assert_eq!(read_blocks(&mut reassembler, &mut output, 0), byte_count, "start = {start}");
-                assert!(output == data, "byte_count = {byte_count}, start = {start}");
-            }
-        }
-    }
-
-    #[test]
-    fn waits_for_a_gap_that_is_longer_than_a_stripe() {
-        let (data, stream) = create_stream(17_000);
-        let (mut reassembler, mut output) = (Reassembler::new(0), vec![0; data.len()]);
-        reassembler.insert_chunk(0, &stream[..3000]).unwrap();
-        reassembler.insert_chunk(3001 + STRIPE_BYTES as u64, &stream[3001 + STRIPE_BYTES..]).unwrap();
-        assert!(!reassembler.read_block(0, &mut output));
-        reassembler.insert_chunk(3000, &stream[3000..3001]).unwrap();
-        assert!(reassembler.read_block(0, &mut output) && output == data);
-    }
-
-    #[test]
-    fn reassembles_shuffled_and_late_chunks() {
-        let (data, stream) = create_stream(200_000);
-        for seed in 0..50 {
-            let random = &mut StdRng::seed_from_u64(seed);
-            let chunk_size = random.random_range(100..3000);
-            let mut chunks: Vec<_> = (0..).step_by(chunk_size).zip(stream.chunks(chunk_size)).collect();
-            chunks.chunks_mut(random.random_range(1..100)).for_each(|window| window.shuffle(random));
-            let (mut reassembler, mut output, mut read_count) = (Reassembler::new(0), vec![0; data.len()], 0);
-            for (offset, bytes) in chunks {
-                reassembler.insert_chunk(offset, bytes).unwrap();
-                read_count = read_blocks(&mut reassembler, &mut output, read_count);
-            }
-            assert!(output == data && reassembler.buffer.is_empty() && reassembler.gaps.len() == 1, "seed = {seed}");
-        }
-    }
-
-    #[test]
-    fn allocates_nothing_for_the_gap_before_a_distant_chunk() {
-        let mut reassembler = Reassembler::new(0);
-        reassembler.insert_chunk(MAX_BUFFERED_BYTES - 1, &[0]).unwrap();
-        assert_eq!((reassembler.buffer.capacity(), reassembler.distant_chunks.len()), (0, 1));
-    }
-
-    #[test]
-    fn refuses_distant_data_and_too_many_gaps() {
-        assert!(Reassembler::new(0).insert_chunk(MAX_BUFFERED_BYTES, &[0]).is_err());
-        let mut reassembler = Reassembler::new(0);
-        let accepted = (1..).take_while(|index| reassembler.insert_chunk(2 * index, &[0]).is_ok());
-        assert_eq!(accepted.count(), MAX_GAP_COUNT);
+    fn adds_a_second_stripe_only_where_it_saves_more_time_than_it_takes() {
+        let choose_count = |megabits: f64, loss_fraction, backlog_bytes| {
+            let uplink = LossyUplink { loss_fraction, bytes_per_second: megabits * 125e3 };
+            uplink.choose_stripe_count(17_000, backlog_bytes, Duration::from_millis(120))
+        };
+        assert_eq!(choose_count(100.0, 0.005, 0), 2);
+        assert_eq!(choose_count(100.0, 0.0005, 0), 1);
+        assert_eq!(choose_count(2.0, 0.005, 0), 1);
+        assert_eq!(choose_count(100.0, 0.005, 5_000_000), 0);
     }
 }

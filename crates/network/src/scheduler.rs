@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{Priority, congestion::UplinkEstimator};
+use crate::{Priority, congestion::UplinkEstimator, parity::LossyUplink};
 
 /// How far writes may run ahead of the rate. It keeps the link busy while the process waits for a core.
 const BURST_DURATION: Duration = Duration::from_millis(15);
@@ -86,10 +86,10 @@ impl Scheduler {
         rate.is_finite().then_some((rate * 8.0) as u64)
     }
 
-    /// Returns the time to send `byte_count` bytes if the link loses packets at random.
-    pub fn get_lossy_send_duration(&self, byte_count: usize) -> Option<Duration> {
-        let rate = self.estimator.as_ref()?.lock().get_lossy_capacity()?.min(self.rate_limit);
-        Duration::try_from_secs_f64(byte_count as f64 / rate).ok()
+    /// Describes the link if it loses packets at random.
+    pub fn get_lossy_uplink(&self) -> Option<LossyUplink> {
+        let uplink = self.estimator.as_ref()?.lock().get_lossy_uplink()?;
+        Some(LossyUplink { bytes_per_second: uplink.bytes_per_second.min(self.rate_limit), ..uplink })
     }
 
     /// Returns the time to add to timeouts while the uplink has a long queue.

@@ -50,6 +50,8 @@ pub(crate) struct Session {
     pub connection: Connection,
     /// The start time of the remote process, once its hello message has arrived.
     pub remote_start_time: OnceLock<u64>,
+    /// The most parity stripes that the peer can read, once its hello message has arrived.
+    pub max_stripe_count: OnceLock<usize>,
     pub creation_time: Instant,
     /// For each priority, the lowest rank of the message that is being written and those that wait behind it.
     pub ranks: [watch::Sender<u64>; 4],
@@ -105,6 +107,7 @@ impl Session {
             peer: connection.get_remote_id(),
             connection,
             remote_start_time: OnceLock::new(),
+            max_stripe_count: OnceLock::new(),
             creation_time: Instant::now(),
             ranks: Default::default(),
             wakeups: Default::default(),
@@ -293,6 +296,7 @@ impl Session {
         if self.refuse_if_incompatible(shared, &hello) {
             return Ok(());
         }
+        self.max_stripe_count.get_or_init(|| hello.max_stripe_count);
         shared.peers.record_hello(self, hello.start_time);
         loop {
             tokio::select! {

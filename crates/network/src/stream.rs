@@ -10,18 +10,14 @@ use crate::{
     Incoming, Priority,
     framing::{CHUNK_BYTES, FrameReader, FrameWriter, list_frames},
     network::Shared,
-    parity::ReassemblyOverflow,
     queue::Outgoing,
+    reassembler::ReassemblyOverflow,
     receive_buffer::{ReceiveBuffer, SMALL_MESSAGE_BYTES},
     session::Session,
 };
 
 /// A peer that takes this long for 64 KiB of a message is disconnected, which releases its share of the budget.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// Parity would add over a third to smaller messages.
-const MIN_PROTECTED_BYTES: usize = 4 << 10;
-/// The round trips from a packet's loss to its retransmission.
-const RETRANSMISSION_ROUND_TRIPS: f64 = 1.25;
 
 /// The reason why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -67,13 +63,14 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
             Some(stream) => stream,
             None => opened_stream.insert(open_stream(session, priority).await?),
         };
-        let has_parity = priority == Priority::Tensor && is_parity_useful(shared, session, &message);
+        let stripe_count =
+            if priority == Priority::Tensor { choose_stripe_count(shared, session, &message) } else { 0 };
         let (mut queue_time, mut unframed_bytes) = (Instant::from_std(message.enqueue_time), message.get_length());
         for frame in list_frames(&message.prefix, &message.bytes) {
             unframed_bytes -= if frame.is_announcement { 0 } else { frame.payload.len() };
             // A loss in an earlier chunk is retransmitted while the later chunks are sent.
             let (mut header, mut remaining) =
-                writer.encode_frame(frame, has_parity && unframed_bytes <= 2 * CHUNK_BYTES);
+                writer.encode_frame(frame, if unframed_bytes <= 2 * CHUNK_BYTES { stripe_count } else { 0 });
             while !header.is_empty() || !remaining.is_empty() {
                 let byte_count = loop {
                     let position = (priority, *rank.borrow_and_update(), queue_time);
@@ -98,14 +95,12 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
     }
 }
 
-/// Judges the message after `message`, assuming that it is similar. Behind a long backlog, a retransmission arrives
-/// before the backlog's end does, and parity would only lengthen the backlog.
-fn is_parity_useful(shared: &Shared, session: &Session, message: &Outgoing) -> bool {
-    let is_short = |backlog| {
-        session.get_path_state().is_some_and(|(round_trip, _)| backlog < round_trip.mul_f64(RETRANSMISSION_ROUND_TRIPS))
-    };
-    message.get_length() >= MIN_PROTECTED_BYTES
-        && shared.scheduler.get_lossy_send_duration(message.get_backlog_bytes()).is_some_and(is_short)
+/// Chooses the parity of the message after `message`, assuming that it is similar.
+fn choose_stripe_count(shared: &Shared, session: &Session, message: &Outgoing) -> usize {
+    let Some(uplink) = shared.scheduler.get_lossy_uplink() else { return 0 };
+    let (round_trip_time, _) = session.get_path_state().unwrap_or_default();
+    let count = uplink.choose_stripe_count(message.get_length(), message.get_backlog_bytes(), round_trip_time);
+    count.min(session.max_stripe_count.get().copied().unwrap_or(1))
 }
 
 async fn open_stream(session: &Session, priority: Priority) -> Result<SendStream, StreamError> {

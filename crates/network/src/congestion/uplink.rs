@@ -8,6 +8,7 @@ use super::{
     overload::{Overload, OverloadDetector},
     random_loss::RandomLossDetector,
 };
+use crate::parity::LossyUplink;
 
 /// The assumed capacity before the first measurement, in bytes per second: 100 Mbit/s.
 const INITIAL_RATE: f64 = 12.5e6;
@@ -243,9 +244,12 @@ impl UplinkEstimator {
         MAX_TIMEOUT_MARGIN.min(2 * delay.saturating_sub(TOLERATED_DELAY)).saturating_sub((now - time) / 2)
     }
 
-    /// Returns the capacity in bytes per second if the link loses packets at random.
-    pub fn get_lossy_capacity(&self) -> Option<f64> {
-        self.random_loss.has_random_loss().then(|| self.get_capacity())
+    /// Describes the link if it loses packets at random.
+    pub fn get_lossy_uplink(&self) -> Option<LossyUplink> {
+        Some(LossyUplink {
+            loss_fraction: self.random_loss.get_loss_fraction()?,
+            bytes_per_second: self.get_capacity(),
+        })
     }
 
     pub fn take_lost_bytes(&mut self) -> u64 {

@@ -177,7 +177,7 @@ async fn receiver_refuses_malformed_streams() {
     let cases: [(&[u8], &[u8], &str); 5] = [
         (&hello, &[2, 0, 0, 0, 64, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0], "message of 4294967296 bytes exceeds"),
         (&hello, &[2, 0, 0, 0, 64, 3, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0], "chunk of 4 bytes exceeds the 3 bytes"),
-        (&hello, &[0, 255, 255, 255, 255], "message of 2147483647 bytes exceeds"),
+        (&hello, &[0, 255, 255, 255, 255], "message of 1610612735 bytes exceeds"),
         (&hello, &[9], "unknown priority 9"),
         (&[1], &[0, 0, 0, 0, 0], "malformed hello"),
     ];
