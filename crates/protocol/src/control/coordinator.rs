@@ -177,6 +177,7 @@ impl Coordinator {
                 ledger,
                 now,
                 next_step,
+                self.schedule.get_step_duration(),
                 &self.membership.get_performances(),
                 &mut context.environment.rng,
             );

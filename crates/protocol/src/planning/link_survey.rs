@@ -9,7 +9,7 @@ use crate::ledger::MemberId;
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough to find the nearby replicas of a region with a tenth of the nodes.
 const MAX_SURVEYED_PEER_COUNT: usize = 24;
-const MAX_REPORTED_PEER_COUNT: usize = 10;
+pub(super) const MAX_REPORTED_PEER_COUNT: usize = 10;
 const MAX_DIALS_PER_SURVEY: usize = 8;
 /// An estimate is the least recent sample, because queues only add delay. It rises by at most this factor a survey.
 const MAX_GROWTH: f64 = 1.02;

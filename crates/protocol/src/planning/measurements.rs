@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::cost_model::{CostModel, ReplicaCost, UploadSizes};
 use super::depth::list_lags;
+use super::regions::Regions;
 use crate::ledger::{Ledger, MemberId};
 use crate::message::Performance;
 
 /// Assumed for a link while none has a measurement.
 const DEFAULT_ROUND_TRIP_SECONDS: f64 = 0.08;
-const ROUND_TRIP_DEAD_BAND: f64 = 1.3;
+pub(super) const ROUND_TRIP_DEAD_BAND: f64 = 1.3;
 /// Shorter round trips are mostly scheduling delay, so they count as equal.
-const MIN_ROUND_TRIP_SECONDS: f64 = 0.015;
+pub(super) const MIN_ROUND_TRIP_SECONDS: f64 = 0.015;
 /// Whatever has no measurement is assumed to be at this quantile of the measured times.
 const UNMEASURED_QUANTILE: f64 = 0.85;
 /// A difference within the dead band counts once it has exceeded `MIN_PERSISTENT_FACTOR` in this many consecutive
@@ -29,7 +30,7 @@ const WIRE_OVERHEAD_FACTOR: f64 = 1.13;
 /// Muon's iterations take as long as the passes of this many tokens for each channel of the model's width.
 const UPDATE_TOKENS_PER_CHANNEL: f64 = 3.0;
 
-type Performances<'a> = BTreeMap<MemberId, &'a Performance>;
+pub(super) type Performances<'a> = BTreeMap<MemberId, &'a Performance>;
 type Claims = BTreeMap<MemberId, f64>;
 
 /// A measured time for one unit of work.
@@ -95,7 +96,7 @@ impl Estimates {
     }
 }
 
-fn find_quantile(values: impl Iterator<Item = f64>, quantile: f64) -> Option<f64> {
+pub(super) fn find_quantile(values: impl Iterator<Item = f64>, quantile: f64) -> Option<f64> {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
     values.get((values.len() as f64 * quantile) as usize).copied()
@@ -175,6 +176,7 @@ impl MeasurementHistory {
         // Light traffic on fast links measures no uplink, so work would not measure a missing one either.
         let are_uplinks_measurable = 2 * uplinks.measured_values.len() > all_members.len();
         let round_trips = RoundTrips::new(performances);
+        let regions = Regions::new(ledger, &all_members, performances, round_trips.default_seconds);
         let token_count = config.get_microbatch_tokens();
         let claims = list_claimed_seconds(ledger, &all_members, token_count);
         let update_factor = UPDATE_TOKENS_PER_CHANNEL * config.model.width as f64 / token_count as f64;
@@ -189,6 +191,9 @@ impl MeasurementHistory {
             has_compute_times &= !compute_times.measured_values.is_empty() || !claims.is_empty();
             let replicas = stage_members.iter().map(|&member_id| {
                 let byte_seconds = WIRE_OVERHEAD_FACTOR * uplinks.get_value(member_id);
+                let reported = performances.get(&member_id).map_or(&[][..], |known| &known.round_trips);
+                let mut links = round_trips.list_links(reported, next_members);
+                links.extend(regions.list_assumed_links(member_id, reported, next_members));
                 ReplicaCost {
                     member_id,
                     is_measured: compute_times.measured_values.contains_key(&member_id)
@@ -199,9 +204,7 @@ impl MeasurementHistory {
                     reduction_seconds: gradient_bytes * byte_seconds,
                     update_seconds: update_factor * compute_times.get_value(member_id),
                     stage_round_trip_seconds: round_trips.get_stage_seconds(performances.get(&member_id).copied()),
-                    links: performances
-                        .get(&member_id)
-                        .map_or(Vec::new(), |known| round_trips.list_links(known, next_members)),
+                    links,
                 }
             });
             replicas.collect()
@@ -263,8 +266,8 @@ impl RoundTrips {
     }
 
     /// The reported links to `next_members`, which is sorted, that differ from the default.
-    fn list_links(&self, performance: &Performance, next_members: &[MemberId]) -> Vec<(usize, f64)> {
-        let links = performance.round_trips.iter().filter_map(|(member_id, milliseconds)| {
+    fn list_links(&self, reported: &[(MemberId, u16)], next_members: &[MemberId]) -> Vec<(usize, f64)> {
+        let links = reported.iter().filter_map(|(member_id, milliseconds)| {
             Some((next_members.binary_search(member_id).ok()?, self.remove_noise(*milliseconds)))
         });
         links.filter(|(_, seconds)| *seconds != self.default_seconds).collect()

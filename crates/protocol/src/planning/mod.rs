@@ -13,6 +13,7 @@ mod measurements;
 mod period_search;
 mod projection;
 mod regional_routes;
+mod regions;
 mod routes;
 mod shards;
 mod simulation;
@@ -71,11 +72,13 @@ impl Planner {
     /// Returns a plan if the newest one does not fit the available replicas, or if a faster one exists.
     ///
     /// `next_step` is the first step that has not started, or `None` if it may start before a plan could arrive.
+    /// `step_duration` is the measured time between saves.
     pub fn decide_plan(
         &mut self,
         ledger: &Ledger,
         now: Instant,
         next_step: Option<u64>,
+        step_duration: Option<Duration>,
         performances: &BTreeMap<MemberId, &Performance>,
         rng: &mut impl Rng,
     ) -> Option<Plan> {
@@ -128,7 +131,7 @@ impl Planner {
         let is_young = self.plan_time.is_some_and(|time| now - time < MIN_PLAN_AGE);
         if !is_outdated
             && let current = Candidate::from_plan(&model, newest)
-            && !should_replace_plan(&model, &current, &candidate, is_young)
+            && !should_replace_plan(&model, &current, &candidate, is_young, step_duration)
         {
             self.reviewed_bounds = model.has_compute_times.then(|| PeriodBounds::new(&model, &current));
             return None;
@@ -193,11 +196,22 @@ fn choose_candidate(model: &CostModel, routing: Routing, current: Option<&Plan>,
 }
 
 /// A plan that is not young is also replaced to measure an idle replica, and to return to equal ranges.
-fn should_replace_plan(model: &CostModel, current: &Candidate, candidate: &Candidate, is_young: bool) -> bool {
+///
+/// The predicted gain is compared with `step_duration` if that exceeds the prediction. Otherwise the noise of overloaded
+/// machines would cause a new plan at every review, whose handshakes add to the overload.
+fn should_replace_plan(
+    model: &CostModel,
+    current: &Candidate,
+    candidate: &Candidate,
+    is_young: bool,
+    step_duration: Option<Duration>,
+) -> bool {
     if current == candidate {
         return false;
     }
-    let ratio = candidate.predict_step_seconds(model) / current.predict_step_seconds(model);
+    let current_seconds = current.predict_step_seconds(model);
+    let gained_seconds = current_seconds - candidate.predict_step_seconds(model);
+    let ratio = 1.0 - gained_seconds / current_seconds.max(step_duration.unwrap_or_default().as_secs_f64());
     if is_young {
         return ratio < URGENT_IMPROVEMENT;
     }

@@ -133,8 +133,18 @@ fn probe_an_unmeasured_replica_with_the_earliest_microbatches() {
     let candidate = choose_routes(&model, Routing::Measured);
     assert_eq!(count_microbatches(4, &candidate.assignment[5])[2], 4);
     assert_eq!(candidate.assignment[5][0], 2);
-    assert!(should_replace_plan(&model, &current, &candidate, false));
-    assert!(!should_replace_plan(&model, &current, &candidate, true));
+    assert!(should_replace_plan(&model, &current, &candidate, false, None));
+    assert!(!should_replace_plan(&model, &current, &candidate, true, None));
+}
+
+#[test]
+fn keep_a_plan_whose_predicted_loss_is_small_against_the_measured_step() {
+    let model = create_model([8, 4, 512], |index| (None, if index == 2 { 10.0 } else { 100.0 }, 1.0));
+    let current = Candidate::new(&model, routes::assign_equal_ranges(&model));
+    let candidate = choose_routes(&model, Routing::Measured);
+    let predicted_duration = Duration::from_secs_f64(current.predict_step_seconds(&model));
+    assert!(should_replace_plan(&model, &current, &candidate, false, Some(predicted_duration)));
+    assert!(!should_replace_plan(&model, &current, &candidate, false, Some(20 * predicted_duration)));
 }
 
 #[test]

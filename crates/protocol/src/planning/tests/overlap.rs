@@ -115,7 +115,7 @@ fn keep_the_plan_under_noise_and_most_links_after_a_failure() {
             replica.backward_upload_seconds *= factor;
         }
         let candidate = choose_candidate(&noisy_model, Routing::Measured, Some(&plan), rng);
-        if should_replace_plan(&noisy_model, &Candidate::from_plan(&noisy_model, &plan), &candidate, false) {
+        if should_replace_plan(&noisy_model, &Candidate::from_plan(&noisy_model, &plan), &candidate, false, None) {
             (plan, replacement_count) = (candidate.build_plan(&noisy_model, 1), replacement_count + 1);
         }
     }
