@@ -71,6 +71,7 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [Congestion control and priorities](congestion-control.md)
 - [Why single transfers took seconds](path-windows.md)
+- [Retransmissions on lossy links](double-parity.md)
 - [Send credits and chunked tensors](send-credits.md)
 - [The CPU cost of a packet](packet-cost.md)
 - [Plain QUIC beside iroh](plain-quic.md)

@@ -28,3 +28,20 @@ The node's own estimate had the same fault at startup. A 200 Mbit/s uplink count
 | Also after any delay above 250 ms, until the bound grows by a quarter, and never below 64 KB (**kept**) | A false limit ends with the first full window, so it needs no timeout |
 
 A declared `--uplink` is now also the first estimate, which removes the slow start of each process.
+
+## A second cause: weight tapes
+
+In another trace, a replica had all gradients of step 1 after 6 s and finished their passes after 19 s. It had worked on steps 2
+and 3 meanwhile. Each step could hold only its own share of weight tapes, which is two on a GPU and few on a shared machine. The
+oldest step's queue therefore kept running empty until the event loop had seen a result, and the worker took a later step's job.
+
+The steps now pool their limits, and the oldest is served first. That needs no more memory. Blocking later steps instead would
+idle the processor during each of those gaps. In a scripted test, 30 later passes overtook the first step before the change.
+
+## The first plans
+
+No link between stages is measured when a run starts, so the first two plans ignored regions. Claimed regions now stand in. In three runs of 12 x 4
+nodes on the links of `commons`, the first plan's own prediction fell from 1.8 to 2.2 s to 1.6 to 1.8 s; the measured times were within the noise.
+
+On an overloaded machine, 8 x 20 equal nodes got nine plans in 40 s, each predicting about 0.25 s for steps that took 2 s. A predicted
+gain is now compared with the measured step. Before the second save there is no measurement, so plans still change often then.
