@@ -97,6 +97,8 @@ the code of its time; [docs/](../docs) describes the present.
 
 - [Pinned versions, routes and metering](serving-versions.md)
 - [Verified answers](verified-answers.md)
+- [Verified work](verified-work.md)
+- [Withheld work and misreporting leads](withheld-work.md)
 - [Replicas that compute NaN](faulty-serving-replicas.md)
 - [The same logits from any batch, chunking or draft tree](inference-bit-identity.md)
 - [Speculative decoding without weights](speculative-decoding.md)

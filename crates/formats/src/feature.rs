@@ -75,6 +75,8 @@ pub enum Feature {
     ScheduledChanges,
     /// A genesis may set `model.training_precision` to `int8`.
     Int8Passes,
+    /// Replicas that withhold results or proofs are quarantined, and the ledger ranks leads that misreport lower.
+    WithheldWork,
 }
 
 impl Feature {

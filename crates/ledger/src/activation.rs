@@ -43,8 +43,8 @@ impl Ledger {
             Feature::VerifiedAnswers | Feature::DetailedAnswers | Feature::Operators => {}
             Feature::OperationCredit => self.metering.weight_credit_by_operations(&self.genesis.config.model),
             Feature::Reachability | Feature::VersionChecksums => {}
-            Feature::Amendments | Feature::VerifiedWork => {}
             Feature::StageMetrics | Feature::AttentionSettings => {}
+            Feature::Amendments | Feature::VerifiedWork | Feature::WithheldWork => {}
             Feature::Checkpoints => self.add_periodic_checkpoint(),
             Feature::VettedQuorums => self.record_provisional_members(),
             Feature::PlannedOverlap | Feature::PipelineDepth if self.overlaps_steps() => self.abort_attempt(),

@@ -71,6 +71,7 @@ impl Ledger {
             Command::Admission(command) => self.apply_admission_command(command),
             Command::Lease(command) => self.serving.apply_command(borrow_run_view!(self), &mut self.metering, command),
             Command::Checkpoint(command) => self.apply_checkpoint_command(command),
+            Command::PenalizeLead(member_id) => self.penalize_lead(*member_id),
             Command::Verdict(verdict) => self.record_verdict(verdict),
             Command::Save(save) => self.save_version(save).map(|()| self.execute_verdicts()),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),

@@ -71,6 +71,8 @@ pub enum Command {
         unix_seconds: u64,
     },
     Verdict(super::Verdict),
+    /// Ranks a member lower in the choice of its stage's lead.
+    PenalizeLead(MemberId),
 }
 
 impl Command {

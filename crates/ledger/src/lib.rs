@@ -14,6 +14,7 @@ pub mod config;
 pub mod disk_budget;
 mod entry;
 pub mod genesis;
+mod lead_penalties;
 mod lineage;
 pub mod metering;
 mod overlap;
@@ -180,6 +181,8 @@ pub struct Ledger {
     /// The earliest confirmed offense of each member that has one.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub verdicts: BTreeMap<MemberId, Offense>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub lead_penalties: BTreeMap<MemberId, u32>,
 }
 
 fn get_base_protocol_version() -> u32 {
@@ -218,6 +221,7 @@ impl Ledger {
             checkpoints: CheckpointState::default(),
             amendments: Amendments::default(),
             verdicts: BTreeMap::new(),
+            lead_penalties: BTreeMap::new(),
             genesis: genesis.clone(),
         };
         for voter in &genesis.voters {

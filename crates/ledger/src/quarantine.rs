@@ -16,6 +16,8 @@ pub enum QuarantineCause {
     UnreachableMember,
     /// It has a verdict, and is removed once its stage has saved without it.
     Verdict,
+    /// Peers have waited in vain for its results or their proofs, or it has said so of more peers than they of it.
+    Withholding,
 }
 
 impl Ledger {

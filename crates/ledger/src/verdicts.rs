@@ -104,7 +104,7 @@ impl Ledger {
         self.set_availability(member_id, false);
         self.members.entry(member_id).and_modify(|member| member.quarantine = quarantine);
         self.get_operator(member_id).into_iter().for_each(|operator| self.metering.cancel_work(operator));
-        Ok(())
+        if self.is_active(Feature::WithheldWork) { self.penalize_lead(member_id) } else { Ok(()) }
     }
 
     /// Follows every save. Removes each member with a verdict whose stage has saved on a quorum of others.

@@ -20,8 +20,8 @@ use self::fork_survey::ForkSurvey;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
-    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, StageGroup, StandbyLinks,
-    StandbyReports, Subscribers, WitnessSurvey, describe_handover_wait, send_proposals,
+    BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, ReportMonitor, StageGroup,
+    StandbyLinks, StandbyReports, Subscribers, WitnessSurvey, describe_handover_wait, send_proposals,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
@@ -67,6 +67,7 @@ pub(crate) struct Participant {
     serving: Serving,
     group: StageGroup,
     broken_links: BrokenLinks,
+    report_monitor: ReportMonitor,
     standby_links: StandbyLinks,
     coordinator: Option<Coordinator>,
     subscribers: Subscribers,
@@ -123,6 +124,7 @@ impl Participant {
             group,
             serving: Serving::default(),
             broken_links: BrokenLinks::default(),
+            report_monitor: ReportMonitor::default(),
             standby_links: StandbyLinks::default(),
             coordinator: None,
             subscribers: Subscribers::default(),
@@ -336,6 +338,8 @@ impl Participant {
         report.health.is_leaving = self.leave_deadline.is_some();
         let has_contact = self.group.has_coordinator_contact(context.now);
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
+        let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);
+        self.report_monitor.check_own_state(context, report.health, announcement.map(|it| it.member_id));
         self.group.set_own_report(context, report);
         let proposals = std::mem::take(&mut context.environment.proposals);
         match (&mut self.coordinator, self.group.announcements.get_announcement()) {

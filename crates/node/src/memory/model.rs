@@ -188,9 +188,9 @@ impl<'a> MemoryModel<'a> {
             self.count_pass_bytes(limits),
             self.count_transition_bytes(),
             self.count_open_steps(limits) * self.count_tensor_bytes(),
-            self.count_verification_bytes(limits),
+            usize::from(self.config.training.verify_work) * limits.closed_step_count * self.count_closed_step_bytes(),
             limits.cache_byte_count,
-            // The file and the state of a checkpoint that is being transferred.
+            // The file and the state of a checkpoint that is being transferred, or the gradient sums of proofs.
             2 * SNAPSHOT_BYTES_PER_PARAMETER as usize * self.sizes.parameter_count,
         ];
         self.estimate_restoration_bytes().max(parts.iter().sum::<usize>() as u64)
@@ -246,16 +246,9 @@ impl<'a> MemoryModel<'a> {
         boundary_count * boundary_bytes
     }
 
-    /// The weights of a closed step, its tensors, and the parts that the replica has sent and summed.
+    /// The version of a closed step and its tensors. The parts that the replica has sent and summed replace the update.
     fn count_closed_step_bytes(&self) -> usize {
-        self.version_bytes + self.count_tensor_bytes() + 2 * self.encoded_gradient_bytes
-    }
-
-    /// The proof of a contribution holds a further step and a gradient sum.
-    fn count_verification_bytes(&self, limits: &MemoryLimits) -> usize {
-        let byte_count =
-            (limits.closed_step_count + 1) * self.count_closed_step_bytes() + 4 * self.sizes.trainable_count;
-        if self.config.training.verify_work { byte_count } else { 0 }
+        self.version_bytes + self.count_tensor_bytes() + self.encoded_gradient_bytes
     }
 }
 

@@ -110,7 +110,7 @@ impl CertificatePool {
     }
 
     /// Returns the record of `stage_index` that follows `previous`, or else the saved version, with its quorum.
-    fn find_successor(
+    pub fn find_successor(
         &self,
         ledger: &Ledger,
         previous: Option<&Save>,

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::certificates::CertificatePool;
+use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
-use super::quarantine::StepTiming;
+use super::quarantine::{StepTiming, find_blocked_links};
 use super::schedule::{Schedule, find_running_step};
 use super::succession::Succession;
 use super::upgrade::Upgrade;
@@ -18,7 +19,7 @@ use crate::event::Event;
 use crate::identity::PublicKey;
 use crate::io::ConsensusRequest;
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
-use crate::message::{StageMetrics, StageReport};
+use crate::message::{MemberSummary, StageMetrics, StageReport};
 use crate::planning::Planner;
 use crate::size_limits::MAX_QUEUED_BYTES_PER_ENTRY;
 use crate::version::Position;
@@ -39,6 +40,7 @@ pub(crate) struct Coordinator {
     review_time: Option<Instant>,
     upgrade: Upgrade,
     succession: Succession,
+    lead_penalties: LeadPenalties,
     /// The saved position, and when this coordinator first saw it.
     last_save: (Option<Position>, Instant),
     registrations: BTreeMap<MemberId, Registration>,
@@ -60,6 +62,7 @@ impl Coordinator {
             review_time: None,
             upgrade: Upgrade::default(),
             succession: Succession::default(),
+            lead_penalties: LeadPenalties::default(),
             last_save: (ledger.get_saved_position(), now),
             registrations: BTreeMap::new(),
             queued_commands: Vec::new(),
@@ -97,6 +100,14 @@ impl Coordinator {
         let mut stages = vec![StageMetrics::default(); context.ledger.get_stage_count()];
         self.membership.get_reports(context.now).for_each(|(index, received)| stages[index] = received.report.metrics);
         stages
+    }
+
+    /// `objector` says that the reports of its stage misstate its health.
+    pub fn handle_lead_objection(&mut self, Context { ledger, now, .. }: &Context, objector: MemberId) {
+        let mut reports = self.membership.get_reports(*now);
+        if let Some((_, received)) = reports.find(|(index, _)| ledger.get_member_stage(objector) == Some(*index)) {
+            self.lead_penalties.record_objection(ledger, *now, objector, received.lead_id);
+        }
     }
 
     pub fn queue_commands(&mut self, commands: impl IntoIterator<Item = Command>) {
@@ -186,6 +197,7 @@ impl Coordinator {
         }
         entry.extend(self.schedule.decide_epoch_start(context));
         entry.append(&mut commands);
+        entry.extend(self.lead_penalties.take_commands());
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));
         entry.extend(registrations.chain(self.queued_commands.drain(..)).filter(reserve_bytes));
@@ -223,10 +235,31 @@ impl Coordinator {
                 && report.saved_position == ledger.get_saved_position()
                 && ledger.get_available_replicas(stage_index).all(is_heard)
         });
-        let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
-        self.schedule.is_stalled(ledger, now, members)
-            || is_reported
-            || self.certificates.detect_replaced_version(ledger)
+        self.diagnose_stall(ledger, now) || is_reported || self.certificates.detect_replaced_version(ledger)
+    }
+
+    /// Returns whether the stall timeout has expired. If so, it blames the replicas or the leads that the save waits for.
+    fn diagnose_stall(&mut self, ledger: &Ledger, now: Instant) -> bool {
+        let list_members = || self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
+        let links = find_blocked_links(ledger, list_members());
+        // An awaited replica could claim progress for ever. Its real progress shows in that of its receivers.
+        let is_awaited = |member: &&MemberSummary| links.iter().any(|(_, sender)| *sender == member.member_id);
+        let mut awaited_members = Vec::from_iter(list_members().filter(is_awaited).cloned());
+        awaited_members.iter_mut().for_each(|member| member.performance.is_advancing = false);
+        let members = list_members().filter(|member| !is_awaited(member)).chain(&awaited_members);
+        if !self.schedule.is_stalled(ledger, now, members) {
+            return false;
+        }
+        let reports = self.membership.get_reports(now).filter(|(index, _)| ledger.has_available_quorum(*index));
+        let mut lead_ids = BTreeMap::from_iter(reports.map(|(stage_index, received)| (stage_index, received.lead_id)));
+        if lead_ids.len() == ledger.get_stage_count() {
+            links.into_iter().for_each(|link| self.membership.withholding.record_incident(ledger, now, link));
+            lead_ids.retain(|stage_index, _| self.certificates.find_successor(ledger, None, *stage_index).is_none());
+            if 2 * lead_ids.len() <= ledger.get_stage_count() {
+                lead_ids.into_values().for_each(|lead_id| self.lead_penalties.penalize_lead(ledger, lead_id));
+            }
+        }
+        true
     }
 
     /// Records a boundary's commitment once a quorum on each side holds its seed, so that the seed survives any

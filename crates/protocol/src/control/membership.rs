@@ -1,11 +1,12 @@
 //! The coordinator's decisions about who is available and who is a replica.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::grace_periods::{GracePeriods, get_grace_period};
-use super::quarantine::{Quarantines, StepTiming};
+use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
 use crate::event::{Event, QuarantineCause};
@@ -35,6 +36,7 @@ pub(super) struct Membership {
     /// The stages that have reported since the last decision.
     undecided_stages: BTreeSet<usize>,
     pub quarantines: Quarantines,
+    pub withholding: WithholdingIncidents,
     grace_periods: GracePeriods,
     pub timeout_margin: Duration,
     /// Since when each silent learner has been silent.
@@ -51,6 +53,7 @@ impl Membership {
             contact_times,
             undecided_stages,
             quarantines: Quarantines::from_ledger(ledger, now),
+            withholding: WithholdingIncidents::default(),
             grace_periods: GracePeriods::default(),
             timeout_margin: Duration::ZERO,
             learner_silence_times,
@@ -82,9 +85,18 @@ impl Membership {
                 && report.silent_members.contains(&previous.lead_id);
             // Two separate groups of equal size must not alternate.
             let has_previous_lead = report.members.iter().any(|member| member.member_id == previous.lead_id);
+            // A lead with a penalty may claim members that it does not have.
+            let rank_lead = |lead_id, vote_count| {
+                (vote_count >= ledger.get_quorum_size(stage_index)).then(|| Reverse(ledger.get_lead_penalty(lead_id)))
+            };
             let is_preferred = previous.lead_id == received.lead_id
-                || (vote_count, report.members.len(), has_previous_lead)
-                    > (previous_count, previous.report.members.len(), false);
+                || (rank_lead(received.lead_id, vote_count), vote_count, report.members.len(), has_previous_lead)
+                    > (
+                        rank_lead(previous.lead_id, previous_count),
+                        previous_count,
+                        previous.report.members.len(),
+                        false,
+                    );
             !self.is_recent(previous, received.time) || is_takeover || (is_current && is_preferred)
         });
         if supersedes {
@@ -120,8 +132,9 @@ impl Membership {
             let stage_index = links.first().map(|(reporter, _)| ledger.members[reporter].stage_index);
             let grace_period = stage_index.map(|index| self.get_stage_grace_period(ledger, index, timing));
             self.grace_periods.retain_expired_links(ledger, now, &mut links, grace_period.unwrap_or_default());
-            self.quarantines.record_broken_links(ledger, now, &links);
+            self.quarantines.record_broken_links(ledger, now, &links, None);
         }
+        self.record_withholding(ledger, now, &undecided_stages);
         for stage_index in 0..ledger.get_stage_count() {
             let received = self.reports.get(&stage_index);
             let age = now - received.map_or(self.start_time, |received| received.time.max(self.start_time));
@@ -136,6 +149,19 @@ impl Membership {
                 let awaited_members = self.list_awaited_members(ledger, now, stage_index, timing);
                 self.decide_stage(context, stage_index, &awaited_members, timing, commands);
             }
+        }
+    }
+
+    /// Records the missing proofs in the reports of `stage_indices`, and keeps one end of each incident a suspect.
+    fn record_withholding(&mut self, ledger: &Ledger, now: Instant, stage_indices: &BTreeSet<usize>) {
+        for member in stage_indices.iter().flat_map(|stage_index| &self.reports[stage_index].report.members) {
+            for peer in &member.performance.withholding_members {
+                self.withholding.record_incident(ledger, now, (member.member_id, *peer));
+            }
+        }
+        if !stage_indices.is_empty() {
+            let links = self.withholding.list_links(ledger, now);
+            self.quarantines.record_broken_links(ledger, now, &links, Some(QuarantineCause::Withholding));
         }
     }
 

@@ -36,6 +36,8 @@ pub enum ControlMessage {
     MetricsRequest,
     /// The answer, by stage.
     Metrics(Vec<StageMetrics>),
+    /// To the coordinator, from a replica that has been ready for a while but is not live in the ledger.
+    LeadObjection,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,6 +118,21 @@ pub struct Performance {
     /// The member has just finished a new part of a long step.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_advancing: bool,
+    /// Present if the oldest unsaved step has not advanced here for a while.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_result: Option<AwaitedResult>,
+    /// Peers that send results, but persistently no proofs or signatures of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withholding_members: Vec<MemberId>,
+}
+
+/// The first input that a replica lacks in a step.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AwaitedResult {
+    pub step: u64,
+    /// Each result is computed from those with a lower index.
+    pub phase_index: u32,
+    pub sender: MemberId,
 }
 
 /// Names a seed without revealing it.

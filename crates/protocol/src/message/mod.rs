@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::admission::{AdmissionMessage, ExpiryNotice, VoterMessage};
 pub use self::control::{
-    AnnouncementVersion, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport, MemberSummary,
-    Performance, SeedName, StageReport, VersionCertificate,
+    AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport,
+    MemberSummary, Performance, SeedName, StageReport, VersionCertificate,
 };
 pub use self::feed::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, WitnessReport};
 pub use self::monitoring::{PassCounts, StageMetrics};

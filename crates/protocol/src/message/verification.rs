@@ -35,6 +35,13 @@ pub struct ResultId {
     pub digest: Digest,
 }
 
+impl ResultId {
+    /// A challenger's results of one kind must ascend in this order.
+    pub(crate) fn get_order(&self) -> (u64, u64) {
+        (self.tag.attempt, self.tag.position.step)
+    }
+}
+
 /// A receiver's request that the producer prove a result.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Challenge {

@@ -43,6 +43,9 @@ impl Participant {
             ControlMessage::Announcement(announcement) => {
                 self.group.announcements.handle_announcement(context, sender, *announcement)
             }
+            ControlMessage::LeadObjection => {
+                self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_lead_objection(context, sender))
+            }
             ControlMessage::Proposals(commands) if self.coordinator.is_none() => {
                 let message = ControlMessage::RelayedProposals { proposer: sender, commands };
                 relay_message(context, self.group.announcements.get_announcement(), message);

@@ -320,6 +320,8 @@ impl Replica {
                     .filter(|_| is_measured)
                     .map(|rate| rate as f32),
                 is_advancing: self.trainer.is_advancing(context.now),
+                awaited_result: self.trainer.find_awaited_result(context),
+                withholding_members: self.trainer.verifier.list_withholding_members(),
                 round_trips: self.link_survey.get_round_trips(context),
                 stage_round_trip: self.link_survey.get_stage_round_trip(),
                 job_delay_milliseconds: oldest_job_time.map_or(0, |time| (context.now - time).as_millis() as u32),

@@ -11,6 +11,9 @@ const WARNING_STEP_COUNT: u64 = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct VerificationStatus {
     pub verdicts: Vec<VerdictStatus>,
+    /// The results that this process has challenged, and how many of them got no approval in time.
+    pub challenge_count: u64,
+    pub timeout_count: u64,
     /// The results of other replicas that this process has recomputed.
     pub check_count: u64,
     /// The largest error that this process has approved, as a fraction of the limit.

@@ -35,3 +35,4 @@ mod striping;
 mod surge;
 mod upgrades;
 mod verdicts;
+mod withholding;

@@ -1,19 +1,22 @@
 //! A replica whose training results are finite but wrong is removed, and no other.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shapeshift_model::CodecConfig;
 use shapeshift_model::compute::{ArithmeticFault, FaultKind, ResultKind};
-use shapeshift_protocol::io::ExitReason;
+use shapeshift_model::{CodecConfig, RowCoding};
+use shapeshift_protocol::io::{ExitReason, TICK_INTERVAL};
 use shapeshift_protocol::ledger::{Offense, Verdict};
-use shapeshift_protocol::{Ledger, PublicKey, RunConfig};
+use shapeshift_protocol::message::{StepBody, StepMessage, StepTag, TensorKind, VerificationMessage};
+use shapeshift_protocol::version::Position;
+use shapeshift_protocol::{Ledger, Message, PublicKey, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 const MAX_DETECTION_STEP_COUNT: u64 = 50;
 const WRONG_RESULTS: [FaultKind; 6] =
     [FaultKind::Zeros, FaultKind::Noise, FaultKind::SignFlip, FaultKind::Scale, FaultKind::Stale, FaultKind::Skip];
 
-pub fn inject_fault(cluster: &TestCluster, index: usize, fault: impl Into<ArithmeticFault>) {
+fn inject_fault(cluster: &TestCluster, index: usize, fault: impl Into<ArithmeticFault>) {
     cluster.nodes[index].backend.as_ref().unwrap().inject_fault(Some(fault.into()));
 }
 
@@ -62,17 +65,100 @@ fn remove_the_producer_of_every_kind_of_wrong_result() {
     }
 }
 
-#[test]
-fn remove_a_producer_with_stale_weights_lossy_codecs_and_constant_rotation() {
+/// Has stale weights, lossy codecs and constant rotation.
+fn create_overlapped_config() -> RunConfig {
     let mut config = create_config(3, 3);
     (config.codec, config.rotation.interval) = (CodecConfig::default(), Duration::from_secs(1));
     let training = &mut config.training;
     (training.overlap_steps, training.max_unsaved_steps) = (true, 6);
     (training.min_steps_in_flight, training.max_steps_in_flight, config.optimizer.extrapolation_gain) = (3, 3, 0.5);
+    config
+}
+
+#[test]
+fn approve_every_challenged_result_of_honest_replicas() {
+    let mut whitened_config = create_overlapped_config();
+    (whitened_config.codec.row_coding, whitened_config.codec.gradient_bits) = (RowCoding::Whitened, 4);
+    whitened_config.codec = CodecConfig { whitening_threshold: Some(0), ..whitened_config.codec }.fit_to_length(10_000);
+    // The quantization residual of a tiny shard can exceed its limit by chance.
+    for (config, max_timeout_count) in [(create_config(3, 3), 0), (create_overlapped_config(), 0), (whitened_config, 5)]
+    {
+        let mut cluster = TestCluster::form(config);
+        (0..2).for_each(|_| cluster.wait_for_steps(100));
+        for index in 0..cluster.nodes.len() {
+            let status = cluster.get_status(index).verification;
+            assert!(
+                status.check_count > 10 && status.timeout_count <= max_timeout_count && status.verdicts.is_empty(),
+                "{status:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn remove_a_producer_with_several_steps_in_flight() {
+    let config = create_overlapped_config();
     for result in [ResultKind::Activation, ResultKind::InputGradient, ResultKind::WeightGradient, ResultKind::ShardSum]
     {
         check_removal(config.clone(), 1, FaultKind::Scale, result);
     }
+}
+
+#[test]
+fn check_a_contribution_to_the_producers_own_shard() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let plan = &cluster.ledger.plans.last().unwrap().stages[1];
+    let owner_id = plan.get_shards(1, 1)[0].0;
+    let faulty =
+        cluster.list_replicas(1).into_iter().find(|index| cluster.get_member_id(*index) == Some(owner_id)).unwrap();
+    let mut sent_items = BTreeSet::new();
+    // Only a contribution that the producer has never sent can be challenged.
+    cluster.interceptor = Box::new(move |sender, recipient, message| match message {
+        Message::Step(message) if sender == faulty => {
+            sent_items.extend(message.body.get_result().map(|(item, _)| item));
+            true
+        }
+        Message::Verification(VerificationMessage::Challenge(challenge)) if recipient == faulty => {
+            challenge.result.item.get_kind() != ResultKind::WeightGradient
+                || !sent_items.contains(&challenge.result.item)
+        }
+        _ => true,
+    });
+    inject_fault(
+        &cluster,
+        faulty,
+        ArithmeticFault { result: Some(ResultKind::WeightGradient), ..FaultKind::Noise.into() },
+    );
+    assert!(matches!(cluster.wait_for_exit(faulty), ExitReason::RemovedByVerdict(_)));
+}
+
+#[test]
+fn ignore_tensors_for_the_microbatches_of_other_replicas() {
+    let [loss, expected_loss] = [true, false].map(|is_forged| {
+        let mut cluster = TestCluster::form(create_config(3, 3));
+        while cluster.ledger.get_saved_step() < 10 {
+            let (ledger, sender) = (&cluster.ledger, cluster.list_replicas(1)[0]);
+            let position = Position { step: ledger.get_saved_step() + 2, epoch: 0 };
+            let owners = ledger.get_plan(position.step).unwrap().stages[1].get_microbatch_owners();
+            let microbatch_index =
+                owners.iter().position(|id| Some(*id) != cluster.get_member_id(sender)).unwrap() as u32;
+            let bytes = vec![0; ledger.get_config().get_activation_bytes()].into();
+            let body = StepBody::Tensor {
+                kind: TensorKind::Activation,
+                microbatch_index,
+                checksums: Default::default(),
+                bytes,
+            };
+            let message =
+                StepMessage { tag: StepTag { position, attempt: ledger.attempt }, ledger_index: ledger.index, body };
+            for recipient in cluster.list_replicas(2).into_iter().filter(|_| is_forged) {
+                cluster.inject_message(sender, recipient, Message::Step(message.clone()));
+            }
+            cluster.run_round(TICK_INTERVAL);
+        }
+        (cluster.ledger.saved.unwrap().training_loss, cluster.ledger.attempt)
+    });
+    assert_eq!(loss, expected_loss);
 }
 
 #[test]
@@ -124,7 +210,7 @@ fn keep_a_member_with_a_verdict_while_saves_need_its_copy() {
     let status = cluster.get_status(faulty);
     let member = status.stages[1].members.iter().find(|member| member.identity == cluster.nodes[faulty].identity);
     assert_eq!(member.unwrap().microbatch_count, 0);
-    assert!(status.activity.contains("its stage has contradicted its results"), "{}", status.activity);
+    assert!(status.wait_reasons.iter().any(|reason| reason.contains("its stage has contradicted its results")));
     cluster.restart_node(absent);
     assert!(matches!(cluster.wait_for_exit(faulty), ExitReason::RemovedByVerdict(_)));
     cluster.wait_for_steps(3);

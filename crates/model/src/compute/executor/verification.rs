@@ -1,6 +1,7 @@
 //! Recomputes another replica's work, and decides whether rounding explains the difference.
 //! `journal/verified-work.md` has the calibration of the limits.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -15,12 +16,15 @@ use crate::compute::{
 use crate::numeric::are_all_finite;
 use crate::sampler::mix_bits;
 use crate::{
-    Buffer, ModelConfig, ModelError, ReductionCodec, Sketch, StageInput, StageState, TrainingPrecision,
-    compute_distance, compute_squared_norm,
+    Buffer, GradientSum, Layout, ModelConfig, ModelError, ReductionCodec, Sketch, StageInput, StageState,
+    TrainingPrecision, compute_distance, compute_squared_norm,
 };
 
 /// The tolerated multiple of the change that rounding the weights to the training precision causes.
 const SENSITIVITY_FACTOR: f64 = 8.0;
+/// A part of a weight gradient can cancel to zero in f32 and to noise in bf16, as that of a saturated attention head
+/// does. Its values may therefore also differ by this many tolerances of a typical value in the stage's gradient.
+const GRADIENT_NOISE_FACTOR: f64 = 2.5;
 /// Codecs flush smaller values to zero.
 const MIN_TOLERANCE: f64 = 1e-25;
 /// A term is the difference of two partial sums in f32, so its error is relative to those.
@@ -48,8 +52,8 @@ fn get_rounding_errors(model: &ModelConfig) -> RoundingErrors {
 /// A result that this replica has computed.
 struct Recomputation {
     values: Vec<f32>,
-    /// The distance that the producer's encoding adds.
-    encoding_error: f64,
+    /// The distance that the producer's encoding or cancellation may add.
+    noise: f64,
 }
 
 /// Returns the finding and the error ratio. An error of up to `tolerance` is correct.
@@ -79,7 +83,12 @@ fn compare_exactly(claimed: &[f32], expected: &[f32]) -> Check {
 }
 
 /// Compares the sketch of a contribution with the sum of its claimed `terms`.
-fn compare_terms(config: StageConfig, contribution: &Sketch, terms: &[Sketch], sensitivity: f64) -> (Finding, f64) {
+fn compare_terms(
+    config: StageConfig,
+    contribution: &Sketch,
+    terms: &[Sketch],
+    [term_noise, term_sensitivity]: [f64; 2],
+) -> (Finding, f64) {
     let mut sum = Sketch::default();
     terms.iter().for_each(|term| sum.add_multiple(1.0, term));
     let (error, norm) = (compute_distance(contribution.as_slice(), sum.as_slice()), sum.compute_norm());
@@ -91,7 +100,16 @@ fn compare_terms(config: StageConfig, contribution: &Sketch, terms: &[Sketch], s
     let scale = norm.max(terms.iter().map(|term| compute_squared_norm(term.as_slice())).sum::<f64>().sqrt());
     let max_code = (1u64 << (config.codec.reduction_bits - 1)) as f64 - 1.0;
     let tolerance = BLOCK_ERROR_FACTOR / max_code * norm + get_rounding_errors(config.model).tolerance * scale;
-    classify_error(error, tolerance, sensitivity * scale)
+    let [noise, sensitivity] = [term_noise, term_sensitivity].map(|value| value * (terms.len() as f64).sqrt());
+    classify_error(error, tolerance + noise, sensitivity)
+}
+
+/// Returns the median over the trainable matrices of the root mean square of their part of `gradient`.
+fn compute_typical_value(layout: &Layout, gradient: &GradientSum) -> f64 {
+    let matrices = layout.get_trainable_matrices().iter().map(|matrix| &gradient.as_slice()[matrix.get_range()]);
+    let mut mean_squares = Vec::from_iter(matrices.map(|values| compute_squared_norm(values) / values.len() as f64));
+    mean_squares.sort_by(f64::total_cmp);
+    mean_squares.get(mean_squares.len() / 2).map_or(0.0, |mean_square| mean_square.sqrt())
 }
 
 impl StageState {
@@ -155,7 +173,7 @@ impl<D: Device> Executor<D> {
     }
 
     /// Compares `claimed` with the result of `recompute_result`. Returns the result's sensitivity to rounding too,
-    /// relative to its norm. That is measured only if `is_suspected` or if the two differ.
+    /// which is measured only if `is_suspected` or if the two differ.
     fn compare_results(
         &self,
         state: &D::State,
@@ -163,10 +181,10 @@ impl<D: Device> Executor<D> {
         is_suspected: bool,
         recompute_result: impl Fn(&D::State) -> Result<Recomputation, JobError>,
     ) -> Result<(Check, f64), JobError> {
-        let Recomputation { values, encoding_error } = recompute_result(state)?;
+        let Recomputation { values, noise } = recompute_result(state)?;
         let (error, norm) = (compute_distance(claimed, &values), compute_squared_norm(&values).sqrt());
         let errors = get_rounding_errors(D::get_host_state(state).get_weights().get_config());
-        let (tolerance, mut sensitivity) = (1.25 * encoding_error + errors.tolerance * norm, 0.0);
+        let (tolerance, mut sensitivity) = (noise + errors.tolerance * norm, 0.0);
         if is_suspected || error > tolerance {
             let perturbed_state = self.device.create_state(D::get_host_state(state).perturb_weights());
             sensitivity = compute_distance(&recompute_result(&perturbed_state)?.values, &values);
@@ -176,7 +194,7 @@ impl<D: Device> Executor<D> {
             return Err(create_invalid_output_error());
         }
         let (finding, error_ratio) = classify_error(error, tolerance, sensitivity);
-        Ok((Check { finding, error_ratio, sketch }, sensitivity / norm.max(MIN_TOLERANCE)))
+        Ok((Check { finding, error_ratio, sketch }, sensitivity))
     }
 
     fn check_tensor(
@@ -210,7 +228,7 @@ impl<D: Device> Executor<D> {
                 _ => run_forward(state)?.output,
             };
             let encoding_error = compute_distance(&codec.decode(kind, &codec.encode(kind, &rows))?, &rows);
-            Ok(Recomputation { values: select_channels(&rows), encoding_error })
+            Ok(Recomputation { values: select_channels(&rows), noise: 1.25 * encoding_error })
         };
         Ok(self.compare_results(state, &select_channels(&claimed), false, recompute_tensor)?.0)
     }
@@ -227,17 +245,21 @@ impl<D: Device> Executor<D> {
             ClaimedWork::Contribution { parent, projection, sketches, term_index, microbatch } => {
                 let values = decode_values(parent, job.output, &projection.blocks)?;
                 let contribution = Sketch::from_values(&values, projection.seed);
+                let (layout, term_noise) = (D::get_host_state(&state).get_weights().get_layout(), Cell::new(0.0));
                 let recompute_term = |state: &D::State| {
                     let sum = &mut self.device.create_sum(state, 0)?;
                     let term = self.extend_sketched_sum(config, (state, sum), microbatch, projection)?;
-                    let encoding_error =
-                        CANCELLATION_TOLERANCE * sketches.iter().map(Sketch::compute_norm).sum::<f64>();
-                    Ok(Recomputation { values: term.as_slice().to_vec(), encoding_error })
+                    let gradient = self.device.complete_values(sum, 0..layout.get_trainable_value_count())?;
+                    let typical_norm = compute_typical_value(layout, gradient) * (values.len() as f64).sqrt();
+                    term_noise.set(GRADIENT_NOISE_FACTOR * get_rounding_errors(config.model).tolerance * typical_norm);
+                    let sum_error = CANCELLATION_TOLERANCE * sketches.iter().map(Sketch::compute_norm).sum::<f64>();
+                    Ok(Recomputation { values: term.as_slice().to_vec(), noise: term_noise.get() + sum_error })
                 };
-                let is_suspected = compare_terms(config, &contribution, sketches, 0.0).0 == Finding::Wrong;
                 let claimed = sketches.get(*term_index).ok_or_else(create_invalid_output_error)?.as_slice();
+                let is_suspected = compare_terms(config, &contribution, sketches, [0.0; 2]).0 == Finding::Wrong;
                 let (check, sensitivity) = self.compare_results(&state, claimed, is_suspected, recompute_term)?;
-                let (finding, error_ratio) = compare_terms(config, &contribution, sketches, sensitivity);
+                let (finding, error_ratio) =
+                    compare_terms(config, &contribution, sketches, [term_noise.get(), sensitivity]);
                 Ok(Check {
                     finding: check.finding.max(finding),
                     error_ratio: check.error_ratio.max(error_ratio),

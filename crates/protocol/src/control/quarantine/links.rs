@@ -9,7 +9,7 @@ use crate::ledger::{Ledger, MemberId, Plan, QuarantineCause};
 /// Limits the ledger entries if replacements for two broken links undo each other.
 const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
-type Link = (MemberId, MemberId);
+pub(super) type Link = (MemberId, MemberId);
 
 /// Whether a plan in `ledger` makes the members `first` and `second` exchange tensors.
 pub(in crate::control) fn is_link_planned(ledger: &Ledger, first: MemberId, second: MemberId) -> bool {
@@ -28,7 +28,13 @@ pub(in crate::control) fn is_link_planned(ledger: &Ledger, first: MemberId, seco
 
 impl Quarantines {
     /// Records `links`, pairs of a reporter and a peer that it cannot reach. A suspect stays one while its link is broken.
-    pub fn record_broken_links(&mut self, ledger: &Ledger, now: Instant, links: &[Link]) {
+    pub fn record_broken_links(
+        &mut self,
+        ledger: &Ledger,
+        now: Instant,
+        links: &[Link],
+        cause: Option<QuarantineCause>,
+    ) {
         // For each member, the broken links that it reports, and those that are reported to it.
         let mut counts = BTreeMap::<MemberId, (usize, usize)>::new();
         for (reporter, peer) in links {
@@ -59,9 +65,9 @@ impl Quarantines {
             };
             let Some(member_id) = suspect else { continue };
             let is_reporter = counts[&member_id].0 > counts[&member_id].1;
-            let cause =
+            let default_cause =
                 if is_reporter { QuarantineCause::UnreachablePeers } else { QuarantineCause::UnreachableMember };
-            self.record_suspicion(now, member_id, cause, MIN_DURATION_AFTER_STALL);
+            self.record_suspicion(now, member_id, cause.unwrap_or(default_cause), MIN_DURATION_AFTER_STALL);
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod links;
 mod prediction;
+mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 pub(super) use self::links::is_link_planned;
 pub(super) use self::prediction::StepTiming;
 use self::prediction::{PeakDelays, is_step_shorter_without};
+pub(super) use self::withholding::{WithholdingIncidents, find_blocked_links};
 use super::responsiveness::CONFIRMATION_DURATION;
 use crate::ledger::{Ledger, MemberId, QuarantineCause};
 use crate::message::StageReport;

@@ -64,6 +64,7 @@ impl StageGroup {
             .min_by_key(|&(count, id)| {
                 let has_timed_out = self.peers.get(&id).is_some_and(|peer| peer.has_timed_out_as_lead);
                 let is_deposed = has_timed_out && !context.ledger.is_available(id);
+                let count = count.saturating_add(context.ledger.get_lead_penalty(id));
                 (self.lead_monitor.is_suspected(id), !context.ledger.is_replica(id), is_deposed, count, id)
             })
             .map(|rank| rank.1);

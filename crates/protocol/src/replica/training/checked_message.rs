@@ -2,6 +2,7 @@
 //!
 //! The rest of the replica accepts only a `CheckedMessage`, which nothing outside this file can construct.
 
+use super::routes::Routes;
 use crate::context::Context;
 use crate::ledger::MemberId;
 use crate::message::{StepBody, StepMessage, StepTag};
@@ -12,21 +13,20 @@ const STEP_TOLERANCE: u64 = 2;
 /// A message whose step, epoch, attempt and sender match the ledger.
 pub(in crate::replica) struct CheckedMessage {
     sender: MemberId,
-    tag: StepTag,
-    body: StepBody,
+    message: StepMessage,
 }
 
 impl CheckedMessage {
     pub fn get_tag(&self) -> StepTag {
-        self.tag
+        self.message.tag
     }
 
     pub fn get_parts(&self) -> (MemberId, &StepBody) {
-        (self.sender, &self.body)
+        (self.sender, &self.message.body)
     }
 
     pub fn into_parts(self) -> (MemberId, StepBody) {
-        (self.sender, self.body)
+        (self.sender, self.message.body)
     }
 }
 
@@ -53,6 +53,21 @@ pub(in crate::replica) enum Verdict {
     Reject(Mismatch),
 }
 
+impl Verdict {
+    /// Accepts a tensor only from the owner of its microbatch, because only the owner's tensors are verified.
+    pub fn check_route(self, context: &Context, routes: Option<&Routes>) -> Self {
+        let Self::Accept(checked) = self else { return self };
+        let StepBody::Tensor { kind, microbatch_index, .. } = checked.message.body else {
+            return Self::Accept(checked);
+        };
+        match routes.and_then(|routes| routes.get_source(context, kind, microbatch_index)) {
+            Some(owner) if owner == checked.sender => Self::Accept(checked),
+            _ if checked.message.ledger_index > context.ledger.index => Self::Defer(checked.message),
+            _ => Self::Discard,
+        }
+    }
+}
+
 /// `open_tag` is the tag of this node's work on the message's step, if it has any.
 pub(in crate::replica) fn check_message(
     context: &Context,
@@ -61,7 +76,7 @@ pub(in crate::replica) fn check_message(
     open_tag: Option<StepTag>,
 ) -> Verdict {
     match find_mismatch(context, sender, &message, open_tag) {
-        None => Verdict::Accept(CheckedMessage { sender, tag: message.tag, body: message.body }),
+        None => Verdict::Accept(CheckedMessage { sender, message }),
         Some(_) if message.ledger_index > context.ledger.index => Verdict::Defer(message),
         Some(_) if message.get_payload().is_none() => Verdict::Discard,
         Some(Mismatch::Step { step, saved_step }) if step <= saved_step => Verdict::Discard,

@@ -1,6 +1,7 @@
 //! One replica's work on the open steps: passes, reductions and updates.
 
 mod accumulation;
+mod awaited_result;
 mod checked_message;
 mod corpus;
 pub(super) mod partners;

@@ -162,6 +162,10 @@ impl Pipeline {
         (!self.has_dropped_input).then(|| Payloads::from_iter(tensors))
     }
 
+    pub fn has_received(&self, kind: TensorKind, index: u32) -> bool {
+        self.microbatches.get(&index).is_some_and(|batch| batch.received[kind as usize].is_some())
+    }
+
     pub fn release_sum(&mut self) {
         self.sum = None;
     }

@@ -8,6 +8,7 @@ use shapeshift_model::compute::{MicrobatchInputs, PassInput, StateId};
 
 use super::corpus::{Datasets, TrainingCorpus};
 use super::routes::Routes;
+use crate::config::RunConfig;
 use crate::context::Context;
 use crate::identity::compute_digest;
 use crate::ledger::{Ledger, MemberId};
@@ -24,13 +25,15 @@ pub(super) struct ReductionRecord {
     /// The owner and the blocks of each shard.
     pub shards: Vec<(MemberId, Range<usize>)>,
     pub microbatch_owners: Vec<MemberId>,
+    /// An owner's contribution includes the rounding errors of its last sum, so no sketch can confirm it.
+    pub has_error_feedback: bool,
     /// This node's contributions, and its sums with their terms.
     pub payloads: Payloads,
 }
 
 impl ReductionRecord {
     pub fn new(revision: u64, shards: Vec<(MemberId, Range<usize>)>, microbatch_owners: Vec<MemberId>) -> Self {
-        Self { revision, shards, microbatch_owners, payloads: Payloads::new() }
+        Self { revision, shards, microbatch_owners, ..Self::default() }
     }
 
     pub fn find_shard(&self, item: ResultItem) -> Option<&(MemberId, Range<usize>)> {
@@ -69,11 +72,17 @@ pub(super) struct StepRecord {
     pub reduction: ReductionRecord,
 }
 
+/// The changeable settings that determine the format of results. Whole sections would differ between builds.
+fn list_format_settings(RunConfig { model, codec, .. }: &RunConfig) -> impl serde::Serialize {
+    let rows = (model.sequence_length, codec.activation_bits, codec.gradient_bits, codec.row_coding);
+    (rows, codec.reduction_bits, codec.whitening_threshold, codec.whitening_step)
+}
+
 /// Covers everything in `ledger` that the results of `step` depend on, apart from weights and plans.
 pub(super) fn compute_settings_digest(ledger: &Ledger, step: u64) -> Digest {
     let config = ledger.get_config();
     let batch = (config.training.batch_tokens, config.training.microbatch_sequences, ledger.locate_batch(step));
-    Digest(compute_digest("shapeshift step settings v1", &(&config.model, config.codec, batch)))
+    Digest(compute_digest("shapeshift step settings v1", &(list_format_settings(config), batch)))
 }
 
 impl StepRecord {
@@ -85,14 +94,16 @@ impl StepRecord {
         ResultId { tag: self.tag, item, digest: Digest::from_content(bytes) }
     }
 
-    /// Returns the bytes of `result` if this node has produced them for `recipient`.
+    /// Returns the bytes of `result` if this node has produced them for `recipient`, or within a shard that it checks.
     pub fn find_own_result(&self, context: &Context, result: ResultId, recipient: MemberId) -> Option<&Bytes> {
         let is_recipient = match result.item {
             ResultItem::Tensor { kind, microbatch_index } => {
                 self.routes.get_destination(context, kind, microbatch_index)? == recipient
             }
-            ResultItem::Contribution { .. } => self.reduction.find_shard(result.item)?.0 == recipient,
-            ResultItem::Sum { .. } => context.ledger.may_check_work(recipient, context.member_id),
+            _ => match self.reduction.find_shard(result.item)?.0 {
+                owner if owner == recipient => true,
+                owner => owner == context.member_id && context.ledger.may_check_work(recipient, owner),
+            },
         };
         let bytes = self.get_payload(context.member_id, result.item);
         bytes.filter(|bytes| is_recipient && self.identify_result(result.item, bytes) == result)

@@ -18,6 +18,7 @@ use shapeshift_model::compute::{
 };
 use shapeshift_model::{Layout, LossSum, ReductionCodec, Residual};
 
+use super::awaited_result::AwaitedInput;
 use super::record::ReductionRecord;
 use super::step::{StepJobOutput, StepScope};
 use crate::config::RunConfig;
@@ -138,7 +139,8 @@ impl Reduction {
             matrix_ends = codec.list_matrix_ends(&Layout::new(&config.model, context.stage_index));
         }
         let microbatch_owners = scope.routes.get_owners(context.stage_index).to_vec();
-        let record = ReductionRecord::new(plan.revision, ranges.clone(), microbatch_owners);
+        let mut record = ReductionRecord::new(plan.revision, ranges.clone(), microbatch_owners);
+        record.has_error_feedback = matches!(codec, ReductionCodec::Whitened(_));
         let shards = ranges.into_iter().map(|(owner, blocks)| Shard {
             owner,
             blocks,
@@ -176,6 +178,15 @@ impl Reduction {
     pub fn get_partners(&self, member_id: MemberId) -> BTreeSet<MemberId> {
         let owners: BTreeSet<_> = self.shards.iter().map(|shard| shard.owner).collect();
         if owners.contains(&member_id) { self.get_participants() } else { owners }
+    }
+
+    /// Returns the kind and the sender of the first part that `member_id`, this node, lacks.
+    pub fn find_awaited_part(&self, member_id: MemberId) -> Option<(AwaitedInput, MemberId)> {
+        let mut owned_shards = self.shards.iter().filter(|shard| shard.owner == member_id && !shard.is_reducing);
+        let contributor =
+            owned_shards.find_map(|shard| self.contributors.iter().find(|id| !shard.contributions.contains_key(id)));
+        let owner = self.shards.iter().find(|shard| shard.sum.is_none()).map(|shard| (AwaitedInput::Sum, shard.owner));
+        contributor.map(|id| (AwaitedInput::Contribution, *id)).or(owner)
     }
 
     pub fn awaits_contribution(&self, context: &Context) -> bool {
@@ -321,6 +332,13 @@ impl Reduction {
         });
     }
 
+    /// Whether `part` is neither a duplicate nor the sum for another parent.
+    pub fn is_new_sum(&self, scope: &StepScope, part: &GradientPart) -> bool {
+        let shard = self.shards.get(part.shard_index).filter(|shard| !shard.is_verifying);
+        shard.is_some_and(|shard| shard.get_sum(Some(part.parent_digest)).is_none())
+            && scope.get_parent_digest().is_none_or(|digest| digest == part.parent_digest)
+    }
+
     /// Starts to verify a sum. A gradient of one stripe is too small to be worth a job, so the result is returned.
     pub fn receive_sum(
         &mut self,
@@ -331,7 +349,10 @@ impl Reduction {
     ) -> Option<VerifiedShard> {
         let mut part = self.check_part(context, sender, part)?;
         let shard = &mut self.shards[part.shard_index];
-        if shard.owner != sender || std::mem::replace(&mut shard.is_verifying, true) {
+        if shard.owner != sender
+            || shard.get_sum(Some(part.parent_digest)).is_some()
+            || std::mem::replace(&mut shard.is_verifying, true)
+        {
             return None;
         }
         let (codec, blocks, work_id) = (self.codec.clone(), shard.blocks.clone(), scope.work_id);

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
+use super::awaited_result::{AwaitedInput, find_awaited_tensor};
 use super::checked_message::CheckedMessage;
 use super::corpus::Datasets;
 use super::pipeline::{Pipeline, PipelineJobOutput};
@@ -152,6 +153,22 @@ impl StepWork {
             settings_digest: compute_settings_digest(context.ledger, tag.position.step),
             weights_digest: None,
             finished_reduction: ReductionRecord::default(),
+        }
+    }
+
+    pub(super) fn find_awaited_input(&self, context: &Context) -> Option<(AwaitedInput, MemberId)> {
+        let tensor = find_awaited_tensor(context, &self.scope, |kind, index| self.pipeline.has_received(kind, index));
+        tensor.or_else(|| self.reduction.as_ref()?.find_awaited_part(context.member_id))
+    }
+
+    /// Whether this step would use the tensor or the sum in `body`.
+    pub(super) fn needs_result(&self, body: &StepBody) -> bool {
+        match (body, &self.reduction) {
+            (StepBody::Tensor { kind, microbatch_index, .. }, _) => {
+                !self.pipeline.has_received(*kind, *microbatch_index)
+            }
+            (StepBody::Shard(part), Some(reduction)) => reduction.is_new_sum(&self.scope, part),
+            _ => false,
         }
     }
 

@@ -46,6 +46,10 @@ impl StepProgress {
             .then(|| PassCounts(step, [count_items(WorkItem::Forward), count_items(WorkItem::Backward)]))
     }
 
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        now - self.advance_time > MIN_REPORTED_STEP_AGE
+    }
+
     pub fn is_advancing(&self, now: Instant) -> bool {
         self.advance_time - self.start_time > MIN_REPORTED_STEP_AGE && now - self.advance_time < REPORT_DURATION
     }

@@ -15,7 +15,7 @@ use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
 use super::verification::Verifier;
 use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{StepMessage, StepTag, VerificationMessage};
+use crate::message::{AwaitedResult, StepMessage, StepTag, VerificationMessage};
 use crate::planning::{PassKind, SpeedEstimate};
 use crate::replica::chain::Chain;
 use crate::version::{Digest, Position, Version};
@@ -61,6 +61,13 @@ impl Trainer {
 
     pub fn is_advancing(&self, now: Instant) -> bool {
         self.steps.values().any(|work| work.progress.is_advancing(now))
+    }
+
+    pub fn find_awaited_result(&self, context: &Context) -> Option<AwaitedResult> {
+        let step = context.ledger.get_saved_step() + 1;
+        let work = self.steps.get(&step).filter(|work| work.progress.is_stalled(context.now))?;
+        let (input, sender) = work.find_awaited_input(context)?;
+        Some(AwaitedResult { step, phase_index: input.get_phase_index(context), sender })
     }
 
     /// Members that asked for an update which the chain now has, each with the update's parent.
@@ -179,12 +186,13 @@ impl Trainer {
     ) {
         let step = message.tag.position.step;
         let open_tag = self.steps.get(&step).map(|work| work.scope.tag);
-        match check_message(context, sender, message, open_tag) {
+        let verdict = check_message(context, sender, message, open_tag);
+        if let (Verdict::Accept(message), None) = (&verdict, open_tag) {
+            self.open_step(message.get_tag(), context);
+            self.advance_step(context, chain, step);
+        }
+        match verdict.check_route(context, self.steps.get(&step).map(|work| &work.scope.routes)) {
             Verdict::Accept(message) => {
-                if open_tag.is_none() {
-                    self.open_step(message.get_tag(), context);
-                    self.advance_step(context, chain, step);
-                }
                 if let Some(work) = self.steps.get_mut(&step).filter(|work| work.scope.tag == message.get_tag()) {
                     self.verifier.sample_message(context, work, message.get_parts());
                     work.handle_message(context, message);
@@ -247,7 +255,7 @@ impl Trainer {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        self.verifier.handle_tick(context);
+        self.verifier.handle_tick(context, &self.steps);
         let now = context.now;
         while let Some((_, sender, message)) = self
             .deferred_messages

@@ -1,33 +1,26 @@
 //! A receiver's part: it samples results after they have arrived, and waits for a checker's approval.
-//!
-//! The distance between two samples is uniform, so the next one is never predictable, and never far.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 use shapeshift_model::compute::ResultKind;
 
-use super::claim::{Statement, compute_transcript_digest};
+use super::claim::{Claim, Statement, compute_transcript_digest};
 use super::deadline::Deadline;
+use super::omissions::Omissions;
+use super::sample_schedule::{SampleSchedule, is_reduction_part};
 use crate::context::Context;
 use crate::identity::Signature;
 use crate::ledger::MemberId;
 use crate::message::{Challenge, ResultId, ResultItem, VerificationMessage};
+use crate::replica::training::record::StepRecord;
 use crate::replica::training::step::StepWork;
 use crate::version::Digest;
 
-/// The most steps between two samples of a producer's activations, input gradients or targets. A check costs one pass.
-const MAX_TENSOR_INTERVAL_STEPS: u64 = 24;
-/// The same for its contributions and its sums. Proving a contribution costs all passes of a step.
-const MAX_GRADIENT_INTERVAL_STEPS: u64 = 44;
-/// All of a producer's secondary checkers together sample this many times less often than its primary one.
-const SECONDARY_INTERVAL_FACTOR: u64 = 8;
-/// Open members are sampled this many times as often. A newcomer's first sample comes as much sooner.
-const UNPROVEN_RATE_FACTOR: u64 = 3;
-/// The number of consecutive unanswered challenges after which the next are urgent.
-const URGENT_FAILURE_COUNT: u32 = 2;
+/// The score of omissions from which challenges are urgent.
+const URGENT_OMISSION_SCORE: f32 = 2.0;
 
 struct PendingChallenge {
     challenge: Challenge,
@@ -36,96 +29,98 @@ struct PendingChallenge {
 }
 
 /// The sampling of one producer's results of one kind.
-#[derive(Default)]
 struct Sampler {
-    /// The number of results that precede the next sample.
-    skip_count: Option<u64>,
+    schedule: SampleSchedule,
     pending: Option<PendingChallenge>,
-    /// Challenges without an approval, since the last one with.
-    failure_count: u32,
+    /// See `ResultId::get_order`.
+    last_order: (u64, u64),
+    /// The checker of the last challenge, if that got no approval.
+    failed_checker: Option<MemberId>,
+    /// The sample is the producer's contribution to its own shard, which only the proof of its next sum reveals.
+    awaits_own_contribution: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Challenger {
     samplers: BTreeMap<(MemberId, ResultKind), Sampler>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum SampleReason {
-    First,
-    Periodic,
-    /// The previous challenge was not answered, so this sample follows within a step.
-    Retry,
-}
-
-/// Draws the number of results like `item` of `producer` that this node leaves unchecked.
-fn draw_skip_count(
-    context: &mut Context,
-    work: &StepWork,
-    producer: MemberId,
-    item: ResultItem,
-    reason: SampleReason,
-) -> u64 {
-    let is_first = reason == SampleReason::First;
-    let Context { ledger, member_id, stage_index, .. } = *context;
-    let (results_per_step, interval_steps) = match item {
-        ResultItem::Tensor { .. } => {
-            let owners = work.scope.routes.get_owners(ledger.get_member_stage(producer).unwrap_or(stage_index));
-            (owners.iter().filter(|id| **id == producer).count(), if is_first { 1 } else { MAX_TENSOR_INTERVAL_STEPS })
-        }
-        _ => {
-            let owners = work.get_reduction_record().shards.iter().map(|(owner, _)| *owner);
-            let checkers: BTreeSet<_> = owners.clone().filter(|id| ledger.may_check_work(*id, producer)).collect();
-            let is_primary = checkers.range(producer..).chain(&checkers).next().is_none_or(|id| *id == member_id);
-            let factor =
-                if is_primary { 1 } else { SECONDARY_INTERVAL_FACTOR * ledger.replicas[stage_index].len() as u64 };
-            let owner = if matches!(item, ResultItem::Sum { .. }) { producer } else { member_id };
-            (owners.filter(|id| *id == owner).count(), factor * MAX_GRADIENT_INTERVAL_STEPS)
-        }
-    };
-    let exposure = ledger.admission.records.get(&producer).and_then(|record| record.exposure.first());
-    let is_newcomer = is_first && exposure.is_some_and(|interval| interval.first_epoch > 0);
-    let rate_factor = if is_newcomer || !ledger.admission.is_vetted(producer) { UNPROVEN_RATE_FACTOR } else { 1 };
-    let interval_steps = if reason == SampleReason::Retry { 1 } else { interval_steps.div_ceil(rate_factor) };
-    context.environment.rng.random_range(0..(results_per_step as u64 * interval_steps).max(1))
+    pub omissions: Omissions,
+    pub challenge_count: u64,
+    pub timeout_count: u64,
 }
 
 impl Challenger {
-    /// Counts a result that `producer` has sent according to the plan. Returns the deadline if it is sampled.
+    /// Counts a result of `work`, and returns its sampler if it is the next sample.
+    fn count_result(
+        &mut self,
+        context: &mut Context,
+        work: &StepWork,
+        key: (MemberId, ResultKind),
+    ) -> Option<&mut Sampler> {
+        let sampler = self.samplers.entry(key).or_insert_with(|| Sampler {
+            schedule: SampleSchedule::new(context, key),
+            pending: None,
+            last_order: (0, 0),
+            failed_checker: None,
+            awaits_own_contribution: false,
+        });
+        let is_sample = sampler.schedule.count_result(context, work) && sampler.pending.is_none();
+        is_sample.then(|| sampler.schedule.draw_interval(context, false))?;
+        Some(sampler)
+    }
+
+    /// Counts a result that `producer` has sent according to the plan, and challenges it if it is the next sample.
     pub fn sample_result(
         &mut self,
         context: &mut Context,
         work: &StepWork,
         producer: MemberId,
         (item, bytes): (ResultItem, &[u8]),
-    ) -> Option<Deadline> {
-        let sampler = self.samplers.entry((producer, item.get_kind())).or_default();
-        let reason = if sampler.failure_count > 0 { SampleReason::Retry } else { SampleReason::First };
-        let skip_count =
-            sampler.skip_count.get_or_insert_with(|| draw_skip_count(context, work, producer, item, reason));
-        let is_tensor = matches!(item, ResultItem::Tensor { .. });
-        if *skip_count > 0 || sampler.pending.is_some() || (!is_tensor && work.scope.parent.is_none()) {
-            *skip_count = skip_count.saturating_sub(1);
+    ) -> Option<()> {
+        let mut is_sample = self.count_result(context, work, (producer, item.get_kind())).is_some();
+        if item.get_kind() == ResultKind::ShardSum
+            && !work.get_reduction_record().has_error_feedback
+            && work.get_reduction_record().microbatch_owners.contains(&producer)
+            && let Some(sampler) = self.count_result(context, work, (producer, ResultKind::WeightGradient))
+        {
+            (sampler.awaits_own_contribution, is_sample) = (true, true);
+        }
+        let result = is_sample.then(|| ResultId { tag: work.scope.tag, item, digest: Digest::from_content(bytes) })?;
+        self.send_challenge(context, producer, result)
+    }
+
+    /// Challenges the producer's own term in `claim`, the proof of a sum, if that term has been sampled.
+    pub fn sample_own_contribution(&mut self, context: &mut Context, record: &StepRecord, claim: &Claim) -> Option<()> {
+        self.find_pending(claim.producer, claim.result)?;
+        let mut inputs = record.list_inputs(context, claim.result.item, None)?.into_iter().zip(&claim.inputs);
+        let ((producer, item), (bytes, _)) = inputs.find(|((sender, _), _)| *sender == claim.producer)?;
+        let is_sample =
+            std::mem::take(&mut self.samplers.get_mut(&(producer, item.get_kind()))?.awaits_own_contribution);
+        self.send_challenge(context, producer, is_sample.then(|| record.identify_result(item, bytes))?)
+    }
+
+    fn send_challenge(&mut self, context: &mut Context, producer: MemberId, result: ResultId) -> Option<()> {
+        let (key, &Context { ledger, member_id, .. }) = ((producer, result.item.get_kind()), &*context);
+        let sampler = self.samplers.get_mut(&key).filter(|sampler| sampler.pending.is_none())?;
+        if result.get_order() <= sampler.last_order {
+            sampler.schedule.draw_interval(context, true);
             return None;
         }
-        sampler.skip_count = Some(draw_skip_count(context, work, producer, item, SampleReason::Periodic));
-        let mut checkers = context.ledger.list_checkers(producer);
+        let mut checkers = ledger.list_checkers(producer);
+        checkers.retain(|checker| ledger.is_available(*checker));
         // Nobody could settle a dispute between only two operators.
-        if context.ledger.count_operators(checkers.iter().copied()) < 2 {
+        if ledger.count_operators(checkers.iter().copied()) < 2 {
             return None;
         }
-        checkers.retain(|checker| is_tensor || *checker == context.member_id);
-        let rng = &mut context.environment.rng;
-        let challenge = Challenge {
-            result: ResultId { tag: work.scope.tag, item, digest: Digest::from_content(bytes) },
-            checker: *checkers.choose(rng)?,
-            seed: rng.random(),
-            is_urgent: sampler.failure_count >= URGENT_FAILURE_COUNT,
-        };
+        checkers
+            .retain(|id| if is_reduction_part(key.1) { *id == member_id } else { Some(*id) != sampler.failed_checker });
+        let (rng, is_urgent) = (&mut context.environment.rng, self.omissions.get_score(key) >= URGENT_OMISSION_SCORE);
+        let challenge = Challenge { result, checker: *checkers.choose(rng)?, seed: rng.random(), is_urgent };
         context.send(producer, VerificationMessage::Challenge(challenge).into());
-        let deadline = Deadline::new(context, challenge.result);
+        let deadline = Deadline::new(context, result);
         sampler.pending = Some(PendingChallenge { challenge, deadline, transcript_digest: None });
-        Some(deadline)
+        sampler.last_order = result.get_order();
+        self.challenge_count += 1;
+        Some(())
     }
 
     fn find_pending(&mut self, producer: MemberId, result: ResultId) -> Option<&mut PendingChallenge> {
@@ -167,17 +162,23 @@ impl Challenger {
         let approval = Statement::Approval { producer, result, transcript_digest };
         let sampler = self.samplers.get_mut(&(producer, result.item.get_kind()))?;
         if approval.is_signed_by(context, challenge.checker, signature) {
-            (sampler.pending, sampler.failure_count) = (None, 0);
+            (sampler.pending, sampler.failed_checker) = (None, None);
+            self.omissions.record_answer(context, (producer, result.item.get_kind()));
         }
         Some(())
     }
 
     pub fn expire_challenges(&mut self, context: &mut Context) {
-        for sampler in self.samplers.values_mut() {
-            if sampler.pending.take_if(|pending| pending.deadline.has_passed(context)).is_some() {
-                sampler.failure_count += 1;
-                sampler.skip_count = None;
+        for (key, sampler) in &mut self.samplers {
+            if let Some(pending) = sampler.pending.take_if(|pending| pending.deadline.has_passed(context)) {
+                sampler.schedule.draw_interval(context, true);
+                sampler.failed_checker = Some(pending.challenge.checker);
+                self.timeout_count += 1;
+                if pending.deadline.has_used_all_steps(context) {
+                    self.omissions.record_omission(*key);
+                }
             }
         }
+        self.omissions.forget_unavailable_members(context);
     }
 }

@@ -14,7 +14,8 @@ use crate::ledger::{MemberId, Offense};
 use crate::message::{ResultItem, VerificationMessage};
 use crate::replica::training::record::StepRecord;
 
-const MAX_JOBS_PER_SENDER: usize = 8;
+/// Bounds the jobs of one sender that are running, or have finished since the last save or abort.
+const MAX_JOBS_PER_SENDER: usize = 16;
 /// A checker confirms an accusation only if the accuser has computed nearly the same result. Otherwise replicas with
 /// unrelated faults could outvote a correct one.
 const MAX_ACCUSER_DISTANCE: f64 = 0.2;
@@ -27,7 +28,10 @@ pub(crate) struct CheckOutput {
 
 #[derive(Default)]
 pub(super) struct Checker {
-    job_counts: BTreeMap<MemberId, usize>,
+    /// Each sender's running jobs, and those that have finished in `period`.
+    job_counts: BTreeMap<MemberId, (usize, usize)>,
+    /// An attempt and a saved step.
+    period: (u64, u64),
     pub check_count: u64,
     /// The largest `Check::error_ratio` of an approved result.
     pub max_error_ratio: f64,
@@ -90,13 +94,17 @@ impl Checker {
         (sender, is_urgent): (MemberId, bool),
         evidence: Evidence,
     ) -> Option<()> {
-        let (claim, job_count) = (&evidence.claim, self.job_counts.entry(sender).or_default());
+        let period = (context.ledger.attempt, context.ledger.get_saved_step());
+        if std::mem::replace(&mut self.period, period) != period {
+            self.job_counts.values_mut().for_each(|(_, finished_count)| *finished_count = 0);
+        }
+        let (claim, (running_count, finished_count)) = (&evidence.claim, self.job_counts.entry(sender).or_default());
         let is_party = match evidence.accuser_sketch {
             Some(_) => context.ledger.may_check_work(sender, claim.producer),
             None => sender == claim.producer && context.ledger.may_check_work(context.member_id, sender),
         };
         if !is_party
-            || *job_count >= MAX_JOBS_PER_SENDER
+            || *running_count + *finished_count >= MAX_JOBS_PER_SENDER
             || !Statement::Claim(claim).is_signed_by(context, claim.producer, &evidence.signature)
         {
             return None;
@@ -104,12 +112,12 @@ impl Checker {
         submit_verification_job(context, is_urgent, create_job(context, record, claim)?, move |check| {
             VerificationJobResult::Checked(Box::new(CheckOutput { sender, evidence, check }))
         });
-        *job_count += 1;
+        *running_count += 1;
         Some(())
     }
 
     pub fn finish_check(&mut self, context: &mut Context, CheckOutput { sender, evidence, check }: CheckOutput) {
-        self.job_counts.entry(sender).and_modify(|count| *count -= 1);
+        self.job_counts.entry(sender).and_modify(|counts| *counts = (counts.0 - 1, counts.1 + 1));
         let (Ok(check), claim) = (check, &evidence.claim) else { return };
         self.check_count += 1;
         match (&evidence.accuser_sketch, check.finding) {

@@ -1,4 +1,4 @@
-//! How long the parties of a challenge wait for each other, and keep its step's weights and tensors.
+//! How long the parties of a challenge wait for each other.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ const MIN_DURATION: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(600);
 /// The saved steps after the sampled one that a proof may take. That of a contribution repeats a step in idle time.
 const PROOF_STEP_COUNT: u64 = 2;
-const CONTRIBUTION_PROOF_STEP_COUNT: u64 = 6;
+const CONTRIBUTION_PROOF_STEP_COUNT: u64 = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct Deadline {

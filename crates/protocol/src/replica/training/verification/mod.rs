@@ -8,8 +8,10 @@ mod checker;
 mod claim;
 mod deadline;
 mod evidence;
+mod omissions;
 mod prover;
 mod retained_steps;
+mod sample_schedule;
 mod votes;
 
 use std::collections::BTreeMap;
@@ -31,6 +33,10 @@ use crate::ledger::MemberId;
 use crate::message::{ResultItem, StepBody, StepTag, VerificationMessage};
 use crate::replica::ReplicaJobResult;
 use crate::status::Status;
+
+/// The scores of omissions at which a peer is reported.
+const MAX_MISSING_PROOF_SCORE: f32 = 8.0;
+const MAX_MISSING_SIGNATURE_SCORE: f32 = 4.0;
 
 pub(crate) enum VerificationJobResult {
     Sketched(SketchOutput),
@@ -60,28 +66,30 @@ pub(in crate::replica) struct Verifier {
 }
 
 impl Verifier {
-    /// Sees every message that `work` accepts, and challenges some of the results in them.
+    /// Sees every message that `work` accepts, and challenges some of the results that it uses. Correct
+    /// duplicates would otherwise hide a wrong result.
     pub(super) fn sample_message(
         &mut self,
         context: &mut Context,
         work: &StepWork,
         (sender, body): (MemberId, &StepBody),
     ) -> Option<()> {
-        let (item, bytes) =
-            body.get_result().filter(|_| sender != context.member_id && context.ledger.verifies_work())?;
-        let shard_owner = work.get_reduction_record().find_shard(item).map(|(owner, _)| *owner);
-        let is_planned = match item {
-            ResultItem::Tensor { kind, microbatch_index } => {
-                work.scope.routes.get_source(context, kind, microbatch_index)? == sender
+        let (item, bytes) = body.get_result().filter(|_| context.ledger.verifies_work() && work.needs_result(body))?;
+        let (reduction, own_id) = (work.get_reduction_record(), context.member_id);
+        match item {
+            ResultItem::Sum { .. } if reduction.find_shard(item)?.0 != sender => None,
+            // Contributions count once they are in this node's sum, because until then a later one replaces them.
+            ResultItem::Sum { revision, shard_index } if sender == own_id => {
+                let item = ResultItem::Contribution { revision, shard_index };
+                for &contributor in context.ledger.replicas[context.stage_index].iter().filter(|id| **id != own_id) {
+                    if let Some(bytes) = reduction.payloads.get(&(contributor, item)) {
+                        self.challenger.sample_result(context, work, contributor, (item, bytes));
+                    }
+                }
+                Some(())
             }
-            ResultItem::Contribution { .. } => shard_owner? == context.member_id,
-            ResultItem::Sum { .. } => shard_owner? == sender,
-        };
-        let deadline = is_planned.then(|| self.challenger.sample_result(context, work, sender, (item, bytes)))??;
-        let mut record = shard_owner.and_then(|_| work.create_record(context))?;
-        (record.tensors, record.reduction.payloads) = Default::default();
-        self.retained_steps.pin_record((sender, item.get_kind()), deadline, record);
-        Some(())
+            _ => self.challenger.sample_result(context, work, sender, (item, bytes)),
+        }
     }
 
     pub(super) fn close_step(&mut self, context: &mut Context, work: StepWork) {
@@ -101,7 +109,7 @@ impl Verifier {
         let find_record = |context: &Context, tag: StepTag| {
             let work = open_steps.get(&tag.position.step).filter(|work| work.scope.tag == tag);
             let record = work.and_then(|work| work.create_record(context));
-            record.map(Arc::new).or_else(|| self.retained_steps.find_record(tag))
+            record.map(Arc::new).or_else(|| self.retained_steps.find_record(tag).cloned())
         };
         match message {
             _ if !context.ledger.verifies_work() || !context.ledger.is_replica(sender) => {}
@@ -127,9 +135,10 @@ impl Verifier {
                 let stream =
                     context.ledger.replicas[context.stage_index].contains(&sender).then_some((sender, is_urgent))?;
                 let evidence = self.assembler.add_part(context, stream, (offset, byte_count), &bytes)?;
-                let result = evidence.claim.result;
-                let record = find_record(context, result.tag)?;
-                self.retained_steps.unpin_record((sender, result.item.get_kind()), result.tag);
+                let record = find_record(context, evidence.claim.result.tag)?;
+                if sender == evidence.claim.producer {
+                    self.challenger.sample_own_contribution(context, &record, &evidence.claim);
+                }
                 self.checker.start_check(context, &record, stream, evidence)?
             }
             VerificationMessage::Approval { producer, result, signature } if producer == context.member_id => {
@@ -152,15 +161,26 @@ impl Verifier {
         }
     }
 
-    pub(super) fn handle_tick(&mut self, context: &mut Context) {
+    pub(super) fn handle_tick(&mut self, context: &mut Context, open_steps: &BTreeMap<u64, StepWork>) {
         self.challenger.expire_challenges(context);
-        self.prover.drop_expired(context);
+        let is_retained = |tag: StepTag| {
+            open_steps.contains_key(&tag.position.step) || self.retained_steps.find_record(tag).is_some()
+        };
+        self.prover.drop_expired(context, is_retained);
         self.votes.repeat_proposals(context);
         self.assembler.drop_expired(context.now);
         self.retained_steps.drop_expired(context);
     }
 
+    /// A producer reports the sender of its inputs before its own receivers report it for the same missing proofs.
+    pub fn list_withholding_members(&self) -> Vec<MemberId> {
+        let producers = self.challenger.omissions.list_members(MAX_MISSING_PROOF_SCORE);
+        producers.union(&self.prover.omissions.list_members(MAX_MISSING_SIGNATURE_SCORE)).copied().collect()
+    }
+
     pub fn describe_checks(&self, status: &mut Status) {
+        status.verification.challenge_count = self.challenger.challenge_count;
+        status.verification.timeout_count = self.challenger.timeout_count;
         status.verification.check_count = self.checker.check_count;
         status.verification.max_error_ratio = self.checker.max_error_ratio;
     }

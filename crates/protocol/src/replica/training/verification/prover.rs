@@ -10,15 +10,20 @@ use shapeshift_model::compute::{GradientSumId, JobError, ResultKind, ShardProjec
 use super::claim::{Claim, Statement, Terms, commit_sketches};
 use super::deadline::Deadline;
 use super::evidence::Evidence;
+use super::omissions::Omissions;
 use super::{VerificationJobResult, submit_verification_job};
 use crate::context::Context;
 use crate::identity::Signature;
 use crate::ledger::MemberId;
-use crate::message::{Challenge, ResultId, VerificationMessage};
+use crate::message::{Challenge, ResultId, StepTag, VerificationMessage};
 use crate::replica::training::record::StepRecord;
+use crate::version::Digest;
 
 /// Bounds the contributions that are being proved, each of which has a gradient sum.
 const MAX_SKETCH_JOB_COUNT: usize = 2;
+/// Bound the rate at which one challenger can make this node repeat all passes of a step.
+const CONTRIBUTION_INTERVAL_STEPS: u64 = 3;
+const CONTRIBUTION_BURST_STEPS: u64 = 9;
 
 struct ProofInput {
     sender: MemberId,
@@ -29,7 +34,10 @@ struct ProofInput {
 
 /// A proof that has not been sent yet.
 struct Draft {
-    record: Arc<StepRecord>,
+    /// `None` once the inputs are chosen, or the step is no longer retained.
+    record: Option<Arc<StepRecord>>,
+    function_digest: Digest,
+    output: Bytes,
     /// For a contribution, the sketch of each microbatch so far.
     sketches: Vec<Sketch>,
     /// The sum of those microbatches and its sketch, until all are done.
@@ -55,13 +63,17 @@ pub(super) struct Prover {
     /// The last challenge of each challenger and kind.
     proofs: BTreeMap<(MemberId, ResultKind), Proof>,
     sketch_job_count: usize,
+    /// The first step of which each challenger may challenge another contribution.
+    contribution_due_steps: BTreeMap<MemberId, u64>,
+    /// The signatures that urgent proofs have waited for in vain.
+    pub omissions: Omissions,
 }
 
 impl Proof {
     /// Submits the job for the next microbatch and returns true, or else commits to the sketches.
     fn advance_sketches(&mut self, context: &mut Context, challenger: MemberId) -> Option<bool> {
         let (Challenge { result, seed, is_urgent, .. }, draft) = (self.challenge, self.draft.as_mut()?);
-        let record = &draft.record;
+        let record = draft.record.as_ref()?;
         let Some(index) = record.find_microbatch(context.member_id, result.item, Some(draft.sketches.len())) else {
             let (digest, norms) = commit_sketches(&draft.sketches);
             context.send(challenger, VerificationMessage::Commitment { result, digest, norms }.into());
@@ -86,6 +98,7 @@ impl Proof {
     /// Asks the senders of the inputs to sign them. Otherwise a producer could claim any inputs.
     fn request_signatures(&mut self, context: &mut Context) -> Option<()> {
         let (item, Draft { record, term_index, inputs, .. }) = (self.challenge.result.item, self.draft.as_mut()?);
+        let record = record.take()?;
         let microbatch_index = record.find_microbatch(context.member_id, item, *term_index);
         let create_input = |(sender, item)| {
             let bytes = record.get_payload(sender, item)?.clone();
@@ -99,6 +112,7 @@ impl Proof {
         for input in inputs {
             context.send(input.sender, VerificationMessage::SignatureRequest(input.result).into());
         }
+        context.free_buffers(record);
         self.send_complete_claim(context)
     }
 
@@ -106,18 +120,17 @@ impl Proof {
         let Challenge { result, checker, seed, is_urgent } = self.challenge;
         let inputs = self.draft.as_ref()?.inputs.iter().map(|input| Some((input.bytes.clone(), input.signature?)));
         let inputs = inputs.collect::<Option<_>>()?;
-        let Draft { record, sketches, term_index, .. } = self.draft.take()?;
+        let Draft { function_digest, output, sketches, term_index, .. } = self.draft.take()?;
         let claim = Claim {
             producer: context.member_id,
             result,
-            function_digest: record.compute_function_digest(context.ledger, result.item)?,
+            function_digest,
             inputs,
             terms: term_index.map(|term_index| Terms { seed, sketches, term_index }),
-            output: record.get_payload(context.member_id, result.item)?.clone(),
+            output,
         };
         let signature = Statement::Claim(&claim).create_signature(context);
         Evidence { claim, signature, accuser_sketch: None }.send_parts(context, &[checker], is_urgent);
-        context.free_buffers(record);
         Some(())
     }
 }
@@ -136,20 +149,35 @@ impl Prover {
         challenge: Challenge,
     ) -> Option<()> {
         let (result, key) = (challenge.result, (challenger, challenge.result.item.get_kind()));
-        let get_order = |result: ResultId| (result.tag.attempt, result.tag.position.step);
         let is_contribution = key.1 == ResultKind::WeightGradient;
-        if self.proofs.get(&key).is_some_and(|previous| get_order(previous.challenge.result) >= get_order(result))
+        if self.proofs.get(&key).is_some_and(|previous| previous.challenge.result.get_order() >= result.get_order())
             || (is_contribution && self.sketch_job_count >= MAX_SKETCH_JOB_COUNT)
             || (is_contribution && challenger != challenge.checker)
             || !context.ledger.may_check_work(challenge.checker, context.member_id)
         {
             return None;
         }
-        record.find_own_result(context, result, challenger)?;
+        let output = record.find_own_result(context, result, challenger)?.clone();
+        let function_digest = record.compute_function_digest(context.ledger, result.item)?;
+        if is_contribution {
+            let (step, due_step) =
+                (result.tag.position.step, self.contribution_due_steps.entry(challenger).or_default());
+            *due_step =
+                (*due_step).clamp(step.saturating_sub(CONTRIBUTION_BURST_STEPS), step + CONTRIBUTION_INTERVAL_STEPS);
+            (*due_step <= step).then(|| *due_step += CONTRIBUTION_INTERVAL_STEPS)?;
+        }
         let partial_sum = is_contribution.then(Default::default);
-        let draft = Some(Draft { record, sketches: Vec::new(), partial_sum, term_index: None, inputs: Vec::new() });
+        let draft = Some(Draft {
+            record: Some(record),
+            function_digest,
+            output,
+            sketches: Vec::new(),
+            partial_sum,
+            term_index: None,
+            inputs: Vec::new(),
+        });
         let proof = Proof { challenge, deadline: Deadline::new(context, result), draft };
-        self.proofs.insert(key, proof).into_iter().for_each(|previous| context.free_buffers(previous));
+        self.proofs.insert(key, proof).into_iter().for_each(|previous| self.drop_proof(context, previous));
         let proof = self.proofs.get_mut(&key)?;
         if !is_contribution {
             return proof.request_signatures(context);
@@ -190,6 +218,7 @@ impl Prover {
                 && Statement::Result(result).is_signed_by(context, sender, &signature)
             {
                 input.signature = Some(signature);
+                self.omissions.record_answer(context, (sender, result.item.get_kind()));
                 proof.send_complete_claim(context);
             }
         }
@@ -206,8 +235,23 @@ impl Prover {
         }
     }
 
-    pub fn drop_expired(&mut self, context: &mut Context) {
+    pub fn drop_expired(&mut self, context: &mut Context, is_retained: impl Fn(StepTag) -> bool) {
+        for draft in self.proofs.values_mut().filter_map(|proof| proof.draft.as_mut()) {
+            if let Some(record) = draft.record.take_if(|record| !is_retained(record.tag)) {
+                context.free_buffers((record, draft.partial_sum.take()));
+            }
+        }
         let expired = Vec::from_iter(self.proofs.extract_if(.., |_, proof| proof.deadline.has_passed(context)));
-        expired.into_iter().for_each(|proof| context.free_buffers(proof));
+        expired.into_iter().for_each(|(_, proof)| self.drop_proof(context, proof));
+        self.omissions.forget_unavailable_members(context);
+    }
+
+    fn drop_proof(&mut self, context: &mut Context, proof: Proof) {
+        let draft =
+            proof.draft.as_ref().filter(|_| proof.challenge.is_urgent && proof.deadline.has_used_all_steps(context));
+        for input in draft.into_iter().flat_map(|draft| &draft.inputs).filter(|input| input.signature.is_none()) {
+            self.omissions.record_omission((input.sender, input.result.item.get_kind()));
+        }
+        context.free_buffers(proof);
     }
 }

@@ -1,0 +1,101 @@
+//! Decides which of a producer's results of one kind a receiver samples.
+//!
+//! The distance between two samples is uniform, so the next one is never predictable, and never far.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use shapeshift_model::compute::ResultKind;
+
+use crate::context::Context;
+use crate::ledger::MemberId;
+use crate::replica::training::step::StepWork;
+
+/// The most steps between two samples of activations, input gradients or targets. A check costs one pass.
+const MAX_TENSOR_INTERVAL_STEPS: f64 = 24.0;
+/// The same for contributions and sums. Proving a contribution costs all passes of a step.
+const MAX_REDUCTION_INTERVAL_STEPS: f64 = 44.0;
+/// All of a producer's secondary checkers together sample this many times less often than its primary one.
+const SECONDARY_INTERVAL_FACTOR: usize = 8;
+/// Open members are sampled this many times as often. A newcomer's first sample comes as much sooner.
+const UNPROVEN_RATE_FACTOR: f64 = 3.0;
+
+pub(super) fn is_reduction_part(kind: ResultKind) -> bool {
+    matches!(kind, ResultKind::WeightGradient | ResultKind::ShardSum)
+}
+
+pub(super) struct SampleSchedule {
+    producer: MemberId,
+    kind: ResultKind,
+    /// The distance to the next sample.
+    remaining_steps: f64,
+    /// A step, and the distance that each of its results covers.
+    steps_per_result: Option<(u64, f64)>,
+    is_retry: bool,
+}
+
+impl SampleSchedule {
+    pub fn new(context: &mut Context, (producer, kind): (MemberId, ResultKind)) -> Self {
+        let mut schedule = Self { producer, kind, remaining_steps: 0.0, steps_per_result: None, is_retry: false };
+        schedule.draw_interval(context, false);
+        let exposure = context.ledger.admission.records.get(&producer).and_then(|record| record.exposure.first());
+        if !is_reduction_part(kind) {
+            schedule.remaining_steps /= MAX_TENSOR_INTERVAL_STEPS;
+        } else if exposure.is_some_and(|interval| interval.first_epoch > 0) {
+            schedule.remaining_steps /= UNPROVEN_RATE_FACTOR;
+        }
+        schedule
+    }
+
+    /// A retry follows within one step.
+    pub fn draw_interval(&mut self, context: &mut Context, is_retry: bool) {
+        let max_steps = match self.kind {
+            _ if is_retry => 1.0,
+            kind if is_reduction_part(kind) => MAX_REDUCTION_INTERVAL_STEPS,
+            _ => MAX_TENSOR_INTERVAL_STEPS,
+        };
+        let rate_factor = if context.ledger.admission.is_vetted(self.producer) { 1.0 } else { UNPROVEN_RATE_FACTOR };
+        self.remaining_steps = context.environment.rng.random_range(0.0..max_steps / rate_factor);
+        (self.is_retry, self.steps_per_result) = (is_retry, None);
+    }
+
+    /// Counts a result of `work`, and returns whether a sample is due.
+    pub fn count_result(&mut self, context: &Context, work: &StepWork) -> bool {
+        let step = work.scope.tag.position.step;
+        let distance = match self.steps_per_result {
+            Some((cached_step, distance)) if cached_step >= step => distance,
+            _ => self.steps_per_result.insert((step, 1.0 / self.count_results_per_step(context, work).max(1) as f64)).1,
+        };
+        self.remaining_steps -= distance;
+        self.remaining_steps < 0.0
+    }
+
+    /// Tensors to other receivers count too, so that the producer's rate of samples does not depend on their number.
+    fn count_results_per_step(
+        &self,
+        &Context { ledger, member_id, stage_index, .. }: &Context,
+        work: &StepWork,
+    ) -> usize {
+        let producer = self.producer;
+        if !is_reduction_part(self.kind) {
+            let owners = work.scope.routes.get_owners(ledger.get_member_stage(producer).unwrap_or(stage_index));
+            return owners.iter().filter(|owner| **owner == producer).count();
+        }
+        let owners = work.get_reduction_record().shards.iter().map(|(owner, _)| *owner);
+        let mut checkers = BTreeSet::from_iter(ledger.list_checkers(producer));
+        let has_owner = owners.clone().any(|owner| checkers.contains(&owner));
+        checkers
+            .retain(|id| if has_owner { owners.clone().any(|owner| owner == *id) } else { ledger.is_available(*id) });
+        let is_primary = checkers.range(producer..).chain(&checkers).next() == Some(&member_id);
+        let factor = if is_primary || self.is_retry {
+            1
+        } else {
+            SECONDARY_INTERVAL_FACTOR * ledger.replicas[stage_index].len()
+        };
+        let is_counted = |owner: &MemberId| match self.kind {
+            ResultKind::ShardSum => *owner == producer,
+            _ => *owner == member_id || (*owner == producer && !work.get_reduction_record().has_error_feedback),
+        };
+        factor * owners.filter(is_counted).count()
+    }
+}
