@@ -92,6 +92,13 @@ impl Scheduler {
         Some(LossyUplink { bytes_per_second: uplink.bytes_per_second.min(self.rate_limit), ..uplink })
     }
 
+    /// Records a message of `byte_count` bytes from a peer.
+    pub fn record_received(&self, byte_count: usize) {
+        self.estimator
+            .iter()
+            .for_each(|estimator| estimator.lock().record_received(Instant::now().into_std(), byte_count));
+    }
+
     /// Returns the time to add to timeouts while the uplink has a long queue.
     pub fn get_timeout_margin(&self) -> Duration {
         let get_margin =

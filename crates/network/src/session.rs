@@ -155,7 +155,12 @@ impl Session {
 
     /// Returns the `Tensor` bytes that have left the queue and wait for the scheduler or the congestion window.
     pub fn get_unsent_tensor_bytes(&self) -> usize {
-        self.unwritten_tensor_bytes.load(Ordering::Relaxed) + self.activity.lock().buffered_tensor_bytes as usize
+        self.unwritten_tensor_bytes.load(Ordering::Relaxed) + self.get_buffered_tensor_bytes() as usize
+    }
+
+    /// Returns the `Tensor` bytes that waited for the congestion window at the last check.
+    pub fn get_buffered_tensor_bytes(&self) -> u64 {
+        self.activity.lock().buffered_tensor_bytes
     }
 
     pub fn get_last_use_time(&self) -> Instant {

@@ -18,6 +18,9 @@ use crate::{
 
 /// A peer that takes this long for 64 KiB of a message is disconnected, which releases its share of the budget.
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// The uplink time of the tensor bytes that may wait for one path's window. It exceeds the interval between checks.
+const MAX_BUFFERED_DURATION: Duration = Duration::from_millis(400);
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// The reason why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +75,9 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
             let (mut header, mut remaining) =
                 writer.encode_frame(frame, if unframed_bytes <= 2 * CHUNK_BYTES { stripe_count } else { 0 });
             while !header.is_empty() || !remaining.is_empty() {
+                while priority == Priority::Tensor && is_path_backlogged(shared, session) {
+                    tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
+                }
                 let byte_count = loop {
                     let position = (priority, *rank.borrow_and_update(), queue_time);
                     tokio::select! {
@@ -93,6 +99,13 @@ pub(crate) async fn write_messages(shared: &Shared, session: &Session, priority:
             }
         }
     }
+}
+
+/// Whether further writes would only wait in QUIC's buffer, and so take uplink time from peers that could use it.
+fn is_path_backlogged(shared: &Shared, session: &Session) -> bool {
+    let bit_count = 8 * session.get_buffered_tensor_bytes();
+    let exceeds_limit = |rate: u64| bit_count as f64 > rate as f64 * MAX_BUFFERED_DURATION.as_secs_f64();
+    bit_count > 0 && shared.scheduler.get_uplink_bits_per_second().is_some_and(exceeds_limit)
 }
 
 /// Chooses the parity of the message after `message`, assuming that it is similar.
@@ -144,6 +157,7 @@ pub(crate) async fn read_messages(
         }
         let (bytes, reservation) = buffer.into_parts();
         shared.received_bytes[priority as usize].fetch_add(length as u64, Ordering::Relaxed);
+        shared.scheduler.record_received(length);
         session.record_use(priority == Priority::Tensor);
         let message = Incoming { peer: session.peer, priority, bytes, _reservation: reservation };
         shared.incoming.send(message).await.map_err(|_| StreamError::ReceiverDropped)?;

@@ -6,6 +6,7 @@
 
 mod base_rtt;
 mod capacity;
+mod downlink;
 mod overload;
 mod path;
 mod random_loss;

@@ -42,6 +42,8 @@ struct Simulation {
     jitter: Duration,
     /// Acknowledgements wait in a queue whose length varies between this and twice this.
     reverse_delay: Duration,
+    /// The rate at which messages arrive during a burst.
+    receive_rate: f64,
     /// The rate at which the application produces bytes during a burst.
     application_rate: f64,
     /// The receivers acknowledge nothing in these ranges of milliseconds after the start of a burst.
@@ -77,6 +79,7 @@ impl Simulation {
             buffer_duration: Duration::from_secs(4),
             jitter: Duration::ZERO,
             reverse_delay: Duration::ZERO,
+            receive_rate: 0.0,
             application_rate: f64::INFINITY,
             receiver_pauses: Vec::new(),
         };
@@ -102,6 +105,7 @@ impl Simulation {
         let get_duration = |rate: f64| Duration::from_secs_f64(SLICE_BYTES as f64 / rate);
         while sent_count < slice_count + lost_count || !feedback.is_empty() {
             let now = self.now;
+            self.estimator.lock().record_received(now, (self.receive_rate * TICK.as_secs_f64()) as usize);
             while sent_count < slice_count + lost_count && next_send_time <= now + BURST_DURATION {
                 let path_index = path_indices[(sent_count / MESSAGE_SLICE_COUNT) as usize % path_indices.len()];
                 let path = &mut self.paths[path_index];
@@ -288,6 +292,19 @@ fn short_messages_with_late_acknowledgements_do_not_limit_a_later_burst() {
     }
     let report = simulation.send_burst(&[1], 1_000_000);
     assert!(report.utilization > 0.9, "{report:?}");
+}
+
+#[test]
+fn queue_on_the_own_downlink_does_not_lower_the_estimate() {
+    let mut simulation = Simulation::new(100.0, &[80, 80]);
+    simulation.send_for_seconds(&[0, 1], 3.0);
+    (simulation.reverse_delay, simulation.receive_rate) = (Duration::from_millis(50), simulation.link_rate);
+    let report = simulation.send_for_seconds(&[0, 1], 8.0);
+    assert!(report.utilization > 0.8 && simulation.get_relative_estimate() > 0.9, "{report:?}");
+    simulation.link_rate /= 2.0;
+    simulation.send_for_seconds(&[0, 1], 8.0);
+    let report = simulation.send_for_seconds(&[0, 1], 8.0);
+    assert!(report.max_uplink_delay < Duration::from_millis(250), "{report:?}");
 }
 
 #[test]

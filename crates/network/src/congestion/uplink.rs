@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use super::{
     Acknowledgement, SentPacket,
     capacity::CapacityFilter,
+    downlink::DownlinkLoad,
     overload::{Overload, OverloadDetector},
     random_loss::RandomLossDetector,
 };
@@ -56,6 +57,9 @@ const LOSS_PRIOR_BYTES: f64 = 64e3;
 const TOLERATED_DELAY: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT_MARGIN: Duration = Duration::from_secs(10);
 
+/// Acknowledgements wait in the queue of a busy downlink, which the senders' path controllers keep below this length.
+const MAX_DOWNLINK_DELAY: Duration = Duration::from_millis(200);
+
 /// The last time at which delay or loss exceeded its threshold.
 #[derive(Clone, Copy, Debug)]
 struct Congestion {
@@ -93,6 +97,7 @@ pub(crate) struct UplinkEstimator {
     window_start_time: Instant,
     recent_acked_bytes: f64,
     recent_lost_bytes: f64,
+    downlink: DownlinkLoad,
     /// Lost bytes whose retransmission the scheduler has not accounted for.
     uncharged_lost_bytes: u64,
 }
@@ -119,6 +124,7 @@ impl UplinkEstimator {
             window_start_time: now,
             recent_acked_bytes: 0.0,
             recent_lost_bytes: 0.0,
+            downlink: DownlinkLoad::default(),
             uncharged_lost_bytes: 0,
         }
     }
@@ -162,7 +168,7 @@ impl UplinkEstimator {
             self.window_bytes = self.window_bytes.max(2 * ack.packet.in_flight_bytes);
         }
         self.filter.record_ack(now, ack.packet.position, &ack);
-        if let Some(overload) = self.overload.record_ack(now, ack, self.get_delay_threshold()) {
+        if let Some(overload) = self.overload.record_ack(now, ack, self.get_overload_threshold()) {
             self.apply_overload(now, overload, (now - ack.packet.send_time).saturating_sub(ack.delay));
         } else if !self.overload.is_overloaded {
             self.previous_capacity = None;
@@ -175,6 +181,12 @@ impl UplinkEstimator {
         self.overload.record_loss(byte_count);
         self.recent_lost_bytes += byte_count as f64;
         self.uncharged_lost_bytes += byte_count;
+    }
+
+    /// Records a message from a peer.
+    pub fn record_received(&mut self, now: Instant, byte_count: usize) {
+        self.advance_window(now);
+        self.downlink.record_received(byte_count);
     }
 
     /// Reverts the present overload's reduction, because its delay has turned out to be propagation.
@@ -191,6 +203,10 @@ impl UplinkEstimator {
 
     /// Returns the capacity in bytes per second, once the node has filled the uplink or reached `INITIAL_RATE`.
     pub fn get_measured_rate(&self) -> Option<f64> {
+        self.downlink.get_retained_capacity().or(self.get_filtered_rate())
+    }
+
+    fn get_filtered_rate(&self) -> Option<f64> {
         self.filter.get_capacity().or(Some(self.filter.get_lower_bound()).filter(|rate| *rate >= INITIAL_RATE))
     }
 
@@ -260,9 +276,16 @@ impl UplinkEstimator {
         DELAY_THRESHOLD + Duration::from_secs_f64(DELAY_THRESHOLD_BYTES / self.get_capacity())
     }
 
+    /// Returns the delay that only a queue on the uplink can explain. A shorter one lowers the rate to `DRAIN_GAIN`, which
+    /// empties such a queue too, but it leaves the capacity unchanged (`journal/rehearsal.md`).
+    fn get_overload_threshold(&self) -> Duration {
+        self.get_delay_threshold()
+            + if self.downlink.get_retained_capacity().is_some() { MAX_DOWNLINK_DELAY } else { Duration::ZERO }
+    }
+
     fn get_drain_rate(&self, delay: Duration) -> f64 {
         let loss_penalty = (LOSS_SLOPE * (self.get_loss_fraction() - LOSS_THRESHOLD)).clamp(0.0, MAX_LOSS_PENALTY);
-        let divisor = 1.0 + delay.saturating_sub(self.get_delay_threshold()).div_duration_f64(HALVING_DELAY);
+        let divisor = 1.0 + delay.saturating_sub(self.get_overload_threshold()).div_duration_f64(HALVING_DELAY);
         (self.get_capacity() * (DRAIN_GAIN - loss_penalty) / divisor).max(MIN_RATE)
     }
 
@@ -283,6 +306,9 @@ impl UplinkEstimator {
         let decay = (-elapsed.as_secs_f64() / LOSS_TIME_CONSTANT_SECONDS).exp();
         self.recent_acked_bytes *= decay;
         self.recent_lost_bytes *= decay;
+        let is_uplink_congested = self.get_loss_fraction() > LOSS_THRESHOLD
+            || self.min_delays[0].is_some_and(|delay| delay > self.get_delay_threshold() + MAX_DOWNLINK_DELAY);
+        self.downlink.advance_time(elapsed, self.get_filtered_rate(), is_uplink_congested);
         if !is_consecutive {
             self.uncharged_lost_bytes = 0;
         }
@@ -309,6 +335,7 @@ impl UplinkEstimator {
             }
             self.previous_capacity.get_or_insert(capacity.min(self.filter.get_lower_bound()));
             self.filter.set_capacity(now, overload.delivery_rate);
+            self.downlink.record_overload(overload.delivery_rate);
             let window_bytes = (overload.delivery_rate * (base_rtt + WINDOW_MARGIN).as_secs_f64()) as u64;
             self.window_bytes = self.window_bytes.min(window_bytes).max(MIN_WINDOW_BYTES);
         }
