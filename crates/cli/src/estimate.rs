@@ -12,6 +12,8 @@ use shapeshift_testbed::scenario::{NodeProfile, Scenario};
 
 /// The payload's share of an uplink.
 const LINK_EFFICIENCY: f64 = 0.95;
+/// The usable share of a downlink with overlapped steps, whose senders collide there (`journal/rehearsal.md`).
+const SHARED_DOWNLINK_EFFICIENCY: f64 = 0.7;
 /// The rate of a link that the scenario leaves unshaped.
 const UNSHAPED_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// Assumed for the wake-ups and the encryption of a message, at both ends together.
@@ -78,11 +80,15 @@ fn estimate_speed(config: &RunConfig, stage_index: usize, profile: &NodeProfile)
         }
     };
     let link = profile.link.clone().unwrap_or_default();
-    let uplink_bits_per_second = link.uplink_bits_per_second.unwrap_or(UNSHAPED_BITS_PER_SECOND);
+    let [uplink_rate, downlink_rate] = [link.uplink_bits_per_second, link.downlink_bits_per_second]
+        .map(|rate| rate.unwrap_or(UNSHAPED_BITS_PER_SECOND) as f64);
+    let downlink_efficiency = if config.training.overlap_steps { SHARED_DOWNLINK_EFFICIENCY } else { 1.0 };
+    // A replica receives about as much as it sends.
+    let bits_per_second = uplink_rate.min(downlink_efficiency * downlink_rate);
     MachineSpeed {
         microbatch_seconds,
         update_seconds: SERIAL_SECONDS_PER_PARAMETER * sizes.trainable_count as f64,
-        uplink_bytes_per_second: LINK_EFFICIENCY * uplink_bits_per_second as f64 / 8.0,
+        uplink_bytes_per_second: LINK_EFFICIENCY * bits_per_second / 8.0,
         region_index: link.region.into(),
     }
 }
