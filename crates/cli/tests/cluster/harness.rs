@@ -118,6 +118,9 @@ impl Workspace {
         let [text, error] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         assert!(output.status.success(), "{error}{text}");
         let findings: Value = serde_json::from_str(&text).unwrap();
+        let histories = self.get_path("cluster").exists().then(|| self.read_histories());
+        let mut events = histories.into_iter().flatten().flatten().map(|record| record.event);
+        assert_eq!(events.find(|event| matches!(event, Event::WorkDisputed { .. })), None);
         assert!(findings["saved_step_count"].as_u64() > Some(0), "{findings}");
         findings
     }

@@ -101,6 +101,8 @@ pub struct TestCluster {
     pub paused_nodes: BTreeSet<usize>,
     /// Nothing commits, and no voter receives a ledger from consensus.
     pub is_consensus_stopped: bool,
+    /// Otherwise a dispute about a training result fails the test.
+    pub has_arithmetic_faults: bool,
     pub interceptor: Interceptor,
     pub entry_filter: EntryFilter,
     /// The responses to each inference request, whose ID must be unique in the cluster.
@@ -146,6 +148,7 @@ impl TestCluster {
             partition: BTreeSet::new(),
             paused_nodes: BTreeSet::new(),
             is_consensus_stopped: false,
+            has_arithmetic_faults: false,
             interceptor: Box::new(|_, _, _| true),
             written_bytes: None,
             run,
@@ -320,6 +323,7 @@ impl TestCluster {
                     self.world.handle_input(index, Input::Datasets(vec![self.world.scenario.dataset.clone()]));
                 }
             }
+            Output::Event(event @ Event::WorkDisputed { .. }) => assert!(self.has_arithmetic_faults, "{event:?}"),
             Output::Event(Event::Rejected { reason, .. }) => self.nodes[index].rejections.push(reason),
             Output::Event(event) => self.written_bytes.iter_mut().for_each(|log| log.push(format!("{event:?}").into())),
             Output::Exit(reason) => {

@@ -11,7 +11,7 @@ use shapeshift_simulator::scripted::{TestCluster, create_config};
 use super::checkpoints::{get_refusal, roll_back};
 use super::ledger_driver::LedgerDriver;
 
-fn create_change(first_step: Option<u64>, text: &str) -> FounderAction {
+pub fn create_change(first_step: Option<u64>, text: &str) -> FounderAction {
     let settings = text.split(' ').map(|setting| setting.split_once('=').unwrap());
     let settings = settings.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
     FounderAction::ScheduleChange(ScheduledChange { first_step, settings, mixture: None })

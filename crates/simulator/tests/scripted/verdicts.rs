@@ -12,11 +12,15 @@ use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Ledger, Message, PublicKey, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
+use super::checkpoints::roll_back;
+use super::scheduled_changes::create_change;
+
 const MAX_DETECTION_STEP_COUNT: u64 = 50;
 const WRONG_RESULTS: [FaultKind; 6] =
     [FaultKind::Zeros, FaultKind::Noise, FaultKind::SignFlip, FaultKind::Scale, FaultKind::Stale, FaultKind::Skip];
 
-fn inject_fault(cluster: &TestCluster, index: usize, fault: impl Into<ArithmeticFault>) {
+fn inject_fault(cluster: &mut TestCluster, index: usize, fault: impl Into<ArithmeticFault>) {
+    cluster.has_arithmetic_faults = true;
     cluster.nodes[index].backend.as_ref().unwrap().inject_fault(Some(fault.into()));
 }
 
@@ -41,7 +45,7 @@ fn check_removal(config: RunConfig, stage_index: usize, kind: FaultKind, result:
     let (replicas, first_step) = (cluster.list_replicas(stage_index), cluster.ledger.get_saved_step());
     let (faulty, identity) = (replicas[1], cluster.nodes[replicas[1]].identity);
     assert!(get_revenue_share(&cluster.ledger, identity) > 0.0);
-    inject_fault(&cluster, faulty, ArithmeticFault { result: Some(result), ..kind.into() });
+    inject_fault(&mut cluster, faulty, ArithmeticFault { result: Some(result), ..kind.into() });
     let offense = wait_for_removal(&mut cluster, faulty, first_step);
     assert_eq!((offense.result, offense.is_false_accusation), (result, false));
     cluster.wait_for_steps(3);
@@ -95,6 +99,29 @@ fn approve_every_challenged_result_of_honest_replicas() {
     }
 }
 
+/// The cluster fails the test at the first dispute.
+#[test]
+fn dispute_nothing_across_changed_settings_and_rollbacks_that_skip_data() {
+    let mut config = create_overlapped_config();
+    (config.checkpoints.interval_steps, config.checkpoints.periodic_count) = (Some(4), 16);
+    let mut cluster = TestCluster::form(config);
+    let changes = [
+        "training.batch_tokens=48 codec.gradient_bits=4",
+        "model.sequence_length=8 codec.whitening_threshold=0",
+        "training.batch_tokens=24 codec.gradient_bits=8 codec.whitening_step=0.6",
+        "model.sequence_length=4 codec.whitening_threshold=1000000 codec.whitening_step=1.5",
+    ];
+    for settings in changes.into_iter().cycle().take(16) {
+        cluster.execute_action(0, create_change(None, settings));
+        cluster.wait_for_steps(12);
+        let step = cluster.get_status(0).checkpoints.last().unwrap().step;
+        roll_back(&mut cluster, step, 3);
+        cluster.wait_for_steps(4);
+    }
+    let check_counts = (0..cluster.nodes.len()).map(|index| cluster.get_status(index).verification.check_count);
+    assert!(check_counts.sum::<u64>() > 300);
+}
+
 #[test]
 fn remove_a_producer_with_several_steps_in_flight() {
     let config = create_overlapped_config();
@@ -125,7 +152,7 @@ fn check_a_contribution_to_the_producers_own_shard() {
         _ => true,
     });
     inject_fault(
-        &cluster,
+        &mut cluster,
         faulty,
         ArithmeticFault { result: Some(ResultKind::WeightGradient), ..FaultKind::Noise.into() },
     );
@@ -166,7 +193,7 @@ fn remove_false_accusers_and_keep_the_accused() {
     let mut cluster = TestCluster::form(create_config(3, 5));
     let (replicas, first_step) = (cluster.list_replicas(1), cluster.ledger.get_saved_step());
     for accuser in [replicas[0], replicas[3]] {
-        inject_fault(&cluster, accuser, FaultKind::FalseAccusation);
+        inject_fault(&mut cluster, accuser, FaultKind::FalseAccusation);
     }
     for accuser in [replicas[0], replicas[3]] {
         assert!(wait_for_removal(&mut cluster, accuser, first_step).is_false_accusation);
@@ -203,7 +230,7 @@ fn refuse_a_verdict_without_a_quorum_of_the_members_stage() {
 fn keep_a_member_with_a_verdict_while_saves_need_its_copy() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let [_, faulty, absent] = cluster.list_replicas(1)[..] else { panic!("expected three replicas") };
-    inject_fault(&cluster, faulty, FaultKind::SignFlip);
+    inject_fault(&mut cluster, faulty, FaultKind::SignFlip);
     cluster.wait_until(|cluster| !cluster.ledger.verdicts.is_empty());
     cluster.stop_node(absent);
     cluster.wait_for_steps(5);
