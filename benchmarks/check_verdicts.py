@@ -1,6 +1,7 @@
 """Compares the verdicts of a finished local cluster with the faults that its scenario injected.
 
 Usage: check_verdicts.py CLUSTER_DIRECTORY. It fails if an honest node has a verdict, or a faulty one got none in time.
+A fault has no effect in a result that its node never sends: an input gradient in stage 0, or a sum without a shard.
 """
 
 import json

@@ -21,6 +21,8 @@ compute = [
 fn remove_exactly_the_faulty_nodes_and_cancel_their_credit() {
     let workspace = Workspace::new();
     workspace.write_file("scenario.toml", SCENARIO);
+    // Measured routes can leave a faulty node without work, and so without a wrong result.
+    workspace.append_config(r#"routing = "random""#);
     let mut local = workspace.spawn_local("--scenario scenario.toml --steps 100000 --rotation-interval 1s");
     let status = workspace.wait_for_status("cluster", |status| {
         let verdicts = status["verification"]["verdicts"].as_array().into_iter().flatten();
@@ -44,7 +46,8 @@ fn remove_exactly_the_faulty_nodes_and_cancel_their_credit() {
         let identity = workspace.run_successfully(&format!("keygen --show {}", directory.get_key_path().display()));
         let offense = &verdicts[identity.trim()]["offense"];
         assert_eq!(offense["is_false_accusation"], fault.result.is_none());
-        assert!(offense["step"].as_u64().unwrap() >= fault.first_step, "{offense}");
+        // An abort can make the faulty node repeat the two unsaved steps before its first.
+        assert!(offense["step"].as_u64().unwrap() + 2 >= fault.first_step, "{offense}");
         assert!(volunteers.get(identity.trim()).is_none_or(|volunteer| volunteer["share"] == 0.0), "{usage}");
         workspace.wait_for_status(directory.0.to_str().unwrap(), |status| status["is_running"] == false);
     }
