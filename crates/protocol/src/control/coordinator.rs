@@ -115,8 +115,14 @@ impl Coordinator {
         self.queued_commands.extend(commands.into_iter().take(capacity));
     }
 
+    /// Follows an entry from consensus. One that a peer has sent may be a successor's, and does not show that this node
+    /// still leads.
+    pub fn handle_commit(&mut self) {
+        (self.proposal_time, self.is_commit_overdue) = (None, false);
+    }
+
     pub fn handle_ledger_change(&mut self, context: &Context) {
-        (self.proposal_time, self.review_time, self.is_commit_overdue) = (None, None, false);
+        self.review_time = None;
         if self.last_save.0 != context.ledger.get_saved_position() {
             self.last_save = (context.ledger.get_saved_position(), context.now);
         }

@@ -86,7 +86,6 @@ impl Participant {
         let Some(lead) = context.ledger.members.get(&lead_id).map(|member| member.public_key) else { return };
         self.group.announcements.answer_version(context, lead_id, report.announcement_version);
         // Consensus may not tell a coordinator that is evicted, or cut off from its successor, about the election.
-        // Entries that it receives from other members still reset its commit timeout.
         let is_accepted = self.coordinator.as_ref().is_some_and(|role| !role.is_commit_overdue())
             && context.ledger.is_consensus_member(context.member_id)
             && !self.group.announcements.has_later_term(context);

@@ -73,6 +73,9 @@ impl Participant {
         match event {
             _ if self.fork.is_some() => {}
             ConsensusEvent::Committed(entry) => {
+                if entry.index >= self.get_ledger().index {
+                    self.coordinator.iter_mut().for_each(Coordinator::handle_commit);
+                }
                 if !self.delivered_history.append_entry(&entry, self.process.feed.get_ledger()) {
                     self.stop_at_fork(environment);
                 } else if entry.follows_index(self.get_ledger().index) {

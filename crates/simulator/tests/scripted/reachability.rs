@@ -5,7 +5,8 @@ use std::time::Duration;
 use shapeshift_protocol::io::{ConsensusEvent, LinkState, TICK_INTERVAL};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, QuarantineCause};
-use shapeshift_protocol::{Input, RunConfig};
+use shapeshift_protocol::message::FeedMessage;
+use shapeshift_protocol::{Input, Message, RunConfig};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 fn create_rotating_config(stage_count: usize, replica_count: usize) -> RunConfig {
@@ -69,6 +70,33 @@ fn find_a_relay_although_a_deposed_coordinator_is_reachable() {
         assert!(cluster.ledger.has_available_quorum(2), "the reports of stage 2 do not reach the coordinator");
     }
     wait_for_progress(&mut cluster);
+}
+
+#[test]
+fn leave_a_deposed_coordinator_that_receives_entries_but_no_announcement() {
+    let mut cluster = TestCluster::form(create_rotating_config(4, 3));
+    let mut reachable_nodes = cluster.list_replicas(2);
+    reachable_nodes.push(0);
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        !matches!(message, Message::Control(_))
+            || ![sender, recipient].contains(&0)
+            || [sender, recipient].iter().all(|index| reachable_nodes.contains(index))
+    });
+    // Voter 0 gets ticks from this test, and nothing from consensus.
+    cluster.paused_nodes.insert(0);
+    (cluster.leader, cluster.term) = (Some(2), cluster.term + 1);
+    let saved_step = cluster.ledger.get_saved_step();
+    for seconds in 3600..3630 {
+        let proposal = cluster.run.create_proposal(FounderAction::SetRotationInterval(Duration::from_secs(seconds)), 2);
+        cluster.handle_input(2, Input::SubmitProposal(Box::new(proposal)));
+        let index = cluster.get_status(0).ledger_index;
+        cluster.inject_message(0, 2, Message::Feed(FeedMessage::Request { index }));
+        for _ in 0..1000 / TICK_INTERVAL.as_millis() {
+            cluster.run_round(TICK_INTERVAL);
+            cluster.handle_input(0, Input::Tick);
+        }
+    }
+    assert!(cluster.ledger.get_saved_step() > saved_step + 5, "stage 2 still reports to the deposed coordinator");
 }
 
 #[test]
