@@ -23,6 +23,8 @@ pub enum Event {
         incarnation: u64,
         ledger_index: u64,
         saved: Option<Position>,
+        /// That of the saved step. If all nodes were killed as it was saved, no history has its `Saved` event.
+        training_loss: Option<f32>,
     },
     BecameLead,
     BecameCoordinator {

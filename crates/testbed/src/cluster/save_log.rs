@@ -95,6 +95,7 @@ impl SaveLog {
                 let _ = self.file.write_all(format!("{line}\n").as_bytes());
             }
             Event::Saved { position, training_loss, .. }
+            | Event::Registered { saved: Some(position), training_loss, .. }
                 if position.step > self.get_saved_step() && position.epoch >= self.timeline_start.epoch =>
             {
                 let previous = self.steps.last();
@@ -150,6 +151,19 @@ mod tests {
                 event,
             });
         }
+    }
+
+    #[test]
+    fn takes_a_step_without_a_save_event_from_the_next_registration() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut log = SaveLog::open(file.path()).unwrap();
+        feed_session(&mut log, 0.0, &[(1, 1.0)]);
+        let record = serde_json::json!({
+            "format_version": 1, "time": log.session_start_time + 2.0, "event": "registered", "stage_index": 0,
+            "incarnation": 2, "ledger_index": 3, "saved": { "step": 2, "epoch": 0 }, "training_loss": 0.5,
+        });
+        log.handle_record(serde_json::from_value(record).unwrap());
+        assert_eq!(Vec::from_iter(log.steps.iter().map(|record| record.loss)), [None, Some(0.5)]);
     }
 
     #[test]

@@ -20,7 +20,8 @@ fn get_version(stage_index: usize, save_index: usize) -> Version {
 /// Nodes `2 * s` and `2 * s + 1` hold stage `s`. Their clocks are hours apart.
 fn build_history(node_index: usize) -> History {
     let stage_index = node_index / 2;
-    let mut events = vec![Event::Registered { stage_index, incarnation: 1, ledger_index: 1, saved: None }];
+    let mut events =
+        vec![Event::Registered { stage_index, incarnation: 1, ledger_index: 1, saved: None, training_loss: None }];
     for save_index in 0..POSITIONS.len() {
         let (version, is_rotation) = (get_version(stage_index, save_index), save_index == 2);
         let boundaries = (stage_index..stage_index + 2).filter(|_| is_rotation);
@@ -126,7 +127,11 @@ fn catches_lost_durability() {
     assert_caught(Promise::P1, "resumed from", |records| {
         records.truncate(1);
         let saved = Some(get_version(1, 2).position);
-        append_event(records, 1.0, Event::Registered { stage_index: 1, incarnation: 2, ledger_index: 41, saved });
+        append_event(
+            records,
+            1.0,
+            Event::Registered { stage_index: 1, incarnation: 2, ledger_index: 41, saved, training_loss: None },
+        );
     });
 }
 
