@@ -35,6 +35,7 @@ struct Source<Id> {
     /// Oldest first.
     requests: Vec<Request<Id>>,
     window_bytes: usize,
+    /// That of a full chunk.
     min_latency: Duration,
     /// Since when the first of `requests` is the oldest.
     progress_time: Instant,
@@ -247,8 +248,10 @@ impl<Id: Copy + Ord> Source<Id> {
     }
 
     fn adjust_window(&mut self, byte_count: usize, latency: Duration) {
-        self.min_latency = self.min_latency.min(latency);
-        let is_queued = latency - self.min_latency > MAX_QUEUE_DELAY;
+        if byte_count == CHUNK_SIZE {
+            self.min_latency = self.min_latency.min(latency);
+        }
+        let is_queued = latency.saturating_sub(self.min_latency) > MAX_QUEUE_DELAY;
         let window_bytes = if is_queued { self.window_bytes - byte_count } else { self.window_bytes + byte_count };
         self.window_bytes = window_bytes.clamp(CHUNK_SIZE, MAX_WINDOW_BYTES);
     }
