@@ -46,7 +46,8 @@ keep-alives: it had over 60 idle connections, both sides of each sent one every 
 
 Now only the dialer sends them, at multiples of 8 s in Unix time, which gives a period of 16 s. That is three eighths of the
 packets, and a node handles each round in a few wakeups. The idle timeout rose by 8 s, so that a connection survives as long a pause as
-before. The effect on the rate of 2,048 nodes was not measured.
+before. In two idle clusters of 2 x 64 nodes side by side, a node's network thread had 57 context switches a second before and 42
+after, in one run with a later development build. The effect on the rate of 2,048 nodes was not measured.
 
 In 3 x 64 nodes, 159 of the 166 changes of leads in two runs fell in the first 10 s, before the run had formed. Each leaves
 connections to the whole stage. Two further costs remain: periodic scans of all connections take about a tenth of the network thread, and
@@ -63,7 +64,8 @@ A profile of two stages with five nodes:
 | Microkernel of the update | 16% | None |
 | Microkernel of one periodic validation | 11% | Its default interval grows with the stage, to 4 min here |
 
-That VM returns free pages to its host, which makes a page fault unusually slow.
+That VM returns free pages to its host, which makes a page fault unusually slow. Keeping them costs memory: at width
+1,024, the largest node peaked at 1,460 MB instead of 1,072, in one run each. That includes other changes, such as the records for verification.
 
 Three alternating runs of five steps on an idle 32-vCPU Zen 3 that keeps its pages, before int8 had an AVX2 kernel,
 gave 625, 652 and 644 tokens/s before the first and last rows' changes, and 701, 657 and 659 after.
