@@ -354,7 +354,7 @@ impl Gateway {
         let new_id = StreamId { gateway: context.member_id, number };
         let mut chunk = task.create_chunk(stream_index, new_id, *position, context, draft_limit);
         if chunk.index == 0 {
-            chunk.suspects = self.suspects.list_penalties();
+            chunk.suspects = self.suspects.list_penalties(&task.streams[stream_index].blocked_replicas);
             self.stream_count += 1;
             self.open_streams.insert(new_id.number, location);
         }

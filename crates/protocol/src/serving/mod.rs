@@ -100,7 +100,7 @@ impl Serving {
             }
             ServingMessage::Rerouted { stream_number } => self.gateway.handle_reroute(context, stream_number),
             ServingMessage::Failed { stream_number, failure } => {
-                self.gateway.handle_failure(context, stream_number, failure);
+                self.gateway.handle_reported_failure(context, sender, stream_number, failure);
                 self.advance_gateway(context);
             }
             _ => context.reject_message(sender, format_args!("stage {sender_stage} may not send this serving message")),

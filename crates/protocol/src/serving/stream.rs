@@ -29,6 +29,8 @@ pub(super) struct Stream {
     pub is_complete: bool,
     /// Two replicas whose disagreement the next attempt settles with a third lane.
     pub disputants: Option<[MemberId; 2]>,
+    /// Each replica that could not reach its next hop in an earlier attempt, once for each such attempt.
+    pub blocked_replicas: Vec<MemberId>,
     retry_time: Option<Instant>,
 }
 
@@ -102,6 +104,7 @@ impl Stream {
             attempt: None,
             is_complete: false,
             disputants: None,
+            blocked_replicas: Vec::new(),
             retry_time: None,
         }
     }

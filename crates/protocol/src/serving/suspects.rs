@@ -65,11 +65,16 @@ impl Suspects {
         self.penalties.retain(|_, (_, time)| now - *time < SUSPICION_DURATION);
     }
 
-    /// Returns the highest penalties.
-    pub fn list_penalties(&self) -> Vec<(MemberId, u32)> {
+    /// Returns the highest penalties for a stream, which add the lowest one for each entry of its `blocked_replicas`.
+    pub fn list_penalties(&self, blocked_replicas: &[MemberId]) -> Vec<(MemberId, u32)> {
         let totals = self.penalties.iter().map(|(member_id, (total, _))| (*member_id, *total));
         let wrong_replicas = self.wrong_result_times.keys().map(|member_id| (*member_id, WRONG_RESULT_PENALTY));
-        let mut penalties = Vec::from_iter(BTreeMap::from_iter(totals.chain(wrong_replicas)));
+        let mut penalties = BTreeMap::from_iter(totals.chain(wrong_replicas));
+        for member_id in blocked_replicas {
+            let total = penalties.entry(*member_id).or_default();
+            *total = total.saturating_add(PENALTIES[1]);
+        }
+        let mut penalties = Vec::from_iter(penalties);
         penalties.sort_by_key(|(_, total)| Reverse(*total));
         penalties.truncate(MAX_SUSPECT_COUNT);
         penalties

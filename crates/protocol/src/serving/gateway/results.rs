@@ -123,6 +123,23 @@ impl Gateway {
         }
     }
 
+    /// A `reporter` that is cut off from the next stage still answers its predecessors, so the retry must avoid it.
+    pub fn handle_reported_failure(
+        &mut self,
+        context: &mut Context,
+        reporter: MemberId,
+        stream_number: u64,
+        failure: Failure,
+    ) {
+        if matches!(failure, Failure::Unreachable { .. })
+            && let Some((request_id, stream_index)) = self.find_stream(stream_number)
+            && let Some(request) = self.requests.get_mut(&request_id)
+        {
+            request.task.streams[stream_index].blocked_replicas.push(reporter);
+        }
+        self.handle_failure(context, stream_number, failure);
+    }
+
     /// Abandons a stream. Its sequence starts again on a new route.
     pub fn handle_failure(&mut self, context: &mut Context, stream_number: u64, failure: Failure) {
         let Some((request_id, stream_index)) = self.find_stream(stream_number) else { return };

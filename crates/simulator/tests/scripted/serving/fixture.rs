@@ -37,6 +37,8 @@ pub struct Cluster {
     /// The inference messages from and to these nodes are held, and their lease commands are lost. Their heartbeats
     /// continue, so the ledger does not help to avoid them.
     pub stopped_nodes: BTreeSet<usize>,
+    /// The senders and recipients between which inference messages are lost.
+    pub broken_links: BTreeSet<(usize, usize)>,
     /// Nodes that send NaN in place of their activations and log-probabilities.
     pub faulty_nodes: BTreeSet<usize>,
     /// Sees every inference message before its delivery.
@@ -107,6 +109,7 @@ impl Cluster {
             held_messages,
             delivered_messages,
             stopped_nodes,
+            broken_links: BTreeSet::new(),
             faulty_nodes,
             alter_message: Box::new(|_| {}),
             versions,
@@ -237,6 +240,7 @@ impl Cluster {
         self.filter_lease_commands();
         self.run_round(TICK_INTERVAL);
         self.held_messages.extend(self.sent_messages.try_iter());
+        self.held_messages.retain(|(sender, recipient, _)| !self.broken_links.contains(&(*sender, *recipient)));
         for (sender, recipient, mut message) in std::mem::take(&mut self.held_messages) {
             if self.stopped_nodes.contains(&sender) || self.stopped_nodes.contains(&recipient) {
                 self.held_messages.push((sender, recipient, message));

@@ -131,6 +131,16 @@ fn use_quarantined_replicas_if_stage_has_one_available_operator() {
     cluster.verify_answer(request_id);
 }
 
+#[test]
+fn avoid_a_replica_that_cannot_reach_the_next_stage() {
+    for sender in REPLICA_COUNT..2 * REPLICA_COUNT {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.broken_links.extend((2 * REPLICA_COUNT..3 * REPLICA_COUNT).map(|recipient| (sender, recipient)));
+        let request_id = cluster.start_answer(0);
+        cluster.verify_answer(request_id);
+    }
+}
+
 /// A removed member stays in its replica set while its stage cannot evict it, and later stages carry its attestations.
 #[test]
 fn discard_results_in_flight_from_removed_members() {
