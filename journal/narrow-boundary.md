@@ -91,6 +91,25 @@ stage's head kept its two vCPUs busy for 6 s, and then stage 0 took 3.5 s to red
 half of its link, so a better transport would lower the ratio. At 2 Mbit/s the narrow model took 22 to 27 s. The baseline
 saved no step in 300 s there: four live replicas became unavailable. That was not investigated.
 
+### Finished runs
+
+Half of every width, 8 stages, 2,048 tokens and batches of 16,384, on one loaded machine with links of 1.5 Mbit/s. One run
+each, before the [fixes to the reduction and the transport](rehearsal.md#where-the-time-went).
+
+| Boundary, bits | `whitening_step` | Steps in flight | Steps | Loss | Step, s | Time, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **256, 8 and 8** | None | 1 | 80 | 2.846 | 48.7 | 3,896 |
+| 256, uncompressed, in one process; at a Muon rate of 0.035 | None | 1 | 80 | 2.842; 2.934 | | |
+| 128, 3 and 2, in one process | 1.5 | 1 | 120 | 2.872 | | |
+| 64, 4 and 3, in one process | 1.5 | 1 | 120 | 2.994 | | |
+| **64, 4 and 3** | 1.0 | 2 | 165 | 2.817 | 6.9 | 1,138 |
+| 32, 4 and 3, stopped | 1.5 | 1 | | | 6.1 | |
+| 32, 4 and 3, stopped | 1.0 | 2 | | | 5.5 | |
+
+That is **3.4 times, against a goal of 5**. A middle node sends 7.3 times fewer bytes a step, needs twice the steps, and
+uses about 62% of its link in both runs. A narrower boundary gains little, because the end stages' reductions then set the
+step. Only the narrow run has stripes of 128 KiB and two sequences a microbatch. After the fixes, its first 28 steps were no faster.
+
 ## The 8B configuration
 
 A scale model has width 256, equal parameter counts, four replicas, and 4,096 tokens x 1,000 steps. Uncompressed,
