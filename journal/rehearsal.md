@@ -57,7 +57,7 @@ machine. It reached 51% of its estimate, with the same false exclusions. That ma
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| Exclusions of healthy replicas | A stage's slowest replica finished up to 100 s after its median | Grace periods |
+| Exclusions of healthy replicas | A stage's slowest replica finished up to 145 s after its median | Grace periods |
 | Downloads of whole updates | 1,106 offers. A replica that waited 1 s for a sum was offered the update, and fetched it over the uplink that was sending that sum. At 1.5 Mbit/s a reduction took 4 s instead of 1.2 | No offer while the sums may be in transit |
 | Small products in the codec | With 20 replicas a shard has 24 units. Each product repacked 4 MB of directions, on one thread | Tiles span shards and use all threads |
 | Page faults and packets | 43 s of kernel time a step, against 17 s in the compute threads | Large buffers are zeroed in parallel, and freed memory is reused |
@@ -93,7 +93,7 @@ limited also took the scheduler's grants until QUIC had buffered 8 MiB.
 | Microbatches in bit-reversed order, so that a sender supplies all its recipients at once ([patch](patches/interleaved-microbatches.patch), for aff29d9) | 27. Rejected: no gain, and the planner orders indices by urgency |
 | That, and 200 ms more tolerance while the node receives | 27.8 |
 | That, and a backlogged path yields | 25.1 |
-| Bit-reversed order, and the tolerance at all times | 23.7. Rejected without a trial: it would tolerate real queues on every uplink |
+| Bit-reversed order, and the tolerance at all times | 23.7. Rejected: it would tolerate real queues on every uplink |
 | **While the node receives, the tolerance and its highest estimate; a backlogged path yields** | 26.7, 29.4, 26.2 |
 
 `link_benchmark mesh`, in three alternating runs:
@@ -104,7 +104,7 @@ limited also took the scheduler's grants until QUIC had buffered 8 MiB.
 | `--max-rate 40 --jitter 5 --loss 0.5` | Mean tensor delay, ms | 27, 27, 28 | 26, 27, 28 |
 | `--rates 1,2 --buffer 4000 --load 1.5 --downlink-ratio 10` | Mean heartbeat delay, ms | 33, 35, 35 | **33, 61, 75** |
 
-Links still carry only 60% to 65% of their rate in the small rehearsal. Senders prefer the oldest step, but a receiver cannot,
+Links still carry only 58% to 65% of their rate in the small rehearsal. Senders prefer the oldest step, but a receiver cannot,
 so later activations probably still delay a reduction. Credits from the receiver would order them, and were not built.
 
 ### The estimate
@@ -113,7 +113,7 @@ so later activations probably still delay a reduction. Credits from the receiver
 
 | Run | Estimated tokens/s | Measured |
 | --- | --- | --- |
-| `rehearsal-small` | 10,700 | 8,900 to 9,800 |
+| `rehearsal-small` | 10,700 | 8,900 to 10,000 |
 | `peer` on 128 machines | 62,500 | 57,200 |
 | `equal-loss-narrow` | 2,010 | 2,380 |
 | `equal-loss-full`, which is synchronous | 453 | 336 |
