@@ -94,7 +94,8 @@ def test_walkthrough_ends_with_a_chat_model_under_churn(tmp_path: Path) -> None:
         write_corpora(machine.home_directory)
         start_object_store(machine, "127.0.0.1")
         prelude = f"set -e; exec > output.txt; S3_KEY_ID={READER_KEY_ID} S3_SECRET={READER_SECRET}\n"
-        script = machine.start_process_group(prelude + Guide("walkthrough.md").get_code("sh"))
+        epilogue = "\necho $good_step > good-step.txt"
+        script = machine.start_process_group(prelude + Guide("walkthrough.md").get_code("sh") + epilogue)
         Churn(machine, script).run_until_script_ends()
 
         def query_gateway(command: str) -> Any:
@@ -105,7 +106,8 @@ def test_walkthrough_ends_with_a_chat_model_under_churn(tmp_path: Path) -> None:
         status = query_gateway("status")
         assert len(status["datasets"]) == 1 and status["changed_settings"]["model.sequence_length"] == "64"
         assert status["verification"]["verdicts"] == []
-        good_step = next(row["step"] for row in status["checkpoints"] if row["kind"] == "pinned")
+        good_step = int(machine.read_lines("good-step.txt")[0])
+        assert good_step >= 50 and any(row["kind"] == "pinned" for row in status["checkpoints"])
         assert status["saved_tokens"] == 256 * (good_step + 9) + 512 * (status["saved_step"] - good_step - 9)
 
         answer = json.loads(machine.read_lines("answer.json")[0])

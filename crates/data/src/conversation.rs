@@ -98,11 +98,37 @@ pub(crate) fn encode_conversation(tokenizer: &Tokenizer, values: Vec<Value>) -> 
 }
 
 /// Appends one sequence of the `2 * sequence_length` tokens in `flagged`. It begins with the first conversation that
-/// starts in their first half, so that replies follow their prompts, or else within a longer conversation.
+/// starts in their first half, so that replies follow their prompts, or else within a longer conversation. If that
+/// conversation does not fit but ends in `flagged`, the sequence ends with it, so that the model learns to stop.
 pub(crate) fn append_sequence(flagged: &[u32], sequence_length: usize, sequences: &mut Sequences) {
-    let start = flagged[..sequence_length].iter().position(|token| token & START_FLAG != 0).unwrap_or(0);
+    let find_start = |tokens: &[u32]| tokens.iter().position(|token| token & START_FLAG != 0);
+    let start = find_start(&flagged[..sequence_length]).unwrap_or(0);
+    let start = start + find_start(&flagged[start + 1..]).map_or(0, |count| count.saturating_sub(sequence_length));
     let tokens = &flagged[start..=start + sequence_length];
     sequences.inputs.extend(tokens[..sequence_length].iter().map(|token| token & !(CONTEXT_FLAG | START_FLAG)));
     let convert_target = |token: &u32| if token & CONTEXT_FLAG == 0 { *token } else { IGNORED_TARGET };
     sequences.targets.extend(tokens[1..].iter().map(convert_target));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn last_token_of_a_long_conversation_is_a_target_at_every_offset() {
+        const SEQUENCE_LENGTH: usize = 8;
+        for token_count in SEQUENCE_LENGTH as u32 + 1..40 {
+            for offset in 0..SEQUENCE_LENGTH {
+                let start_token = START_FLAG | CONTEXT_FLAG;
+                let mut flagged = vec![CONTEXT_FLAG; offset];
+                flagged
+                    .extend([start_token].into_iter().chain(1..token_count).chain([start_token; 2 * SEQUENCE_LENGTH]));
+                let mut sequences = Sequences::default();
+                for window in flagged.windows(2 * SEQUENCE_LENGTH).step_by(SEQUENCE_LENGTH) {
+                    append_sequence(window, SEQUENCE_LENGTH, &mut sequences);
+                }
+                assert!(sequences.targets.contains(&(token_count - 1)), "token_count={token_count}, offset={offset}");
+            }
+        }
+    }
 }
