@@ -101,6 +101,7 @@ own commits. With `opt-level = 0` for the protocol and the simulator, such a bui
 | 9855, 8853 | A deposed coordinator did not reach its successor, so consensus never told it. It received the ledger from other members, and each entry reset its commit timeout. Its replies told leads that their reports were accepted, so they did not look for a relay | It accepts no report once it has an announcement of a later term. An earlier fix had covered only a coordinator that was also evicted |
 | 302101, with overlap and operators' machines | The same, but no announcement reached the deposed coordinator | Only entries from consensus reset its commit timeout |
 | 21947, `--operator-machines` | Only an operator's second machine had finished a step. Its peers refused its offer because it had no vote, and it kept its share because it was vetted | Any vetted replica's offer is adopted |
+| 250154, with overlap | A partition left one replica of a stage available, so a rollback completed with its single copy | A rollback needs a whole quorum unless the stage has no available replica |
 | 796 on a later build | A stage's quorum needed a quarantined replica that did not reach the only worker. It asked only available peers for the update | It also asks quarantined ones |
 | 168 on a later build | A wiped voter fetched lost entries from a returning one. The two then looked like the remains of a confirmation, so the whole run stopped at a fork, and the founders chose the history without the confirmed step | An unregistered node reports only the entries that it had stored before its start, or has called durable |
 

@@ -114,8 +114,8 @@ impl Ledger {
     pub fn find_unprepared_stage(&self, rollback: &Rollback) -> Option<usize> {
         (0..self.get_stage_count()).find(|&stage_index| {
             let members = self.list_prepared_members(rollback, stage_index);
-            let required_count =
-                self.get_quorum_size(stage_index).min(self.count_available_quorum_replicas(stage_index));
+            let has_saved_version = self.count_available_quorum_replicas(stage_index) > 0;
+            let required_count = if has_saved_version { self.get_quorum_size(stage_index) } else { 0 };
             members.is_empty()
                 || self.count_quorum_members(members.intersection(&self.replicas[stage_index])) < required_count
         })

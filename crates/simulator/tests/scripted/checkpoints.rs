@@ -59,6 +59,23 @@ fn rollback_repeats_or_skips_batches_and_can_be_undone() {
 }
 
 #[test]
+fn rollback_waits_for_a_quorum_of_a_stage_that_holds_the_saved_version() {
+    let mut cluster = form_cluster();
+    cluster.wait_for_steps(6);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.wait_until(|cluster| list_steps(cluster).contains(&4));
+    cluster.run_for(Duration::from_secs(2));
+    cluster.partition.extend(cluster.list_replicas(1).into_iter().skip(1));
+    cluster.wait_until(|cluster| cluster.ledger.count_available_quorum_replicas(1) == 1);
+    let saved_step = cluster.ledger.get_saved_step();
+    cluster.execute_action(0, FounderAction::RollBack { step: 4, skipped_step_count: 0 });
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.ledger.get_saved_step(), saved_step, "the saved version has a single copy");
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == 4);
+}
+
+#[test]
 fn epoch_selects_among_the_checkpoints_of_one_step() {
     let mut cluster = form_cluster();
     cluster.execute_action(0, FounderAction::Configure([("checkpoints.periodic_count".into(), "8".into())].into()));
