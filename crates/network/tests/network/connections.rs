@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use shapeshift_network::{Incompatibility, LinkConditions, Network, NetworkConfig, Priority};
+use shapeshift_network::{Incompatibility, LinkConditions, NetworkConfig, Priority};
 
 use crate::support::*;
 
@@ -24,7 +24,7 @@ async fn surge_of_dials_beyond_the_handshake_window_connects_each_peer_once() {
     let mut server = Node::start(build_config(0)).await;
     let mut clients = Vec::new();
     for key in 1..=CLIENT_COUNT as u8 {
-        clients.push(Network::bind(build_config(key)).await.unwrap());
+        clients.push(bind_client(build_config(key)).await);
     }
     for (client, _) in &clients {
         client.set_peer_addresses(server.id, server.network.get_local_addresses());

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use shapeshift_network::{LinkConditions, Network, PeerId, Priority};
+use shapeshift_network::{LinkConditions, PeerId, Priority};
 
 use crate::support::*;
 
@@ -95,7 +95,7 @@ async fn connections_survive_heavy_loss_right_after_their_handshakes() {
     let mut server = Node::start(build_emulated_config(0, lossy_link.clone())).await;
     let mut clients = Vec::new();
     for key in 1..=CLIENT_COUNT {
-        let (client, receiver) = Network::bind(build_emulated_config(key, lossy_link.clone())).await.unwrap();
+        let (client, receiver) = bind_client(build_emulated_config(key, lossy_link.clone())).await;
         client.set_peer_addresses(server.id, server.network.get_local_addresses());
         client.connect(server.id);
         clients.push((client, receiver));

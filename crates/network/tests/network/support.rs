@@ -13,6 +13,13 @@ pub fn build_config(key: u8) -> NetworkConfig {
     NetworkConfig::new([key; 32], [7; 32], 1)
 }
 
+/// Binds one of many clients. It has another loopback address where one exists, so that it cannot take the port that a
+/// concurrent test's relay or restarted node is about to bind.
+pub async fn bind_client(config: NetworkConfig) -> (Network, Receiver<Incoming>) {
+    let listen = if cfg!(target_os = "linux") { ([127, 0, 0, 2], 0).into() } else { config.listen };
+    Network::bind(NetworkConfig { listen, ..config }).await.unwrap()
+}
+
 pub fn build_link() -> LinkConditions {
     LinkConditions::new(100_000_000, Duration::from_millis(20))
 }
