@@ -30,7 +30,7 @@ with 1 ms a microbatch, or 1.9 ms in `uneven`. PyTorch was not run again.
 - **`dorado`.** A step took about 8 s from start to end, with waits of up to 1 s for single transfers. The median VM was
   50% busy. Whether the product, the emulator or the tunnel causes those waits was not determined.
 
-### Why `uneven` is slow is still unknown
+### Explanations of `uneven` that failed
 
 | Seeds 1 to 3, `pinned_draw = true` | Tokens/s |
 | --- | --- |
@@ -47,7 +47,7 @@ of which 5 to 16 s pass between one stage's last pass and its neighbor's last re
 - **Packet loss alone.** A local cluster of 3 x 2 nodes with 200 Mbit/s and 0.2% loss saved about 94,000 tokens/s at round
   trips of 20 and of 120 ms, and 119,000 without loss at 20 ms.
 
-The next measurement should be each path's congestion window and queue in such a run.
+A later trace of each path's congestion window found a cause ([path-windows.md](path-windows.md)).
 
 ## With two steps in flight and whitened codecs
 

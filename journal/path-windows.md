@@ -45,3 +45,29 @@ nodes on the links of `commons`, the first plan's own prediction fell from 1.8 t
 
 On an overloaded machine, 8 x 20 equal nodes got nine plans in 40 s, each predicting about 0.25 s for steps that took 2 s. A predicted
 gain is now compared with the measured step. Before the second save there is no measurement, so plans still change often then.
+
+## Measured at full size
+
+Runs alternated with 68c3f74 on an idle 32-vCPU AMD EPYC VM without bf16. They are the first 25 to 70 s of a run. The later builds also
+have unrelated changes, among them the sampled recomputation of results.
+
+| Real passes, seed 1, against 87a43ff: tokens/s | Before | After | Idle CPU after |
+| --- | --- | --- | --- |
+| `uneven`, six steps in flight | 9,851, 13,915, 13,225 | 14,153, 13,829, 13,678 | 16% to 21% |
+| `uneven`, three synchronous steps | 10,808, 10,847, 11,084 | 11,888, 11,804, 11,414 | 49% to 57% |
+| `peer` on real links, six steps in flight | 14,242, 13,533, 14,614 | 16,789, 15,396, 14,825 | 2% to 3% |
+
+Processors limit the first and the last row, so the next runs emulated the passes at 0.2 TFLOP/s divided by each node's slowdown.
+
+| Seeds 1 to 3, against 4c08159, which has [two parity stripes](double-parity.md) | Before | After |
+| --- | --- | --- |
+| `uneven`, tokens/s over the second half of 17 to 19 steps | 34,132, 43,803, 35,441 | 33,870, 44,891, 33,742 |
+| Its first save, s | 7.7, 6.3, 8.6 | 5.4, 5.2, 5.8 |
+| `peer` on real links, tokens/s over the second half of about 90 steps | 45,743, 43,930, 47,578 | 49,889, 51,901, 52,475 |
+| Its longest interval around three failures, s | 1.95, 2.41, 1.72 | 1.99, 1.92, 2.08 |
+
+**`uneven` gained nothing there, against my expectation.** The collapse needs late acknowledgements, which an idle machine rarely
+has. Both builds reach at least 78% of the rooflines of 35,900, 53,800 and 43,400. Their first six steps take 19 to 23 s, probably because the first
+plan rests on claimed speeds, so a run of 20 steps understates the rate. On six cores of a loaded machine, at a quarter of the batch,
+link rates and stage size, the old build saved 6 steps in 60 s and the new one 19 in 55 s. That is one run each, and the second also had more accurate claims.
+Whether the collapse explains all of the 13,000 tokens/s on 32 VMs was not tested.
