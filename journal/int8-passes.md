@@ -29,7 +29,7 @@ microkernels that are already near that limit.
 
 ## Speed
 
-Single runs on a heavily loaded Zen 5, so these are only leads. [cpu-cost.md](cpu-cost.md#wide) has whole clusters.
+Single runs on a heavily loaded Zen 5, so these are only estimates. [cpu-cost.md](cpu-cost.md#wide) has whole clusters.
 
 | One vCPU | Before | int8 |
 | --- | --- | --- |

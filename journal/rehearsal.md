@@ -53,7 +53,7 @@ waited for two steps in flight (87 and 71 s; 92 and 59 s), and was saved 3 s and
 ## Where the time went
 
 The same histories, and `rehearsal-small.toml`, which scales the bytes, the links and the GPUs down for 18 nodes on one
-machine. It reached 51% of its estimate, with the same false exclusions. That machine was heavily loaded, so all timings below are only leads.
+machine. It reached 51% of its estimate, with the same false exclusions. That machine was heavily loaded, so all timings below are only estimates.
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
