@@ -69,3 +69,17 @@ That VM returns free pages to its host, which makes a page fault unusually slow.
 
 Three alternating runs of five steps on an idle 32-vCPU Zen 3 that keeps its pages, before int8 had an AVX2 kernel,
 gave 625, 652 and 644 tokens/s before the first and last rows' changes, and 701, 657 and 659 after.
+
+With int8, on another such machine, `measure_cpu.py --last-step 3` gave these alternating runs. The later commit also has
+verified work and a parallel whitened codec.
+
+| | 68c3f74 | fa17cf9 |
+| --- | --- | --- |
+| Tokens/s | 546, 602, 576 | **798, 793, 809** |
+| CPU ms a token | 49.2, 48.1, 49.1 | 36.5, 37.0, 35.6 |
+| Of which the pipeline thread; the state thread | 34.0; 13.1 | 22.6; 12.6 |
+
+All 20 steps ran at 828 tokens/s, so **the goal of 2,000 is missed** there; no idle Zen 5 was available. The update now takes a
+third of the CPU time. The largest node peaked at 5.0 GB, against 2.8 to 3.4 GB in earlier versions. The run's time limit
+stopped its final validation after about 140 s, so its validation loss is known only from an [emulation](int8-passes.md#loss). Its last
+training loss was 1.8933, and the reference's 1.8895.
