@@ -50,6 +50,8 @@ each other's results after every step. The figures are the largest errors as fra
 | 8 stages of width 32, 600 steps | 52,800 | 0.15 | 0.32 | 0.28 | 32,504, and 31 wrong |
 | 4 such stages, token features, whitened rows of 5 and 4 bits, whitened reduction | 12,000 | 0.29 | 0.40 | 0.30 | 426, and 12 wrong |
 | 4 such stages, no codecs, Muon rate 0.3 | 12,000 | 0.16 | 0.50 | 0.49 | 0.50 |
+| 4 stages of width 256, int8 against f32, 400 steps | 8,020 | 0.22 | 0.40 | 0.35 | |
+| 3 stages of width 1,024, int8 against f32, 40 steps | 574 | 0.19 | 0.28 | 0.31 | |
 
 My first limit for weight gradients was relative to the sampled shard only. The simulator and the clusters never showed its
 false findings, because all their nodes compute the same bits. The likely cause is a shard whose gradient nearly cancels or
