@@ -86,6 +86,8 @@ impl SubmittedRecovery {
 /// The search for the newest surviving ledger.
 pub(super) struct Survey {
     proposal: Proposal,
+    /// The generation that `proposal` ends.
+    generation_number: u64,
     start_time: Instant,
     request_time: Option<Instant>,
     ledger_indices: BTreeMap<MemberId, u64>,
@@ -104,6 +106,7 @@ impl Survey {
         let ledger_request_times = BTreeMap::new();
         is_valid.then_some(Self {
             proposal,
+            generation_number: context.ledger.get_generation_number(),
             start_time: context.now,
             request_time: None,
             ledger_indices,
@@ -124,8 +127,9 @@ impl Survey {
         }
     }
 
-    pub fn is_expired(&self, now: Instant) -> bool {
-        now - self.start_time > SURVEY_TIMEOUT
+    /// After another recovery, this one's requests would keep the members from fetching the new generation.
+    pub fn is_expired(&self, ledger: &Ledger, now: Instant) -> bool {
+        now - self.start_time > SURVEY_TIMEOUT || ledger.get_generation_number() != self.generation_number
     }
 
     pub fn record_index(&mut self, member_id: MemberId, ledger_index: u64) {

@@ -340,7 +340,7 @@ impl AdmissionRole {
         if let Some(recipient) = self.ledger_requests.take_recipient(context) {
             return Some(AdmissionOutcome::SendSnapshot(recipient));
         }
-        self.survey.take_if(|survey| survey.is_expired(now));
+        self.survey.take_if(|survey| survey.is_expired(context.ledger, now));
         let recovered = self.survey.as_mut()?.poll_recovered_ledger(context)?;
         self.survey = None;
         Some(AdmissionOutcome::InstallLedger(Box::new(recovered)))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::message::{AdmissionMessage, ControlMessage};
+use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -218,4 +218,27 @@ fn only_one_of_two_concurrent_recoveries_starts_a_generation() {
     let [first, second] =
         [0, 1].map(|index| cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation());
     assert_eq!(first, second);
+}
+
+#[test]
+fn recovery_that_another_has_overtaken_releases_the_members() {
+    let get_generation_number = |cluster: &TestCluster, index| {
+        cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation_number()
+    };
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    cluster.is_consensus_stopped = true;
+    cluster.run_for(Duration::from_secs(2));
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(_)));
+    submit_recovery(&mut cluster, &[0]);
+    cluster.wait_until(|cluster| get_generation_number(cluster, 0) == 1);
+    submit_recovery(&mut cluster, &[1]);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(get_generation_number(&cluster, 1), 0);
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    let request = Message::Feed(FeedMessage::SnapshotRequest);
+    cluster.handle_input(0, Input::Message { peer: cluster.nodes[1].identity, message: request });
+    cluster.run_for(Duration::from_secs(15));
+    let generation_numbers = Vec::from_iter((0..9).map(|index| get_generation_number(&cluster, index)));
+    assert_eq!(generation_numbers, [1; 9]);
 }
