@@ -41,12 +41,19 @@ def convert_record(record: Record, source: str) -> Record:
     return record
 
 
+def find_last_epoch(records: list[Record], step: int, epoch: int) -> int:
+    """Return the last epoch of a superseded checkpoint's `step`, which rotates while its rollback is pending."""
+    versions = {(record["epoch"], record["step"]) for record in records if record.get("epoch", 0) > epoch}
+    unchanged_versions = itertools.takewhile(lambda version: version[1] == step, sorted(versions))
+    return max((int(version[0]) for version in unchanged_versions), default=epoch)
+
+
 def merge_records(output_directory: Path, model: Record) -> None:
     """Write all machines' records to one record.jsonl, with the pinned and superseded checkpoints."""
     paths = output_directory.glob("*/record.jsonl")
     records = [convert_record(record, path.parent.name) for path in paths for record in read_lines(path)]
     checkpoints = {(c["kind"], c["step"], c["epoch"]) for record in records for c in record.get("checkpoints", [])}
-    epochs = sorted(epoch for kind, _, epoch in checkpoints if kind == "superseded")
+    epochs = sorted(find_last_epoch(records, step, epoch) for kind, step, epoch in checkpoints if kind == "superseded")
 
     def offset_step(step: int, epoch: int) -> int:
         return step + ROLLBACK_STEP_OFFSET * bisect_left(epochs, epoch)
