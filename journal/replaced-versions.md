@@ -41,3 +41,10 @@ the run. It could already delay a step by withholding its tensors.
 
 Every seed has the tolerance of 0.05 again. The simulator also fails a seed whose checksums differ in an attempt without a
 replaced version, so the check causes no other abort.
+
+## Before the feature is active
+
+A run in an older protocol version has no checksums. Seed 58 with operators' machines computed such a step before the
+activation and saved it afterwards, so the activation now aborts the attempt. Seed 7405 saves one before the activation, with a
+gradient error of 0.25, and still fails. Only an abort at every repair could prevent that, and a coordinator of 0.2.0 would
+not do it. The tolerance was not raised for such steps.

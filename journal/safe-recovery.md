@@ -43,3 +43,9 @@ too. Raft would have joined the two logs. A restart on the evidence of witnesses
 
 The simulator used to end a seed when a restart lost entries, so it had never run a fork. It now truncates its log and
 continues. Its consensus model ends the old generation at the moment of a recovery, so the races above are scripted tests.
+
+## An overtaken recovery
+
+In seed 3464 the founders submitted a second recovery as the first one finished. Its survey could never finish, but its
+requests kept the other stages suspended for 60 s, so they did not fetch the new generation. A survey now ends when its
+node's generation changes.
