@@ -3,15 +3,20 @@
 #![allow(unsafe_code)]
 
 use std::process::Command;
+use std::time::Duration;
 
 use libmimalloc_sys::mi_option_t;
 use shapeshift_model::{Layout, ModelConfig};
+use shapeshift_node::{get_available_memory_bytes, get_peak_memory_bytes, get_total_memory_bytes};
 use shapeshift_testbed::cluster::is_supervised_child;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// mimalloc returns all free memory at this interval, however recently it was freed, so it must span several steps.
 const PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 300_000;
+/// A process with a lower peak retains too little to relieve its machine.
+const MIN_PURGING_BYTES: u64 = 1 << 30;
+const PURGE_INTERVAL: Duration = Duration::from_millis(500);
 /// With more nodes a core, context switches cost more than the latency that they save.
 const MAX_PREEMPTING_NODES_PER_CORE: usize = 10;
 const MAX_SMALL_STAGE_PARAMETER_COUNT: usize = 1 << 20;
@@ -52,6 +57,20 @@ fn retain_freed_memory() {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         // SAFETY: the option exists, and no other thread reads it yet.
         unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MILLISECONDS) };
+    }
+}
+
+/// Runs forever. Returns freed memory while less than a quarter of the machine's is available, because the budgets of
+/// several large nodes on one machine can add up to more than it has.
+pub async fn purge_heap_under_pressure() {
+    while get_peak_memory_bytes() < Some(MIN_PURGING_BYTES) {
+        tokio::time::sleep(10 * PURGE_INTERVAL).await;
+    }
+    loop {
+        if get_available_memory_bytes() < get_total_memory_bytes().map(|byte_count| byte_count / 4) {
+            let _ = tokio::task::spawn_blocking(crate::allocator::purge_freed_memory).await;
+        }
+        tokio::time::sleep(PURGE_INTERVAL).await;
     }
 }
 

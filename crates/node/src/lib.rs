@@ -46,7 +46,7 @@ pub use import::get_stage_file_name;
 pub use memory::{MemoryModel, Processor, get_memory_budget_bytes};
 pub use protocol_version::get_max_protocol_version;
 pub use recording::{Record, read_recording};
-pub use resources::{get_peak_memory_bytes, read_resident_bytes};
+pub use resources::{get_available_memory_bytes, get_peak_memory_bytes, get_total_memory_bytes, read_resident_bytes};
 pub use rolling_file::RollingFile;
 pub use serving::{AnswerPart, Prompt, PromptRequest};
 pub use settings::{Limits, NodeSettings, Supervision};

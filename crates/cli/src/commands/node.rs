@@ -227,6 +227,7 @@ async fn find_handover_failure(handle: &NodeHandle) -> Option<String> {
 }
 
 async fn run_node(options: StartOptions) -> anyhow::Result<()> {
+    tokio::spawn(crate::process_tuning::purge_heap_under_pressure());
     let mut signals = StopSignals::register()?;
     let has_status_line = !shapeshift_testbed::cluster::is_supervised_child();
     print_line(&format!("Identity {}", options.secret_key.get_public_key()));
