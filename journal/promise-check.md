@@ -466,6 +466,81 @@ Findings:
 - The first evaluation of A reported 164 answers with status 401. All preceded the account's creation, and the tool now
   omits those that start before the first deposit has committed.
 
+## Round ten
+
+A seventh model, which wrote none of the product, repeated the check after verified work and mid-run changes had been added.
+
+### New promises
+
+| Promise | Check |
+| --- | --- |
+| No honest replica gets a verdict | No status lists one, and no history has a dispute |
+| A change applies from its named step, survives a power loss, and is undone and applied again across a rollback | The gradient fit, on the sequences that follow from the proposals: 12 a step instead of 8, and later those of a second dataset |
+| A joiner catches up with a training stage | The time until it is available, and its version at the end |
+| No saved step uses a replaced version | Not checked. At these learning rates, two roundings of an update differ by far less than any tolerance. Only the simulator shows it |
+
+The first three used a one-off extension of `check_machines.py`, which is not in the repository. Exports were kept every 15 s instead of 45.
+
+### Schedules
+
+The machines, links and clients were those of round nine. Both schedules kept four steps in flight.
+
+| Schedule | Faults |
+| --- | --- |
+| A, 305 s | Power loss of two voters in turn, of a whole stage, and five times of all: twice with an old disk in each stage, once of these with the newest holders returning last; after a paused rollback; and just after proposing a rollback or a recovery. Two partial and two complete partitions, one of each one-way. Two pauses, three joiners, a recovery, and changes of the batch and the dataset |
+| B, 230 s | Default optimizer, eviction after 8 s. Power loss of two single nodes and three times of all, once with old disks. Four partial partitions of 12 s in a row, of which two quarantine two operators of one stage. Then 2% loss with reordering and duplicates. A pause, two joiners, a rollback, and changes of the codecs, momentum, microbatch and sequence length |
+
+### Results
+
+Each ran once on the release build of 967d437. So did `promise_round.sh`, on eight shared cores, and **all 12 runs passed**, with 152 faults.
+The later fixes 99f70fd and 23da235 ran in neither check.
+
+| Violations of comparisons | A | B | One machine |
+| --- | --- | --- | --- |
+| P1: a probe is at least as new as every earlier report | 0 of 2,664; **89** before the tool's fix | 0 of 2,188 | 0 of 6,736 |
+| P1: replicas export the same bytes | 0 of 10,867 | 0 of 9,407 | 0 of 26,096 |
+| A paused rollback gives its checkpoint's probe | 0 of 1 | 0 of 1 | |
+| P2: a stage applies each microbatch once | 0 of 188 | **18** of 24; the fit is invalid | 0 of 4,200 |
+| The fit detects a planted partial loss | **1** of 188 | | 0 of 4,200 |
+| P2: a step has its recomputed loss, within 4.7e-7 | | | 0 of 241 |
+| P3: an identity has one stage | 0 of 141,188 | 0 of 113,220 | 0 of 583,691 |
+| P4: an answer equals its recomputation, within 3.6e-6 | 0 of 367 | 0 of 247 | 0 of 3,869 |
+| P5: the longest wait with majorities reachable | 7.1 s | 6.8 s | 8.2 s for two rotations |
+| Charges, deposits and revenue never go back | 0 of 312 | 0 of 239 | 0 of 3,691 |
+| No recomputed result is disputed | 0 of 6,900; at most 0.14 of the limit | 0 of 5,806; at most 0.31 | None in 269 histories |
+| A joiner is available | 0 of 3; within 2.6 s | 0 of 2; within 2.8 s | |
+
+`check-history` found no violation on the separate machines. The stages have about 100 kB, so the joins say nothing about large transfers.
+
+Finally, that build trained the default 32 x 3 nodes on GCIDE, on 12 of the VMs without added delay. All lost power after step 43 was
+confirmed, and resumed from it. The run finished its 300 steps with a validation loss of 1.046 and answered a prompt. Its 96 histories had no
+violation, and none of its 7,705 recomputed results was disputed.
+
+### Findings
+
+`check_machines.py` failed on both schedules. Each cause was in the check, and neither schedule was rerun.
+
+| Report | Cause | Action |
+| --- | --- | --- |
+| 89 probes and one pair of versions in A went back from step 738 to 700 | That was the proposed rollback. While it was pending across a power loss, step 738 rotated from epoch 215 to 217. The tool took every epoch after the superseded checkpoint's for the new timeline | 4aec2b1 ends the old timeline at that step's last epoch. The same record then has no such report |
+| A planted partial loss in A moved a multiplicity by only 0.06 | The planted third of the last stage's values held 6% of that sequence's squared gradient. The real multiplicities were all 1.00 | None. The fit can miss a microbatch that is lost from one shard. Two trials on earlier builds missed 1 of 52 and 2 of 270, with 0.14 against the limit of 0.15 |
+| 18 gradients of B, as in round nine | The fit uses the weights after a step; see the controls below. It also ignores B's changes of the momentum and the sequence length | None. B remains no evidence for P2's microbatches |
+
+Two controls without faults or rotation ran 4 x 3 nodes of aff29d9 on one machine, with four steps in flight and the default optimizer:
+
+| Gradients beyond the limit of 0.15 | Fit on the weights after the step | Fit on the planned stale weights |
+| --- | --- | --- |
+| A run of 300 steps, at the default rate | 44 of 44; up to 1.3 | 0 of 44; within 0.014 |
+| The warm-up of 3,000,000 steps | 0 of 44; within 0.012 | 0 of 44; within 0.012 |
+
+A rehearsal of both schedules on aff29d9, without their changes and rollbacks, found one fault of the product:
+
+- **A replica without a next hop stopped all answers.** It was cut off from the next stage, but still returned receipts, so every retry
+  chose it again. No answer finished during the 12 s of that partition, although two other operators were reachable. 13bffa7 routes
+  around it. In B, answers now resume after 7 s, as training does.
+- Round nine's 50 s of status 503 did not recur on either build, although two of a stage's three operators were quarantined again. B
+  was rebuilt from that round's description, so its partitions may differ.
+
 ## Not checked
 
 Full disks, wrong clocks, NAT and relays, lying members or wrong replicas, corrupt datasets, divergence, a vote that passes to an
@@ -622,6 +697,23 @@ by chance; in 11 more seeds the check of a save's copies reports it first. It no
 | A repeated microbatch, without and with overlap | 44; 44 |
 | A mislabeled answer | 51 |
 | A report without confirmation | 16 |
+
+### From 68c3f74 to 967d437
+
+The model of round ten read the changes to existing tests and to the simulator's checkers. It ran none of them.
+
+| Change | As strict? |
+| --- | --- |
+| The deletion check must report the planted deletion in 22 of 40 seeds, instead of 8 of 10 | No: the floor fell from 80% to 55%. The former one was above the measured rate of 77%, so that test was wrong. Any durability check must still reach 80% |
+| The simulator changes a setting in 40% of the founders' actions | Slightly weaker: pauses, extensions and changes of the rate are 40% rarer. Its checkers are stricter, with one gradient tolerance and no dispute of an honest result |
+| The cut-off coordinator's cluster test uses random routing | Its assertions are the same, but it no longer covers the default routing. The new firewall test does, for saves and rotations |
+| A verdict may name a step up to two before the fault's first | Slightly weaker, and right: the injected fault also alters the earlier steps that an abort repeats |
+| The GPU's tests ignore every third target | Slightly weaker: a third of the head's rows have no gradient there. The tolerances are the same |
+| The audit's skip model has a narrow embedding | The limits are the same, but a skip boundary with the default embedding is no longer covered |
+| The dataset test's corpus has a period of 5 instead of 4 | Yes. The size and the limit are the same, and the model must now learn every offset. The former test validated on an offset that it never trained |
+| The downloader's test of a lost request adds its second source later | Yes. It reaches the same state and has the same assertions |
+| Large packets use 1 Mbit/s instead of 2; each whitening seed must meet the bound | Stricter |
+| Imports accept `head_dim` and Llama 3 scaling, `--dataset-url` accepts `s3://`, and errors and notices have new texts | Intended. Other invalid inputs replace those cases |
 
 ## The evidence for 0.2.0
 
