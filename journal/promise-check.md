@@ -493,7 +493,7 @@ The machines, links and clients were those of round nine. Both schedules kept fo
 ### Results
 
 Each ran once on the release build of 967d437. So did `promise_round.sh`, on eight shared cores, and **all 12 runs passed**, with 152 faults.
-The later fixes 99f70fd and 23da235 ran in neither check.
+The later fixes 99f70fd, 23da235 and ef622d3 ran in neither check.
 
 | Violations of comparisons | A | B | One machine |
 | --- | --- | --- | --- |
