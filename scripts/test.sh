@@ -22,4 +22,5 @@ python=$(scripts/python-environment.sh)
 source scripts/gpu-environment.sh
 source scripts/object-store-environment.sh
 cargo test --workspace
-SHAPESHIFT_BINARY="${CARGO_TARGET_DIR:-$PWD/target}/debug/shapeshift" "$python" -m pytest
+# Most Python tests wait for clusters, so three files run at once.
+SHAPESHIFT_BINARY="${CARGO_TARGET_DIR:-$PWD/target}/debug/shapeshift" "$python" -m pytest --numprocesses 3 --dist loadfile
