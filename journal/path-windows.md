@@ -71,3 +71,17 @@ has. Both builds reach at least 78% of the rooflines of 35,900, 53,800 and 43,40
 plan rests on claimed speeds, so a run of 20 steps understates the rate. On six cores of a loaded machine, at a quarter of the batch,
 link rates and stage size, the old build saved 6 steps in 60 s and the new one 19 in 55 s. That is one run each, and the second also had more accurate claims.
 Whether the collapse explains all of the 13,000 tokens/s on 32 VMs was not tested.
+
+## Short runs
+
+The first 11 to 16 synchronous steps with default settings and real passes, at 1841467 against 68c3f74, alternating on the same kind of machine.
+The corpus was this repository's text, and the draws of seeds 1 to 3 were pinned. Most of each gain is in the first step.
+
+| Tokens/s | Before | After |
+| --- | --- | --- |
+| `peer` | 9,522, 9,924, 10,082 | 10,176, 10,316, 10,147 |
+| `held-out-long` | 15,650, 15,656, 15,575 | 15,669, 16,374, 16,320 |
+| `held-out-odd` | 5,577, 5,550, 5,079 | 5,911, 5,551, 5,098 |
+
+Later steps of `held-out-odd` with seed 2 took 1.76 instead of 1.67 s, and those of `held-out-long` with seed 1 took 1.55 instead of 1.49 s.
+Neither was examined.
