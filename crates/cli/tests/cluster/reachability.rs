@@ -43,7 +43,10 @@ fn tells_a_volunteer_with_a_closed_port_why_it_gets_no_work() {
     let _volunteers = names.map(|name| {
         let token = workspace.run_successfully("invite --data-dir cluster --count 1");
         let options = format!("--listen 127.0.0.1:0 --advertise {closed_address} --threads 1");
-        workspace.spawn_process(&format!("node --data-dir {name} --invite {token} {options}"))
+        let process = workspace.spawn_process(&format!("node --data-dir {name} --invite {token} {options}"));
+        // The second volunteer then asks the first for the stage. Otherwise neither may ever dial the other.
+        workspace.wait_for_available_replica(names[0]);
+        process
     });
     let get_activity = |name| Some(workspace.query_json("status", name)?["activity"].to_string());
     let activity =
