@@ -77,6 +77,8 @@ pub enum Feature {
     Int8Passes,
     /// Replicas that withhold results or proofs are quarantined, and the ledger ranks leads that misreport lower.
     WithheldWork,
+    /// Stricter rules for recoveries, confirmations, departures, proposals, checkpoints, credit and divergence.
+    SafetyRules,
 }
 
 impl Feature {

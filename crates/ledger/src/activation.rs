@@ -57,6 +57,7 @@ impl Ledger {
             Feature::QueuedRotations | Feature::ScheduledChanges => {}
             // A fold, and the stale weights that follow it, must be of one kind on every replica.
             Feature::BoundaryFolds => self.abort_attempt(),
+            Feature::SafetyRules => {}
         }
     }
 }
