@@ -114,10 +114,10 @@ impl ReportOptions {
 }
 
 /// Returns the given fields of each record as text. An absent field is empty.
-fn select_cells(records: &Value, columns: &[&str]) -> Vec<Vec<String>> {
+fn select_cells(records: &Value, columns: &[&str], format_text: fn(&str) -> String) -> Vec<Vec<String>> {
     let format_cell = |value: &Value| match value {
         Value::Null => String::new(),
-        Value::String(text) => text.clone(),
+        Value::String(text) => format_text(text),
         Value::Number(number) if number.is_f64() => format!("{:.6}", number.as_f64().unwrap_or_default()),
         other => other.to_string(),
     };
@@ -129,10 +129,11 @@ fn format_tables(report: &Value, columns: &Columns) -> String {
     let mut text = String::new();
     for (list_name, columns) in [("members", columns.members), ("volunteers", columns.volunteers)] {
         let mut table = comfy_table::Table::new();
-        table
-            .load_preset(comfy_table::presets::NOTHING)
-            .set_header(columns)
-            .add_rows(select_cells(&report[list_name], columns));
+        table.load_preset(comfy_table::presets::NOTHING).set_header(columns).add_rows(select_cells(
+            &report[list_name],
+            columns,
+            str::to_owned,
+        ));
         table.column_iter_mut().skip(1).for_each(|column| column.set_cell_alignment(comfy_table::CellAlignment::Right));
         if !table.is_empty() {
             text += &format!("\n{}\n", table.trim_fmt());
@@ -146,17 +147,16 @@ fn format_csv(report: &Value, columns: &Columns) -> anyhow::Result<String> {
     let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(["kind"].iter().chain(&columns))?;
     for (kind, list_name) in [("member", "members"), ("volunteer", "volunteers")] {
-        for row in select_cells(&report[list_name], &columns) {
-            writer.write_record([kind.to_owned()].into_iter().chain(row.into_iter().map(escape_formula)))?;
+        for row in select_cells(&report[list_name], &columns, escape_formula) {
+            writer.write_record([kind.to_owned()].into_iter().chain(row))?;
         }
     }
     Ok(String::from_utf8(writer.into_inner()?)?)
 }
 
-/// Prefixes a cell that a spreadsheet would evaluate.
-fn escape_formula(cell: String) -> String {
-    let is_negative_amount = cell.parse::<i128>().is_ok_and(|amount| amount < 0);
-    if !is_negative_amount && cell.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
+/// Prefixes text that a spreadsheet would evaluate.
+fn escape_formula(text: &str) -> String {
+    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text.to_owned() }
 }
 
 #[cfg(test)]
@@ -164,6 +164,13 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn escape_a_numeric_name_but_not_a_negative_amount() {
+        let report = json!({"members": [{"member": "-5", "deposited_amount": -5}]});
+        let columns = Columns { members: &["member", "deposited_amount"], volunteers: &[] };
+        assert_eq!(format_csv(&report, &columns).unwrap().lines().last(), Some("member,'-5,-5"));
+    }
 
     #[test]
     fn quote_cells_and_escape_formulas() {
