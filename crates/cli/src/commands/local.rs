@@ -16,7 +16,10 @@ use tokio::time::Instant;
 use crate::address::check_http_address;
 use crate::cluster::{AppliedOptions, ClusterOptions, open_cluster};
 use crate::corpus::get_validation_sequence_count;
-use crate::founder::{Founders, apply_founder_changes, request_ledger, submit_action, wait_for_accounting};
+use crate::founder::{
+    Execution, Founders, apply_founder_changes, fetch_ledger, get_unix_time, request_ledger, submit_action,
+    wait_for_accounting,
+};
 use crate::inference::{ensure_api_key, escape_control_characters, request_answer, request_scores};
 use crate::report::ReportOptions;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
@@ -198,7 +201,17 @@ async fn execute_action(supervisor: &mut Supervisor, action: FounderAction) -> a
         apply_founder_changes(&cluster.genesis, &cluster.directory.0)?,
         Founders::open(&cluster.directory.0)?,
     );
-    let submit = move || submit_action(&directory, (&genesis, &founders), &action, None, PROPOSAL_VALIDITY);
+    let submit = move || {
+        let submit_once = || submit_action(&directory, (&genesis, &founders), &action, None, PROPOSAL_VALIDITY);
+        // The caller has seen that the ledger lacks a setting, so a later proposal has reverted an interrupted attempt.
+        if matches!(submit_once()?, Execution::Confirmed { .. }) && !action.is_cumulative() {
+            let proposal = founders.create_proposal(&genesis, action.clone(), None, PROPOSAL_VALIDITY)?;
+            if fetch_ledger(&directory)?.check_proposal(&proposal, get_unix_time()).is_ok() {
+                submit_once()?;
+            }
+        }
+        anyhow::Ok(())
+    };
     supervisor.supervise_during(tokio::task::spawn_blocking(submit)).await??
 }
 

@@ -16,8 +16,8 @@ use shapeshift_protocol::metering::{AccountUpdate, MeteringCommand, Prices, vali
 use shapeshift_protocol::version::Position;
 
 use crate::founder::{
-    DEFAULT_VALIDITY, FounderOptions, Founders, WeightedDataset, fetch_or_read_ledger, get_unix_time, install_mixture,
-    parse_invitation_id, refuse_misspelled_name, submit_action,
+    DEFAULT_VALIDITY, Execution, FounderOptions, Founders, WeightedDataset, check_retry_age, fetch_or_read_ledger,
+    get_unix_time, install_mixture, parse_invitation_id, refuse_misspelled_name, submit_action,
 };
 use crate::inference::ensure_api_key;
 
@@ -324,7 +324,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .inspect_err(remove_new_key)?;
         match (proposal.verify_signatures(&genesis), &arguments.founder.data_dir) {
             (Ok(()), Some(directory)) => {
-                return submit_action(directory, (&genesis, &founders), &action, arguments.id, arguments.expires_in);
+                let Arguments { id, expires_in, .. } = arguments;
+                let execution = submit_action(directory, (&genesis, &founders), &action, id, expires_in)?;
+                if let (Execution::Confirmed { submitted_at }, None) = (execution, id) {
+                    eprintln!("{}", check_retry_age(&founders.describe_action(&genesis, &action)?, submitted_at)?);
+                }
+                return Ok(());
             }
             (Ok(()), None) => eprintln!("The proposal is fully signed. Pass it to `shapeshift submit`."),
             (Err(error), _) => eprintln!("The proposal has {error}. Pass it to another founder for `shapeshift sign`."),

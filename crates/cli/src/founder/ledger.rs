@@ -8,8 +8,9 @@ use anyhow::ensure;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::ledger::Ledger;
+use shapeshift_protocol::status::Status;
 
-pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(6);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(6);
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(60);
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,6 +43,20 @@ pub async fn wait_for_accounting(directory: &Path) -> anyhow::Result<Ledger> {
     }
 }
 
+/// Waits until the node has confirmed `ledger`, which was read from it. Returns whether it has, and its last status.
+pub(super) async fn confirm_ledger(node_directory: &Path, ledger: &Ledger) -> anyhow::Result<(bool, Status)> {
+    let status = ControlClient::wait_for_confirmation(node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
+    if status.confirmed_ledger_index < ledger.index {
+        return Ok((false, status));
+    }
+    // The index may belong to another history, with which a fork, a recovery or a restart has replaced `ledger`.
+    let present = ControlClient::get_ledger(node_directory).await?;
+    let is_ancestor = present.index >= ledger.index
+        && present.get_generation_number() == ledger.get_generation_number()
+        && !present.conflicts_with(ledger);
+    Ok((is_ancestor, status))
+}
+
 /// Like [`fetch_ledger`], but waits until the ledger is current and confirmed. Otherwise it returns the newest one in
 /// `directory`, with a notice. It refuses a ledger that a restarted node has not been able to compare with its run's.
 pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
@@ -52,15 +67,29 @@ pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
         let mut status = ControlClient::wait_for_confirmation(&node_directory, 1, CONFIRMATION_TIMEOUT).await?;
         // A confirmed ledger is durable, but may still be behind, as after a partition.
         let request = ControlRequest::SynchronizeLedger(CONFIRMATION_TIMEOUT);
-        let is_current = status.confirmed_ledger_index > 0
-            && ControlClient::query_node(&node_directory, &request).await.unwrap_or(false);
+        let synchronization = match status.confirmed_ledger_index {
+            0 => Ok(false),
+            _ => ControlClient::query_node(&node_directory, &request).await,
+        };
         let ledger = ControlClient::get_ledger(&node_directory).await?;
-        if is_current {
-            status = ControlClient::wait_for_confirmation(&node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
+        let path = node_directory.display();
+        let mut notice = Some(format!("Too few replicas confirm the ledger in {path}"));
+        match synchronization {
+            Ok(true) => {
+                let is_confirmed;
+                (is_confirmed, status) = confirm_ledger(&node_directory, &ledger).await?;
+                notice.take_if(|_| is_confirmed);
+            }
+            Ok(false) => {}
+            Err(error) => {
+                notice = Some(format!(
+                    "The node in {path} has not compared its ledger with the run's, which needs release 0.3.0 ({error})"
+                ));
+            }
         }
-        Ok((ledger, is_current, status, node_directory))
+        Ok((ledger, notice, status, node_directory))
     });
-    let (ledger, is_current, status, node_directory) = match result {
+    let (ledger, notice, status, node_directory) = match result {
         Ok(reply) => reply,
         Err(error) => {
             let ledger = read_stored()?.ok_or(error)?;
@@ -74,9 +103,7 @@ pub fn fetch_or_read_ledger(directory: &Path) -> anyhow::Result<Ledger> {
         "the ledger in {path} may be outdated, because the node has not registered since its start. It is {}",
         status.activity
     );
-    if is_current && status.confirmed_ledger_index >= ledger.index {
-        return Ok(ledger);
-    }
-    eprintln!("Too few replicas confirm the ledger in {path}; this state may be outdated, and is not final.");
+    let Some(notice) = notice else { return Ok(ledger) };
+    eprintln!("{notice}; this state may be outdated, and is not final.");
     Ok(read_stored()?.filter(|stored| stored.index > ledger.index).unwrap_or(ledger))
 }

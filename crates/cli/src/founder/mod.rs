@@ -29,7 +29,7 @@ pub use self::keys::{create_key, generate_random_bytes, read_key, write_key};
 pub use self::ledger::{fetch_ledger, fetch_or_read_ledger, request_ledger, wait_for_accounting};
 pub use self::misspelling::refuse_misspelled_name;
 pub use self::options::{FounderOptions, parse_contact, parse_invitation_id, read_lines};
-pub use self::submission::{Execution, describe_replay, submit_action, submit_proposal};
+pub use self::submission::{Execution, check_retry_age, describe_replay, submit_action, submit_proposal};
 
 /// How long an invitation or a proposal stays valid unless `--expires-in` is given.
 pub const DEFAULT_VALIDITY: &str = "7d";

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::control::{ControlClient, ControlRequest};
 use shapeshift_protocol::genesis::Genesis;
+use shapeshift_protocol::ledger::Ledger;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
 
 use super::key_changes::write_founder_changes;
-use super::ledger::CONFIRMATION_TIMEOUT;
+use super::ledger::confirm_ledger;
 use super::pending::PendingProposal;
 use super::{Founders, fetch_ledger, get_unix_time};
 use crate::target::find_node;
@@ -33,40 +34,28 @@ pub enum Execution {
     Replayed,
 }
 
-/// Signs `action` and submits it. Without `id`, it continues an equivalent proposal whose outcome is unknown.
+/// Signs `action` and submits it. Without `id`, it continues an equivalent proposal whose outcome is unknown, and never
+/// signs a second one.
 pub fn submit_action(
     directory: &Path,
     (genesis, founders): (&Genesis, &Founders),
     action: &FounderAction,
     id: Option<[u8; 16]>,
     validity: Duration,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Execution> {
     let description = founders.describe_action(genesis, action)?;
     let record = PendingProposal::find(directory, |pending| {
         id.map_or_else(|| pending.terms.action.is_equivalent(action), |id| pending.terms.id == id)
     })?;
     let reused_id = id.or(record.as_ref().map(|record| record.proposal.terms.id));
     let proposal = founders.create_proposal(genesis, action.clone(), reused_id, validity)?;
-    let recorded_action = record.as_ref().map_or(action, |record| &record.proposal.terms.action).clone();
-    match execute_proposal(directory, &proposal, &description, record)? {
-        Execution::Replayed => bail!("{}", describe_replay(&proposal)),
-        Execution::Confirmed { submitted_at } if id.is_none() && action.is_cumulative() => {
-            eprintln!("{}", check_retry_age(&founders.describe_action(genesis, &recorded_action)?, submitted_at)?);
-        }
-        // Later proposals may have reverted a setting, as `resume` reverts `pause`.
-        Execution::Confirmed { .. } if id.is_none() => {
-            let proposal = founders.create_proposal(genesis, action.clone(), None, validity)?;
-            if fetch_ledger(directory)?.check_proposal(&proposal, get_unix_time()).is_ok() {
-                execute_proposal(directory, &proposal, &description, None)?;
-            }
-        }
-        _ => {}
-    }
-    Ok(())
+    let execution = execute_proposal(directory, &proposal, &description, record)?;
+    ensure!(execution != Execution::Replayed, describe_replay(&proposal));
+    Ok(execution)
 }
 
 /// Returns the notice for a command that only confirmed the recorded action, as an error after [`MAX_RETRY_AGE`].
-fn check_retry_age(recorded_description: &str, submitted_at: SystemTime) -> anyhow::Result<String> {
+pub fn check_retry_age(recorded_description: &str, submitted_at: SystemTime) -> anyhow::Result<String> {
     let notice = format!(
         "Nothing new was applied: this command was treated as a retry of the proposal of {} to \
          {recorded_description}. To apply it as a new action, repeat the command.",
@@ -107,14 +96,19 @@ fn execute_proposal(
 ) -> anyhow::Result<Execution> {
     let id = hex::encode(proposal.terms.id);
     let ledger = fetch_ledger(directory)?;
-    let was_executed = ledger.has_executed_proposal(proposal);
+    let was_executed = ledger.has_executed_proposal(proposal) && !ledger.has_executed_other_action(proposal);
     let record = match record {
         Some(record) => record,
         None if was_executed => {
-            return crate::runtime::block_on(wait_for_commit(directory, proposal)).map(|()| Execution::Replayed);
+            crate::runtime::block_on(wait_for_commit(directory, proposal))
+                .and_then(|ledger| check_executed_action(&ledger, proposal, description))?;
+            return Ok(Execution::Replayed);
         }
         None => {
-            ledger.check_proposal(proposal, get_unix_time()).with_context(|| format!("cannot {description}"))?;
+            // Another action's execution is not final until it is confirmed.
+            if !ledger.has_executed_proposal(proposal) {
+                ledger.check_proposal(proposal, get_unix_time()).with_context(|| format!("cannot {description}"))?;
+            }
             PendingProposal::create(directory, proposal)?
         }
     };
@@ -124,14 +118,18 @@ fn execute_proposal(
         "cannot {description}: the ID {id} belongs to the pending proposal to {recorded_action}"
     );
     // Even a refusal is not final now: a copy of the proposal may be in the log of a voter that is unreachable.
-    crate::runtime::block_on(wait_for_commit(directory, proposal)).with_context(|| {
+    let ledger = crate::runtime::block_on(wait_for_commit(directory, proposal)).with_context(|| {
         format!(
             "the outcome of the proposal to {description} is unknown, and it may still commit. Repeating this command \
              with the same --data-dir applies it at most once; so does `propose --id {id}` anywhere. The cause"
         )
     })?;
+    if let Err(error) = check_executed_action(&ledger, proposal, description) {
+        record.remove()?;
+        return Err(error);
+    }
     if proposal.terms.action.is_rollback()
-        && let Some(cancellation) = fetch_ledger(directory)?.checkpoints.cancellation
+        && let Some(cancellation) = &ledger.checkpoints.cancellation
     {
         record.remove()?;
         bail!("{cancellation}");
@@ -146,7 +144,19 @@ fn execute_proposal(
     record.remove().map(|()| Execution::Committed)
 }
 
-async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<()> {
+/// Fails if `ledger` has executed the ID of `proposal` with another action.
+fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str) -> anyhow::Result<()> {
+    ensure!(
+        !ledger.has_executed_other_action(proposal),
+        "cannot {description}: a proposal with the ID {} and another action was already executed, so this one has \
+         not been applied and needs another --id",
+        hex::encode(proposal.terms.id)
+    );
+    Ok(())
+}
+
+/// Returns a confirmed ledger that has executed the ID of `proposal`.
+async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<Ledger> {
     let deadline = Instant::now() + SUBMISSION_TIMEOUT;
     let mut poll_interval = MIN_POLL_INTERVAL;
     loop {
@@ -160,13 +170,12 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             continue;
         }
         if ledger.has_executed_proposal(proposal) {
-            let status =
-                ControlClient::wait_for_confirmation(&node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
-            if status.confirmed_ledger_index >= ledger.index {
+            let (is_confirmed, status) = confirm_ledger(&node_directory, &ledger).await?;
+            if is_confirmed {
                 if matches!(proposal.terms.action, FounderAction::ReplaceFounder { .. }) {
                     write_founder_changes(&ledger, directory)?;
                 }
-                return Ok(());
+                return Ok(ledger);
             }
             let timeout = format!("too few replicas have confirmed its entry within {SUBMISSION_TIMEOUT:?}");
             ensure!(Instant::now() < deadline, "{}", [vec![timeout], status.wait_reasons].concat().join("; "));

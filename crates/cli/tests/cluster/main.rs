@@ -24,6 +24,7 @@ mod outages;
 mod overlap;
 mod placement;
 mod planning;
+mod proposals;
 mod quorums;
 mod reachability;
 mod released_data;

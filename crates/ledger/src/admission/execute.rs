@@ -12,11 +12,6 @@ impl Ledger {
         self.clone().execute_proposal(proposal, unix_time)
     }
 
-    /// Whether `proposal` has taken effect.
-    pub fn has_executed_proposal(&self, proposal: &Proposal) -> bool {
-        self.admission.executed_proposals.contains(&proposal.terms.id)
-    }
-
     pub fn execute_proposal(&mut self, proposal: &Proposal, unix_time: u64) -> Result<(), Refusal> {
         let expires_at = proposal.terms.expires_at;
         if self.has_executed_proposal(proposal) {
@@ -84,7 +79,7 @@ impl Ledger {
             FounderAction::Metering(command) => self.metering.apply_command(borrow_run_view!(self), command)?,
             FounderAction::Recover { generation, voters } => self.begin_generation(proposal, *generation, voters)?,
         }
-        self.admission.executed_proposals.insert(proposal.terms.id);
+        self.record_execution(proposal);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod config;
 mod containment;
 mod draw;
 mod execute;
+mod executed;
 mod generation;
 mod invitation;
 mod operators;

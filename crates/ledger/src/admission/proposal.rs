@@ -126,9 +126,21 @@ impl FounderAction {
 
     /// Whether the actions differ at most in who proposed them and when.
     pub fn is_equivalent(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Metering(command), Self::Metering(other)) => command.is_equivalent(other),
-            _ => self == other,
+        let names = self.get_sealed_name().zip(other.get_sealed_name());
+        self.compute_effect_digest() == other.compute_effect_digest()
+            && names.is_none_or(|(name, other_name)| name.is_same_name(other_name))
+    }
+
+    /// Returns the name of the account that the action changes, if the action has it sealed.
+    pub(super) fn get_sealed_name(&self) -> Option<&SealedName> {
+        if let Self::Metering(command) = self { command.get_sealed_name() } else { None }
+    }
+
+    /// Covers everything but [`Self::get_sealed_name`] and who proposed the action when.
+    pub(super) fn compute_effect_digest(&self) -> [u8; 32] {
+        match self {
+            Self::Metering(command) => command.compute_effect_digest(),
+            _ => compute_digest("shapeshift action effect v1", self),
         }
     }
 }

@@ -88,7 +88,10 @@ pub struct AdmissionState {
     newcomer_stages: BTreeSet<usize>,
     newcomer_epoch: u64,
     pub revoked_invitations: BTreeSet<PublicKey>,
+    /// The IDs that were executed without a record of their action.
     pub(super) executed_proposals: BTreeSet<[u8; 16]>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(super) executed_actions: super::executed::ExecutedActions,
     /// The proposal that removed each removed member, which proves the removal to that member.
     pub removals: BTreeMap<MemberId, Proposal>,
     /// The last set of the voter chain. It follows stage 0's replica set.
@@ -136,6 +139,7 @@ impl AdmissionState {
             newcomer_epoch: 0,
             revoked_invitations: BTreeSet::new(),
             executed_proposals: BTreeSet::new(),
+            executed_actions: BTreeMap::new(),
             removals: BTreeMap::new(),
             voter_set: VoterSet::from_genesis(genesis),
             voter_set_changes: Vec::new(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{KeyHash, Metering, MeteringError, Prices, SealedName};
 use crate::feature::Feature;
-use crate::identity::PublicKey;
+use crate::identity::{PublicKey, compute_digest};
 use crate::view::RunView;
 
 /// A change that a majority of founders signs.
@@ -117,17 +117,16 @@ impl MeteringCommand {
         }
     }
 
-    /// Whether the commands differ at most in who proposed them and when.
-    pub fn is_equivalent(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::UpdateSealedAccount { update, .. }, Self::UpdateSealedAccount { update: other, .. }) => {
-                update.member.is_same_name(&other.member) && update.replace_member(()) == other.replace_member(())
+    /// Covers everything but [`Self::get_sealed_name`] and who proposed the command when.
+    pub(crate) fn compute_effect_digest(&self) -> [u8; 32] {
+        match self {
+            Self::UpdateSealedAccount { update, .. } => {
+                compute_digest("shapeshift account update effect v1", &update.replace_member(()))
             }
-            (Self::ReverseDeposit { member, amount }, Self::ReverseDeposit { member: other, amount: other_amount }) => {
-                member.is_same_name(other) && amount == other_amount
-            }
-            (Self::ClosePeriod { .. }, Self::ClosePeriod { .. }) => true,
-            _ => self == other,
+            Self::GrantTopLogProbabilities { max_count, .. } => compute_digest("shapeshift grant effect v1", max_count),
+            Self::ReverseDeposit { amount, .. } => compute_digest("shapeshift deposit reversal effect v1", amount),
+            Self::ClosePeriod { .. } => compute_digest("shapeshift period closing effect v1", &()),
+            _ => compute_digest("shapeshift metering effect v1", self),
         }
     }
 

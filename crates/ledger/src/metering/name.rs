@@ -123,7 +123,7 @@ impl SealedName {
         genesis.founders.contains(&self.author) && self.slots.len() == genesis.founders.len()
     }
 
-    pub(super) fn is_same_name(&self, other: &Self) -> bool {
+    pub(crate) fn is_same_name(&self, other: &Self) -> bool {
         self.has_common_tag(other, |slot| slot.exact_tag)
     }
 

@@ -16,9 +16,12 @@ impl Metering {
         &self.names
     }
 
+    pub(crate) fn find_account_id(&self, member: &SealedName) -> Option<String> {
+        self.names.iter().find_map(|(id, name)| name.is_same_name(member).then(|| id.clone()))
+    }
+
     pub(super) fn find_account_mut(&mut self, member: &SealedName) -> Result<&mut Account, MeteringError> {
-        let account_id = self.names.iter().find_map(|(id, name)| name.is_same_name(member).then_some(id));
-        account_id.and_then(|id| self.accounts.get_mut(id)).ok_or(MeteringError::UnknownAccount)
+        self.find_account_id(member).and_then(|id| self.accounts.get_mut(&id)).ok_or(MeteringError::UnknownAccount)
     }
 
     /// Creates or changes the account whose ID is `update.member`.
@@ -66,8 +69,8 @@ impl Metering {
     ) -> Result<(), MeteringError> {
         self.check_deposit(update.deposit)?;
         let name = &update.member;
-        if let Some((account_id, _)) = self.names.iter().find(|(_, existing)| existing.is_same_name(name)) {
-            return self.update_account(&update.replace_member(account_id.clone()));
+        if let Some(account_id) = self.find_account_id(name) {
+            return self.update_account(&update.replace_member(account_id));
         }
         if self.names.values().any(|existing| existing.is_similar_name(name)) {
             return Err(MeteringError::SimilarName);

@@ -1,0 +1,270 @@
+//! The outcomes that the founders' commands report, against a mock node that injects a fault into each submission.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use shapeshift_node::control::{Connection, ControlRequest, Listener};
+use shapeshift_node::{NodeMetrics, NodeStatus};
+use shapeshift_protocol::ledger::admission::{AdmissionCommand, Proposal};
+use shapeshift_protocol::ledger::{Command, Ledger};
+use shapeshift_protocol::status::Status;
+
+use crate::founders::generate_genesis_keys;
+use crate::harness::Workspace;
+
+const FOUNDER_KEYS: &str = "--key founder-0.key --key founder-1.key";
+
+/// What happens to a submitted proposal.
+#[derive(Clone, Debug)]
+enum Fault {
+    /// It commits, and the connection fails.
+    LostReply,
+    /// The connection fails before it commits.
+    LostRequest,
+    /// This proposal with the same ID commits instead.
+    Collision(Box<Proposal>),
+    /// It commits, and a longer history without it replaces the ledger before the confirmation.
+    Fork,
+}
+
+#[derive(Clone)]
+struct History {
+    ledger: Ledger,
+    execution_count: usize,
+}
+
+impl History {
+    fn append_entry(&mut self, index_increment: u64, proposal: Option<Proposal>) {
+        let create_command =
+            |proposal| Command::Admission(AdmissionCommand::Execute { proposal: Box::new(proposal), unix_time: 0 });
+        let bytes = self.ledger.encode_entry(&Vec::from_iter(proposal.map(create_command)));
+        let results = self.ledger.apply_entry(self.ledger.index + index_increment, &bytes).unwrap();
+        self.execution_count += results.iter().filter(|(_, result)| result.is_ok()).count();
+    }
+}
+
+struct MockNode {
+    history: History,
+    /// Replaces `history` when the next confirmation is requested.
+    winning_history: Option<History>,
+    /// One for each submission.
+    faults: VecDeque<Fault>,
+    can_synchronize: bool,
+}
+
+impl MockNode {
+    /// Returns whether the node replies.
+    fn handle_submission(&mut self, proposal: Proposal) -> bool {
+        let fault = self.faults.pop_front();
+        match fault.clone() {
+            None | Some(Fault::LostReply) => self.history.append_entry(1, Some(proposal)),
+            Some(Fault::LostRequest) => {}
+            Some(Fault::Collision(other)) => self.history.append_entry(1, Some(*other)),
+            Some(Fault::Fork) => {
+                self.prepare_fork();
+                self.history.append_entry(1, Some(proposal));
+            }
+        }
+        !matches!(fault, Some(Fault::LostReply | Fault::LostRequest))
+    }
+
+    /// An election takes an index, so the winning history's first entry skips one.
+    fn prepare_fork(&mut self) {
+        self.winning_history.insert(self.history.clone()).append_entry(2, None);
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let ledger = &self.history.ledger;
+        let status =
+            Status { is_registered: true, confirmed_ledger_index: ledger.index, ..Status::from_ledger(ledger) };
+        let identity = ledger.genesis.voters[0].public_key;
+        NodeStatus { identity, addresses: Vec::new(), status, metrics: NodeMetrics::default() }
+    }
+}
+
+async fn serve_request(mut connection: Connection, node: &Mutex<MockNode>) -> std::io::Result<()> {
+    let request = connection.read_frame().await?;
+    let (reply, bytes) = {
+        let mut node = node.lock().unwrap();
+        match request {
+            ControlRequest::GetBriefStatus => (serde_json::to_value(node.get_status())?, Vec::new()),
+            ControlRequest::GetStatus => {
+                node.history = node.winning_history.take().unwrap_or_else(|| node.history.clone());
+                (serde_json::to_value(node.get_status())?, Vec::new())
+            }
+            ControlRequest::GetLedger => {
+                let bytes = node.history.ledger.to_bytes();
+                (bytes.len().into(), bytes)
+            }
+            ControlRequest::SynchronizeLedger(_) if node.can_synchronize => {
+                if node.faults.pop_front_if(|fault| matches!(fault, Fault::Fork)).is_some() {
+                    node.prepare_fork();
+                    node.history.append_entry(1, None);
+                }
+                (true.into(), Vec::new())
+            }
+            ControlRequest::SubmitProposal(text) => match node.handle_submission(text.parse().unwrap()) {
+                true => (().into(), Vec::new()),
+                false => return Ok(()),
+            },
+            _ => return Ok(()),
+        }
+    };
+    connection.write_frame(&Ok::<serde_json::Value, String>(reply)).await?;
+    connection.write_bytes(&bytes).await
+}
+
+/// A run whose only node, in the directory `node`, is a [`MockNode`].
+struct MockRun {
+    workspace: Workspace,
+    node: Arc<Mutex<MockNode>>,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl MockRun {
+    fn start() -> Self {
+        let workspace = Workspace::new();
+        workspace.run_successfully("prepare --output dataset");
+        let (options, _) = generate_genesis_keys(&workspace);
+        workspace.run_successfully(&format!("init --config config.toml --dataset dataset {options}"));
+        workspace.write_file("node/node.json", "");
+        let genesis = shapeshift_node::read_json(&workspace.get_path("genesis.json")).unwrap();
+        let mut history = History { ledger: Ledger::new(Arc::new(genesis)), execution_count: 0 };
+        history.append_entry(1, None);
+        let node = MockNode { history, winning_history: None, faults: VecDeque::new(), can_synchronize: true };
+        let node = Arc::new(Mutex::new(node));
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(async { Listener::bind(&workspace.get_path("node")).unwrap() });
+        let served_node = node.clone();
+        runtime.spawn(async move {
+            loop {
+                let _ = serve_request(listener.accept().await, &served_node).await;
+            }
+        });
+        let run = Self { workspace, node, _runtime: runtime };
+        for name in ["alice", "bob"] {
+            run.workspace.run_successfully(&format_proposal_command(&format!("account {name} --api-key-file {name}")));
+        }
+        run
+    }
+
+    fn get_execution_count(&self) -> usize {
+        self.node.lock().unwrap().history.execution_count
+    }
+
+    fn inject_faults(&self, faults: impl IntoIterator<Item = Fault>) {
+        self.node.lock().unwrap().faults = faults.into_iter().collect();
+    }
+
+    /// Signs `action` without the ledger, so that a name is sealed by another founder than the account's.
+    fn sign_offline(&self, action: &str) -> Proposal {
+        let options = "--genesis genesis.json --key founder-2.key --key founder-1.key";
+        self.workspace.run_successfully(&format!("propose {action} {options}")).trim().parse().unwrap()
+    }
+
+    /// Repeats `command` while its outcome is unknown. Returns whether it has succeeded, and its last messages.
+    fn repeat_until_known(&self, command: &str) -> (bool, String) {
+        let mut results = (0..10).map(|_| {
+            let output = self.workspace.run_command(command);
+            (output.status.success(), String::from_utf8(output.stderr).unwrap())
+        });
+        results.find(|(_, messages)| !messages.contains("is unknown")).expect("the outcome stays unknown")
+    }
+}
+
+fn format_proposal_command(action: &str) -> String {
+    format!("propose {action} --data-dir node {FOUNDER_KEYS}")
+}
+
+/// The model: a command and its retries execute one proposal, and succeed exactly if that is the command's own.
+#[test]
+fn random_proposals_with_retries_forks_and_colliding_ids_apply_as_reported() {
+    let run = MockRun::start();
+    let billing_key = run.workspace.run_successfully("keygen --output billing.key");
+    let actions = [
+        "pause",
+        "resume",
+        "rotation-interval 5s",
+        "prices --prompt 2 --completion 3",
+        "learning-rate --factor 0.5 --warmup-steps 10",
+        "account alice --deposit 5",
+        "account bob --deposit 5",
+        "account alice --deposit 6",
+        "account alice --revoke-keys",
+        "top-logprobs alice --limit 3",
+        "top-logprobs bob --limit 3",
+        &format!("billing-key {} --allowance 100", billing_key.trim()),
+    ];
+    let mut rng = StdRng::seed_from_u64(1);
+    for index in 0..150 {
+        let [action, other_action] = [(); 2].map(|()| *actions.choose(&mut rng).unwrap());
+        let id_option = if rng.random() { format!("--id payment-{index}") } else { String::new() };
+        let choose_fault = |_| [Fault::LostRequest, Fault::Fork].choose(&mut rng).unwrap().clone();
+        let mut faults: Vec<_> = (0..index % 3).map(choose_fault).collect();
+        let has_collision = !id_option.is_empty() && rng.random();
+        if has_collision {
+            faults.push(Fault::Collision(run.sign_offline(&format!("{other_action} {id_option}")).into()));
+        } else if rng.random() {
+            faults.push(Fault::LostReply);
+        }
+        let description = format!("case {index}: `{action} {id_option}` with {faults:?}");
+        // The lookup of an account's name would consume a leading fork.
+        faults.insert(0, Fault::LostRequest);
+        run.inject_faults(faults);
+
+        let expected_count = run.get_execution_count() + 1;
+        let command = format_proposal_command(&format!("{action} {id_option}"));
+        let (is_success, messages) = run.repeat_until_known(&command);
+        assert_eq!(run.get_execution_count(), expected_count, "{description}: {messages}");
+        assert_eq!(is_success, !has_collision || action == other_action, "{description}: {messages}");
+        assert_eq!(messages.contains("Committed"), is_success, "{description}: {messages}");
+    }
+    assert_eq!(run.workspace.get_path("node/pending-proposals").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn retry_applies_nothing_after_a_later_proposal_and_says_so() {
+    let run = MockRun::start();
+    run.inject_faults([Fault::LostReply]);
+    run.workspace.assert_failure(&format_proposal_command("pause"), "is unknown");
+    run.workspace.run_successfully(&format_proposal_command("resume"));
+    run.workspace.assert_exit_code(&format_proposal_command("pause"), &[0], "Nothing new was applied");
+    assert!(!run.node.lock().unwrap().history.ledger.is_paused);
+    run.workspace.run_successfully(&format_proposal_command("pause"));
+    assert!(run.node.lock().unwrap().history.ledger.is_paused);
+}
+
+#[test]
+fn deposit_whose_id_another_account_takes_is_not_reported_as_committed() {
+    let run = MockRun::start();
+    run.inject_faults([Fault::Collision(run.sign_offline("account bob --deposit 5 --id order").into())]);
+    let command = format_proposal_command("account alice --deposit 5 --id order");
+    for _ in 0..2 {
+        run.workspace.assert_failure(&command, "another action was already executed");
+    }
+    run.workspace.assert_failure(&command.replace("alice", "bob"), "already executed, so nothing has changed");
+}
+
+#[test]
+fn deposit_that_a_fork_sets_aside_is_submitted_again() {
+    let run = MockRun::start();
+    let (proposal, expected_count) = (run.sign_offline("account alice --deposit 5"), run.get_execution_count() + 1);
+    run.inject_faults([Fault::Fork]);
+    run.workspace.assert_exit_code(&format!("submit --data-dir node {proposal}"), &[0], "Committed");
+    assert_eq!(run.get_execution_count(), expected_count);
+}
+
+#[test]
+fn usage_has_a_notice_for_a_replaced_ledger_and_for_a_node_that_cannot_synchronize() {
+    let run = MockRun::start();
+    let command = "usage --data-dir node --key founder-0.key";
+    let output = run.workspace.run_command(command);
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    run.inject_faults([Fault::Fork]);
+    run.workspace.assert_exit_code(command, &[0], "Too few replicas confirm");
+    run.node.lock().unwrap().can_synchronize = false;
+    run.workspace.assert_exit_code(command, &[0], "has not compared its ledger");
+}

@@ -1,0 +1,54 @@
+//! The record of which action each executed proposal ID had.
+
+use std::collections::BTreeMap;
+
+use serde_bytes::ByteArray;
+
+use super::proposal::{FounderAction, Proposal};
+use crate::Ledger;
+use crate::feature::Feature;
+use crate::identity::compute_digest;
+
+type ShortDigest = ByteArray<8>;
+
+/// By proposal ID, the digests of the executed action's effect and of the ID of the account that it has named.
+pub(super) type ExecutedActions = BTreeMap<ByteArray<16>, (ShortDigest, Option<ShortDigest>)>;
+
+fn truncate_digest(digest: [u8; 32]) -> ShortDigest {
+    ByteArray::new(std::array::from_fn(|index| digest[index]))
+}
+
+impl Ledger {
+    /// Whether a proposal with the ID of `proposal` has taken effect. It may have had another action.
+    pub fn has_executed_proposal(&self, proposal: &Proposal) -> bool {
+        let id = proposal.terms.id;
+        self.admission.executed_proposals.contains(&id) || self.admission.executed_actions.contains_key(&id)
+    }
+
+    /// Whether the ID of `proposal` was executed with an action that is not equivalent. It is false for an ID that was
+    /// executed before [`Feature::SafetyRules`], whose action is not recorded.
+    pub fn has_executed_other_action(&self, proposal: &Proposal) -> bool {
+        self.admission.executed_actions.get(&proposal.terms.id).is_some_and(|(effect, account)| {
+            let (own_effect, own_account) = self.compute_action_digests(&proposal.terms.action);
+            // A name that a replaced founder has sealed matches no account once the names are resealed.
+            own_effect != *effect || (own_account.is_some() && own_account != *account)
+        })
+    }
+
+    /// Records `proposal` after its action, which may have created its account.
+    pub(super) fn record_execution(&mut self, proposal: &Proposal) {
+        if self.is_active(Feature::SafetyRules) {
+            let digests = self.compute_action_digests(&proposal.terms.action);
+            self.admission.executed_actions.insert(proposal.terms.id.into(), digests);
+        } else {
+            self.admission.executed_proposals.insert(proposal.terms.id);
+        }
+    }
+
+    /// Each founder seals a name differently, so the second digest covers the account's ID instead.
+    fn compute_action_digests(&self, action: &FounderAction) -> (ShortDigest, Option<ShortDigest>) {
+        let account_id = action.get_sealed_name().and_then(|name| self.metering.find_account_id(name));
+        let account_digest = account_id.map(|id| truncate_digest(compute_digest("shapeshift named account v1", &id)));
+        (truncate_digest(action.compute_effect_digest()), account_digest)
+    }
+}
