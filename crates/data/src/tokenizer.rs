@@ -147,9 +147,19 @@ impl Tokenizer {
 
     /// Decodes `tokens` without special tokens. Invalid UTF-8 becomes U+FFFD, and unknown tokens are skipped.
     pub fn decode(&self, tokens: &[u32]) -> Result<String, DataError> {
+        self.decode_tokens(tokens, false)
+    }
+
+    /// Returns the text of `token` if it is special, which means that [`Self::decode`] skips it.
+    pub fn get_special_token_text(&self, token: u32) -> Result<Option<String>, DataError> {
+        let text = self.decode_tokens(&[token], true)?;
+        Ok((text != self.decode(&[token])?).then_some(text))
+    }
+
+    pub(crate) fn decode_tokens(&self, tokens: &[u32], includes_special_tokens: bool) -> Result<String, DataError> {
         match &self.model {
             Some(model) => model
-                .decode(tokens, &DecodeOptions::default().with_skip_special_tokens(true))
+                .decode(tokens, &DecodeOptions::default().with_skip_special_tokens(!includes_special_tokens))
                 .map_err(|error| DataError::Tokenizer(error.to_string())),
             None => {
                 let bytes: Vec<u8> = tokens.iter().filter_map(|&token| token.try_into().ok()).collect();

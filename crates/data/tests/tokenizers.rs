@@ -105,7 +105,40 @@ fn stream_keeps_leading_spaces_and_fallback_characters() {
     assert_eq!(decode_stream(&tokenizer, &tokens[..2], &tokens[2..]), text[1..]);
 }
 
+#[test]
+fn stream_withholds_bounded_text_in_runs_of_replacement_characters() {
+    let fixture = Fixture::new();
+    for tokenizer in [Tokenizer::for_bytes(), Tokenizer::load(&write_tokenizer(&fixture)).unwrap()].map(Arc::new) {
+        for bytes in ["\u{fffd}".repeat(100).into_bytes(), vec![0xff; 100], vec![0xe2; 100]] {
+            let mut decoder = StreamDecoder::new(Arc::clone(&tokenizer), &[]);
+            let text: String = bytes.iter().map(|&byte| decoder.push_token(byte.into()).unwrap()).collect();
+            assert!(text.chars().count() > 90, "first_byte={}, text={text:?}", bytes[0]);
+            assert_eq!(text + &decoder.flush_text().unwrap(), "\u{fffd}".repeat(100));
+        }
+    }
+}
+
+#[test]
+fn stream_includes_special_tokens_only_on_request() {
+    let fixture = Fixture::new();
+    let tokenizer = Arc::new(Tokenizer::load(&write_tokenizer(&fixture)).unwrap());
+    let tokens = [BOS_TOKEN, 260, EOS_TOKEN];
+    assert_eq!(decode_stream(&tokenizer, &[], &tokens), "a");
+    let special_texts = tokens.map(|token| tokenizer.get_special_token_text(token).unwrap());
+    assert_eq!(special_texts, [Some("<s>".into()), None, Some("</s>".into())]);
+    let mut decoder = StreamDecoder::with_special_tokens(tokenizer);
+    assert_eq!(tokens.map(|token| decoder.push_token(token).unwrap()), ["<s>", " a", "</s>"]);
+}
+
 proptest::proptest! {
+    #[test]
+    fn run_of_incomplete_characters_equals_lossy_decoding(indices in proptest::collection::vec(0..4usize, 0..60)) {
+        let bytes = Vec::from_iter(indices.into_iter().map(|index| [0xe2, 0xf0, 0xf0, 0x9f][index]));
+        let tokens: Vec<u32> = bytes.iter().map(|&byte| byte.into()).collect();
+        let streamed = decode_stream(&Arc::new(Tokenizer::for_bytes()), &[], &tokens);
+        proptest::prop_assert_eq!(streamed, String::from_utf8_lossy(&bytes));
+    }
+
     #[test]
     fn byte_stream_equals_lossy_decoding(text in ".{0,12}", noise: Vec<u8>, prompt in ".{0,3}") {
         let tokenizer = Arc::new(Tokenizer::for_bytes());
