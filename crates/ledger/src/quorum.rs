@@ -41,13 +41,33 @@ impl Ledger {
         self.is_quorum_member(member_id) && !self.admission.secondary_replicas.contains(&member_id)
     }
 
-    /// Returns one of `replicas` for each operator: its present voting machine, or else its oldest available one.
+    /// Whether `member_id` is vetted and has access to its stage. Votes decide quorums, but any such member is a source
+    /// of what it holds, also as a learner or a secondary machine.
+    pub fn is_active_quorum_member(&self, member_id: MemberId) -> bool {
+        self.admission.is_active(member_id) && self.is_quorum_member(member_id)
+    }
+
+    /// Whether a complete checkpoint may be on the disk of `member_id`. The ledger records only active members' files.
+    pub fn may_hold_complete_checkpoint(&self, member_id: MemberId) -> bool {
+        let Some(stage_index) = self.get_member_stage(member_id) else { return false };
+        let is_unrecorded = self.is_quorum_member(member_id) && !self.admission.is_active(member_id);
+        self.checkpoints.retained.iter().any(|checkpoint| {
+            checkpoint.is_complete
+                && (is_unrecorded || checkpoint.saved.stages[stage_index].holders.contains(&member_id))
+        })
+    }
+
+    /// Returns one of `replicas` for each operator: its present voting machine, or else its oldest available one. A
+    /// vetted machine precedes an open one, which has no vote.
     pub(crate) fn select_voting_machines(&self, replicas: &BTreeSet<MemberId>) -> BTreeSet<MemberId> {
         if replicas.iter().all(|id| self.admission.get_invitation(*id).is_none_or(|terms| terms.delegation.is_none())) {
             return replicas.clone();
         }
         let mut replicas = Vec::from_iter(replicas.iter().copied());
-        replicas.sort_by_cached_key(|id| (self.is_quorum_replica(*id), self.is_available(*id), Reverse(*id)));
+        let is_preferred = |id: MemberId| self.is_active(Feature::SafetyRules) && self.is_quorum_member(id);
+        replicas.sort_by_cached_key(|id| {
+            (self.is_quorum_replica(*id), is_preferred(*id), self.is_available(*id), Reverse(*id))
+        });
         BTreeMap::from_iter(replicas.into_iter().map(|id| (self.get_operator(id), id))).into_values().collect()
     }
 

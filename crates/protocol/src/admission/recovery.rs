@@ -26,6 +26,8 @@ const MIN_SURVEY_DURATION: Duration = Duration::from_secs(3);
 const SURVEY_DURATION: Duration = Duration::from_secs(5);
 /// With answers from only a minority of some stage, it waits this long, which covers a redial of every connection.
 const MINORITY_SURVEY_DURATION: Duration = Duration::from_secs(12);
+/// Without a holder of some stage's saved version, it waits this long before it accepts the holder of a checkpoint.
+const SAVED_VERSION_TIMEOUT: Duration = Duration::from_secs(40);
 /// A survey that cannot finish is dropped. `submit` starts it again.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A witness that does not supply the ledger that it claims within this time counts as not having answered.
@@ -170,10 +172,12 @@ impl Survey {
         });
         let mut newer_witnesses: Vec<_> =
             self.ledger_indices.keys().copied().filter(|member_id| self.is_newer_witness(ledger, *member_id)).collect();
-        let members =
-            ledger.members.keys().copied().filter(|id| ledger.is_replica(*id) || ledger.admission.is_active(*id));
         if take_timeout(&mut self.request_time, now, REQUEST_INTERVAL) {
-            for member_id in members {
+            // An evicted member may have its stage's last copy. It connects to the voters when it returns.
+            let is_returning = |id: MemberId| ledger.is_quorum_member(id) && context.get_link(id).is_some();
+            let is_asked =
+                |id: &MemberId| ledger.is_replica(*id) || ledger.admission.is_active(*id) || is_returning(*id);
+            for member_id in Vec::from_iter(ledger.members.keys().copied().filter(is_asked)) {
                 context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
                 let (proposal, version) =
                     (Box::new(self.proposal.clone()), ledger.get_saved_version(ledger.members[&member_id].stage_index));
@@ -225,25 +229,32 @@ impl Survey {
         if now - self.start_time < MIN_SURVEY_DURATION {
             return Some("the recovery asks the members for their ledgers".to_owned());
         }
-        self.describe_missing_answer(ledger, now).or_else(|| self.describe_missing_version(ledger))
+        self.describe_missing_answer(ledger, now).or_else(|| self.describe_missing_version(ledger, now))
     }
 
-    fn describe_missing_version(&self, ledger: &Ledger) -> Option<String> {
+    fn describe_missing_version(&self, ledger: &Ledger, now: Instant) -> Option<String> {
         let (position, voters) = (ledger.get_saved_position()?, self.proposal.get_recovery_voters()?);
         let has_fork = !self.conflicting_members.is_empty();
+        let accepts_checkpoint = !has_fork && now - self.start_time >= SAVED_VERSION_TIMEOUT;
         let held_stages = self.retained_versions.iter().filter_map(|(member_id, version)| {
             let member = ledger.members.get(member_id)?;
-            // Only replicas are sources, and the claim of an open one must not supersede another history.
+            // The claim of an open replica must not supersede another history.
             let is_source = match member.stage_index {
                 0 => voters.contains(&member.public_key),
-                _ => ledger.is_replica(*member_id) && (ledger.is_quorum_member(*member_id) || !has_fork),
+                _ => ledger.is_quorum_member(*member_id) || (ledger.is_replica(*member_id) && !has_fork),
             };
-            (is_source && *version == ledger.get_saved_version(member.stage_index)).then_some(member.stage_index)
+            let is_holder = *version == ledger.get_saved_version(member.stage_index)
+                || (accepts_checkpoint && ledger.may_hold_complete_checkpoint(*member_id));
+            (is_source && is_holder).then_some(member.stage_index)
         });
         let held_stages = BTreeSet::from_iter(held_stages);
         let stage_index = (0..ledger.get_stage_count()).find(|stage_index| !held_stages.contains(stage_index))?;
         let holder = if stage_index == 0 { "named voter" } else { "running replica" };
-        let remedy = if has_fork { ", or name first a voter of the fork's other history" } else { "" };
+        let remedy = if has_fork {
+            ", or name first a voter of the fork's other history".to_owned()
+        } else {
+            format!("; after {SAVED_VERSION_TIMEOUT:?} the holder of a checkpoint suffices, and a rollback must follow")
+        };
         Some(format!(
             "the recovery is refused while no {holder} of stage {stage_index} has retained step {} of epoch {}; add one \
              that holds it{remedy}",
@@ -265,7 +276,12 @@ impl Survey {
                 elapsed if elapsed < MINORITY_SURVEY_DURATION => get_majority_size(replica_count),
                 _ => 1,
             };
-            let answer_count = self.count_answers(ledger, stage_index);
+            // A learner or a secondary machine has no vote, but suffices as the last witness.
+            let is_witness =
+                |id: &MemberId| ledger.get_member_stage(*id) == Some(stage_index) && ledger.is_quorum_member(*id);
+            let has_last_witness =
+                now - self.start_time >= MINORITY_SURVEY_DURATION && self.ledger_indices.keys().any(is_witness);
+            let answer_count = self.count_answers(ledger, stage_index).max(usize::from(has_last_witness));
             (answer_count < required_count).then(|| {
                 format!(
                     "the recovery has {answer_count} of the {required_count} witnesses it needs in stage {stage_index}"

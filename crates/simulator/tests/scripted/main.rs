@@ -16,6 +16,7 @@ mod forgery;
 mod forks;
 mod founders;
 mod grace_periods;
+mod holders;
 mod joining;
 mod ledger_driver;
 mod open_members;
