@@ -139,6 +139,11 @@ pub struct MemberStatus {
 }
 
 impl Status {
+    /// Whether a restart could still lose `saved_step`, as far as this process knows.
+    pub fn has_unconfirmed_step(&self) -> bool {
+        self.is_initialized && self.confirmed_step < Some(self.saved_step)
+    }
+
     /// Returns the first reason for waiting, and how many more there are.
     pub fn summarize_wait_reasons(&self) -> Option<String> {
         let (first, others) = self.wait_reasons.split_first()?;
