@@ -51,6 +51,8 @@ pub struct ConsensusConfig {
     pub peer_id: PeerId,
     /// The group that this member belongs to.
     pub generation: Generation,
+    /// An index that is committed in this generation. The member knows it before it decides to bootstrap.
+    pub witnessed_index: u64,
     /// Time without a message from the leader before the first voter campaigns. The other timers scale with it.
     pub election_timeout: Duration,
     /// How long a restarted member that reaches only a bare majority waits for more voters before it asks for witnesses.
@@ -65,6 +67,7 @@ impl ConsensusConfig {
         Self {
             peer_id,
             generation,
+            witnessed_index: 0,
             election_timeout: Duration::from_millis(1500),
             inquiry_timeout: DEFAULT_INQUIRY_TIMEOUT,
             snapshot_interval: 512,

@@ -10,7 +10,7 @@ use shapeshift_storage::FileSystem;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::member::{Member, Settings};
-use crate::{ConsensusConfig, ConsensusError, Event, PeerId, StateMachine, Status};
+use crate::{ConsensusConfig, ConsensusError, Event, PeerId, StateMachine, Status, Witnessed};
 
 /// The largest command that [`Consensus::propose`] accepts.
 pub const MAX_COMMAND_BYTE_COUNT: usize = 1 << 20;
@@ -65,7 +65,8 @@ impl Consensus {
     ) -> Result<(Self, impl Future<Output = ()> + Send + 'static), ConsensusError> {
         config.validate()?;
         let (inputs, input_receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
-        let (settings, settings_receiver) = watch::channel(Settings::default());
+        let witnessed = Witnessed { index: config.witnessed_index, ..Witnessed::default() };
+        let (settings, settings_receiver) = watch::channel(Settings { witnessed, ..Settings::default() });
         let (stop_signal, stop_receiver) = oneshot::channel();
         let (member, stored_log) = Member::open(
             config,
@@ -110,6 +111,11 @@ impl Consensus {
     /// Sets the desired voters. While this member leads, it promotes each once it has caught up and removes all others.
     pub fn set_voters(&self, voters: BTreeSet<PeerId>) {
         self.settings.send_modify(|settings| settings.desired_voters = voters);
+    }
+
+    /// While `is_candidate` is false, this member still votes and follows, but neither leads nor campaigns.
+    pub fn set_candidacy(&self, is_candidate: bool) {
+        self.settings.send_modify(|settings| settings.is_candidacy_withdrawn = !is_candidate);
     }
 
     /// Extends the time for which a follower waits for its leader, and a leader for its quorum.

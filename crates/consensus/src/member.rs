@@ -22,6 +22,9 @@ use crate::{ConsensusConfig, ConsensusError, Event, PeerId, Role, StateMachine, 
 
 const ROUNDS_PER_REQUEST_TIMEOUT: u32 = 2;
 const MAX_CONTACT_COUNT: usize = 256;
+/// After a restart on the evidence of witnesses, the sequence number is at least this times the generation's term count.
+/// It thereby exceeds every number of the history that the restart has given up.
+const SEQUENCE_COUNT_PER_TERM: u64 = 1 << 16;
 
 /// The values that the caller sets on the handle.
 #[derive(Debug, Default)]
@@ -30,6 +33,7 @@ pub(crate) struct Settings {
     pub desired_voters: BTreeSet<PeerId>,
     pub witnessed: Witnessed,
     pub timeout_margin: Duration,
+    pub is_candidacy_withdrawn: bool,
 }
 
 /// Why a member stopped participating.
@@ -41,6 +45,8 @@ pub(crate) enum Interruption {
     RevertedPeer(RaftId),
     #[error("this member leads term {0}, but cannot commit")]
     StalledLeader(u64),
+    #[error("this member leads term {0}, but has withdrawn its candidacy")]
+    WithdrawnLeader(u64),
     #[error(transparent)]
     Failure(#[from] ConsensusError),
 }
@@ -70,6 +76,8 @@ pub(crate) struct Member<F> {
     has_requested_witnesses: bool,
     /// The result of this process's inquiry, once it is stored. A later session detects an old disk by its sequence number.
     floor: Option<VoteFloor>,
+    /// The term that a restart on the evidence of witnesses has adopted, if the present session began before it.
+    skipped_term: Option<u64>,
 }
 
 /// Returns an interval that does not make up for ticks missed during a stall.
@@ -107,6 +115,7 @@ impl<F: FileSystem> Member<F> {
             has_history: false,
             has_requested_witnesses: false,
             floor: None,
+            skipped_term: None,
         };
         Ok((member, log))
     }
@@ -115,15 +124,12 @@ impl<F: FileSystem> Member<F> {
     pub async fn run_sessions(mut self, mut log: StoredLog) {
         let mut outdated_nonce = None;
         loop {
-            log.has_lost_data |= outdated_nonce == Some(log.position.nonce);
             let interruption = self.join_group(log).await;
             self.withdraw_leader();
+            let is_outdated = matches!(interruption, Interruption::OutdatedDisk(_));
             match interruption {
-                Interruption::OutdatedDisk(_) => {
-                    tracing::warn!("rejoining consensus as a learner: {interruption}");
-                    outdated_nonce = Some(self.transport.get_position().nonce);
-                }
-                Interruption::RevertedPeer(_) | Interruption::StalledLeader(_) => {
+                Interruption::OutdatedDisk(_) => tracing::warn!("rejoining consensus: {interruption}"),
+                Interruption::RevertedPeer(_) | Interruption::StalledLeader(_) | Interruption::WithdrawnLeader(_) => {
                     tracing::warn!("restarting consensus: {interruption}")
                 }
                 Interruption::Failure(error) => {
@@ -140,6 +146,13 @@ impl<F: FileSystem> Member<F> {
                 }
             };
             log.detect_data_loss(self.transport.get_position());
+            // Once this member has taken part in a term after the skipped ones, the writes that a peer remembers belong to
+            // a history that is given up, and the group may have no other quorum. The next session starts above them.
+            let has_new_history = self.skipped_term.take().is_some_and(|term| log.state.get_term() > term);
+            if is_outdated && !has_new_history {
+                outdated_nonce = Some(self.transport.get_position().nonce);
+            }
+            log.has_lost_data |= outdated_nonce == Some(log.position.nonce);
         }
     }
 
@@ -261,7 +274,12 @@ impl<F: FileSystem> Member<F> {
                 self.try_bootstrap(&mut state).await?;
             }
             // Stores the Raft ID and the adopted term, and shows that the disk is writable.
-            self.disk.write_checkpoint(self.transport.get_position(), state.clone()).await?;
+            let mut position = self.transport.get_position();
+            let term_count = self.skipped_term.map_or(0, |term| term.saturating_sub(self.initial_state.term));
+            position.sequence =
+                position.sequence.max(term_count.saturating_mul(SEQUENCE_COUNT_PER_TERM).min(u64::MAX / 2));
+            self.disk.write_checkpoint(position, state.clone()).await?;
+            self.transport.set_sequence(position.sequence);
             self.floor = Some(floor);
             run_session(self, state, floor).await
         };
@@ -315,6 +333,7 @@ impl<F: FileSystem> Member<F> {
                     Role::AwaitingWitnesses
                 }
                 RestartDecision::Participate { term, floor } => {
+                    self.skipped_term = floor.is_witnessed.then_some(term);
                     if term > state.get_term() {
                         state.vote = Some(create_abstention(term));
                     }

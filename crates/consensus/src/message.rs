@@ -106,11 +106,18 @@ impl Request {
     /// Returns whether the sender's log lacks the entry `committed`, which only a fork can cause. openraft does not
     /// compare committed entries, and would append the sender's later entries to this member's history.
     pub fn contradicts_entry(&self, committed: LogId) -> bool {
-        let Self::Append(request) = self else { return false };
-        let mut log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
-        log_ids.any(|log_id| {
+        let is_contradiction = |log_id: LogId| {
             log_id.index <= committed.index && log_id.cmp(&committed) != log_id.index.cmp(&committed.index)
-        })
+        };
+        match self {
+            Self::Append(request) => request
+                .prev_log_id
+                .into_iter()
+                .chain(request.entries.iter().map(|entry| entry.log_id))
+                .any(is_contradiction),
+            Self::Snapshot(chunk) => chunk.meta.last_log_id.is_some_and(is_contradiction),
+            Self::Vote { .. } | Self::TransferLeader(_) => false,
+        }
     }
 
     /// Checks the invariants that openraft assumes of a request from `sender`.

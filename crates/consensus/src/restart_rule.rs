@@ -69,6 +69,8 @@ pub struct VoteFloor {
     /// The newest reported entry. It may be uncommitted and its only holder may fail, so from the given time on, a
     /// quorum of witnesses overrides it.
     tentative: Option<(LogPosition, Instant)>,
+    /// The restart has needed the evidence of witnesses.
+    pub(crate) is_witnessed: bool,
 }
 
 impl VoteFloor {
@@ -162,11 +164,13 @@ impl RestartRule {
     /// Decides from the reports so far and from what this member's own witnesses have said.
     pub fn evaluate_evidence(&mut self, witnessed: Witnessed, now: Instant) -> RestartDecision {
         let mut term = self.newest.term;
-        if !self.get_awaited_peers().is_empty() && !self.intersects_every_quorum() {
+        // A sole voter is a bare majority, whose old disk may lack the entry that has added other voters.
+        let is_sole_voter = self.reporters.is_empty() && self.get_recipients().is_empty();
+        if is_sole_voter || (!self.get_awaited_peers().is_empty() && !self.intersects_every_quorum()) {
             if !self.has_majority(&self.own_voter_sets) && !self.has_majority(&self.newest.voter_sets) {
                 return RestartDecision::AwaitVoters;
             }
-            let is_early = now < *self.majority_time.get_or_insert(now) + self.inquiry_timeout;
+            let is_early = !is_sole_voter && now < *self.majority_time.get_or_insert(now) + self.inquiry_timeout;
             if is_early || !witnessed.merge_with(self.witnessed).is_covered_by(self.newest.last_entry) {
                 return RestartDecision::AwaitVoters;
             }
@@ -176,7 +180,8 @@ impl RestartRule {
             term = term.saturating_add(SKIPPED_TERM_COUNT);
         }
         let tentative = Some((self.newest.last_entry, now + self.inquiry_timeout));
-        let floor = VoteFloor { committed: self.newest.committed, witnessed: self.witnessed, tentative };
+        let is_witnessed = term > self.newest.term;
+        let floor = VoteFloor { committed: self.newest.committed, witnessed: self.witnessed, tentative, is_witnessed };
         RestartDecision::Participate { term, floor }
     }
 

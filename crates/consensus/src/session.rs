@@ -250,6 +250,9 @@ impl<F: FileSystem> Session<'_, F> {
     }
 
     fn check_leader_progress(&mut self, metrics: &Metrics) -> Result<(), Interruption> {
+        if metrics.state == ServerState::Leader && !self.is_candidate() {
+            return Err(Interruption::WithdrawnLeader(metrics.current_term));
+        }
         if metrics.state != ServerState::Leader || self.is_sole_voter(metrics) {
             (self.leadership_start_tick, self.transfer_tick) = (self.tick_count, None);
         }
@@ -260,6 +263,10 @@ impl<F: FileSystem> Session<'_, F> {
             return Err(Interruption::StalledLeader(metrics.current_term));
         }
         Ok(())
+    }
+
+    fn is_candidate(&self) -> bool {
+        !self.member.settings.borrow().is_candidacy_withdrawn
     }
 
     fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
@@ -321,7 +328,7 @@ impl<F: FileSystem> Session<'_, F> {
             margin.div_duration_f64(self.member.config.election_timeout / TICKS_PER_TIMEOUT) as u32;
         let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
         let is_committed_voter = metrics.committed_membership_config.voter_ids().any(|id| id == self.own_id);
-        let may_campaign = is_committed_voter || voters.contains(&self.own_id);
+        let may_campaign = (is_committed_voter || voters.contains(&self.own_id)) && self.is_candidate();
         self.timer.set_voters(voters);
         self.timer.set_term(metrics.current_term);
         let is_leader = metrics.state == ServerState::Leader;

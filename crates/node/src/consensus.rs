@@ -49,7 +49,8 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
         _ => Generation::from_genesis(genesis.voters.iter().map(|voter| voter.public_key.0)),
     };
     let directory = driver.directory.get_consensus_path(generation.number);
-    let config = ConsensusConfig::new(driver.identity.0, generation);
+    let witnessed_index = driver.node.get_ledger().map_or(0, |ledger| ledger.index);
+    let config = ConsensusConfig { witnessed_index, ..ConsensusConfig::new(driver.identity.0, generation) };
     let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(directory)?);
     let (transport, handle) = (driver.transport.clone(), driver.handle.clone());
     let handle_event = move |event| {
@@ -72,7 +73,7 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
     )?)
 }
 
-/// Consensus uses the snapshot only before the generation's first election, and until then `ledger` is its first ledger.
+/// Consensus uses the snapshot only if no later index is witnessed, and then `ledger` is the generation's first ledger.
 fn get_recovered_generation(ledger: &Ledger) -> Generation {
     let generation = ledger.get_generation();
     let (index, term) = (generation.first_index, generation.first_index);
@@ -90,6 +91,7 @@ pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {
         ConsensusRequest::TransferLeadership(successor) => consensus.transfer_leadership(successor.0),
         ConsensusRequest::SetWitnessedIndex(index) => consensus.set_witnessed_index(index),
         ConsensusRequest::SetWitnessedTerm(term) => consensus.set_witnessed_term(term),
+        ConsensusRequest::SetCandidacy(is_candidate) => consensus.set_candidacy(is_candidate),
         ConsensusRequest::ConfirmWitnessQuorum => consensus.confirm_witness_quorum(),
         ConsensusRequest::DiscardLog => unreachable!("the driver replaces the member"),
     }

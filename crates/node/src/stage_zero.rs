@@ -56,6 +56,14 @@ impl StageZero {
         };
         let datasets = DatasetTracker::start(driver, locations, dataset_peers.subscribe(), incoming);
         let generation_number = driver.node.get_ledger().map_or(0, Ledger::get_generation_number);
+        // The stored ledger supersedes the earlier logs, which no upgrade would convert.
+        for path in (0..generation_number).map(|number| driver.directory.get_consensus_path(number)) {
+            if let Err(error) = std::fs::remove_dir_all(&path)
+                && error.kind() != std::io::ErrorKind::NotFound
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot delete the consensus log of an earlier generation");
+            }
+        }
         let stage_zero = Self { consensus, consensus_route, generation_number, peers, dataset_peers, datasets };
         driver.node.get_ledger().inspect(|ledger| stage_zero.update_peers(ledger, driver.identity));
         driver.node.get_ledger().inspect(|ledger| stage_zero.datasets.follow_ledger(ledger));
@@ -68,7 +76,6 @@ impl StageZero {
             self.generation_number = ledger.get_generation_number();
             tracing::info!(self.generation_number, "starting the consensus generation of a recovery");
             self.consensus = Arc::new(start_consensus(driver, ledger.genesis.clone())?);
-            self.consensus.set_witnessed_index(ledger.index);
             self.consensus_route.send_replace(Arc::downgrade(&self.consensus));
         }
         Ok(())

@@ -171,6 +171,8 @@ pub enum ConsensusRequest {
     SetWitnessedTerm(u64),
     /// A quorum of witnesses knows of no index or term beyond those already set.
     ConfirmWitnessQuorum,
+    /// With `false`, the member neither leads nor campaigns, because this node could not act as the coordinator.
+    SetCandidacy(bool),
     /// The member's log belongs to a history that is set aside. The driver deletes it durably before it carries out the
     /// next output, and the member rejoins like one with an empty disk.
     DiscardLog,

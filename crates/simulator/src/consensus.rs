@@ -135,6 +135,10 @@ impl World {
             }
             ConsensusRequest::SetWitnessedTerm(term) => voter.witnessed.term = voter.witnessed.term.max(term),
             ConsensusRequest::ConfirmWitnessQuorum => voter.witnessed.has_quorum = true,
+            ConsensusRequest::SetCandidacy(is_candidate) => {
+                voter.is_candidate = is_candidate;
+                self.consensus.leader.take_if(|leader| *leader == index && !is_candidate);
+            }
             ConsensusRequest::DiscardLog => {
                 self.machines[index].voter_disk = VoterDisk { nonce: self.rng.random(), ..VoterDisk::default() };
                 self.consensus.remove_process(index);
@@ -246,7 +250,8 @@ impl World {
         let mut electors = self.find_followers(candidate, &self.consensus.voters);
         electors.retain(|voter| self.grants_vote(*voter, last_entry));
         let is_voter = self.consensus.voter_ids.contains(&self.get_raft_id(candidate));
-        (is_voter && electors.contains(&candidate) && self.is_quorum(&electors)).then_some(electors)
+        let is_candidate = electors.contains(&candidate) && self.consensus.members[&candidate].is_candidate;
+        (is_voter && is_candidate && self.is_quorum(&electors)).then_some(electors)
     }
 
     fn advance_election(&mut self) {

@@ -34,6 +34,7 @@ pub(crate) struct Voter {
     phase: Phase,
     pub witnessed: Witnessed,
     has_requested_witnesses: bool,
+    pub is_candidate: bool,
     /// The number of entries, and the term, that the process has been told.
     pub delivered: (usize, u64),
 }
@@ -53,9 +54,10 @@ impl World {
         };
         let has_quorum = self.options.planted_bug == Some(PlantedBug::TrustBareMajority);
         let witnessed = Witnessed { has_quorum, ..Witnessed::default() };
-        self.consensus
-            .members
-            .insert(index, Voter { phase, witnessed, has_requested_witnesses: false, delivered: (0, 0) });
+        self.consensus.members.insert(
+            index,
+            Voter { phase, witnessed, has_requested_witnesses: false, is_candidate: true, delivered: (0, 0) },
+        );
     }
 
     /// Returns whether the process on machine `index` has finished its inquiry.

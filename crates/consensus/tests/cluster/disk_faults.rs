@@ -282,3 +282,67 @@ async fn start_new_generation_from_surviving_voter() {
     let result = Consensus::start(genesis_config, cluster.disks[2].clone(), HashChain::default(), drop);
     assert!(matches!(result, Err(ConsensusError::NewerGeneration { stored_number: 1, configured_number: 0 })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn withhold_vote_of_sole_voter_without_witnesses() {
+    let mut cluster = Cluster::new(3, 1, 0);
+    cluster.start_nodes(0..3);
+    cluster.wait_for_commit([0]).await;
+    let old_disk = cluster.disks[0].duplicate_disk();
+    cluster.set_voters(0..3);
+    cluster.wait_for_commit(0..3).await;
+    cluster.crash_nodes(0..3);
+    cluster.disks[0] = old_disk;
+    cluster.run_load(Duration::from_millis(500)).await;
+    cluster.start_nodes([0]);
+    assert_no_leader(&mut cluster).await;
+    assert_eq!(cluster.get_status(0).role, Role::AwaitingWitnesses);
+    cluster.start_nodes([1, 2]);
+    cluster.wait_for_commit(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_bootstrap_below_configured_witnessed_index() {
+    let mut cluster = Cluster::new(1, 1, 0);
+    cluster.configs[0].witnessed_index = 5;
+    cluster.start_nodes([0]);
+    assert_no_leader(&mut cluster).await;
+}
+
+/// The leader keeps running with entries that a restart on the evidence of witnesses has lost. Returns the other two
+/// nodes, which commit for `duration` before the partition ends.
+async fn heal_fork_after_witnessed_restart(snapshot_interval: u64, duration: Duration) -> (Cluster, [usize; 2]) {
+    let mut cluster = Cluster::new(3, 3, 0);
+    cluster.configs.iter_mut().for_each(|config| config.snapshot_interval = snapshot_interval);
+    let mut cluster = cluster.start_cluster().await;
+    let leader = cluster.find_leader().unwrap();
+    let nodes @ [restored_node, other_node] = [1, 2].map(|offset| (leader + offset) % 3);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (split_index, old_disk) = (cluster.get_last_index(), cluster.disks[restored_node].duplicate_disk());
+    cluster.lock_world().partitions[other_node] = 1;
+    cluster.run_load(Duration::from_secs(20)).await;
+    cluster.crash_nodes([restored_node]);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    cluster.lock_world().checker.hashes.retain(|index, _| *index <= split_index);
+    cluster.lock_world().partitions[restored_node] = 1;
+    cluster.lock_world().witnesses.fill(Witnesses::Uninformed);
+    cluster.replace_disk(restored_node, old_disk);
+    cluster.wait_for_commit(nodes).await;
+    cluster.run_load(duration).await;
+    cluster.lock_world().partitions.fill(0);
+    cluster.run_load(Duration::from_secs(10)).await;
+    (cluster, nodes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn keep_raft_id_when_a_peer_remembers_writes_of_a_lost_history() {
+    let (mut cluster, nodes) = heal_fork_after_witnessed_restart(512, Duration::ZERO).await;
+    cluster.wait_for_commit(nodes).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_snapshot_that_contradicts_a_committed_entry() {
+    let (mut cluster, nodes) = heal_fork_after_witnessed_restart(8, Duration::from_secs(3)).await;
+    cluster.wait_for_commit(nodes).await;
+}

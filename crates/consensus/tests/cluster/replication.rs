@@ -226,9 +226,23 @@ fn replay_commands_from_real_directory() {
     assert_eq!(receive_event(), expected_event);
     drop(consensus);
 
-    let (_consensus, receive_event) = start_member();
+    let (consensus, receive_event) = start_member();
+    assert_eq!(receive_event(), Event::WitnessesRequired);
+    consensus.confirm_witness_quorum();
     assert_eq!(receive_event(), expected_event);
-    assert_eq!(receive_event(), Event::Leader { peer: Some(get_peer_id(0)), term: 2 });
+    assert_eq!(receive_event(), Event::Leader { peer: Some(get_peer_id(0)), term: 2 + (1 << 16) });
+}
+
+#[tokio::test(start_paused = true)]
+async fn elect_only_voters_that_are_candidates() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    for _ in 0..3 {
+        let candidate = (cluster.find_leader().unwrap() + 2) % 3;
+        (0..3).for_each(|node| cluster.get_handle(node).unwrap().set_candidacy(node == candidate));
+        cluster.wait_until(|cluster| cluster.find_leader() == Some(candidate)).await;
+        cluster.wait_for_commit(0..3).await;
+    }
+    assert_eq!(cluster.lock_world().checker.leaders.len(), 4);
 }
 
 #[test]
