@@ -1,6 +1,7 @@
 """Compares the tokens of `shapeshift prepare` with those of transformers, and checks which files it reads and writes."""
 
 import json
+import os
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -8,10 +9,12 @@ from pathlib import Path
 import pytest
 from imported_models import (
     PARAGRAPH,
+    TOKENIZERS,
     TRANSFORMERS,
     read_tokens,
     save_byte_level_tokenizer,
     save_llama_tokenizer,
+    save_tokenizer,
     update_json,
     write_files,
 )
@@ -22,6 +25,7 @@ DOCUMENTS = [
     " A stage</s>A model<s> and<pad> stages",
     PARAGRAPH * 3000,
     "模型。\n" * 20_000,
+    "模型。" * 20_000,
     "stages.\n" * 20_000,
 ]
 JSON_LINES = '{"text": "first"}\n{"text": null}\n{"text": "second"}\n'
@@ -30,6 +34,28 @@ JSON_LINES = '{"text": "first"}\n{"text": null}\n{"text": "second"}\n'
 def save_tokenizer_with_map(directory: Path) -> None:
     save_llama_tokenizer(directory, eos_token="</s>")
     update_json(directory / "special_tokens_map.json", eos_token={"content": "<pad>"})
+
+
+def save_tokenizer_without_class(directory: Path) -> None:
+    """Writes the layout of GPT-2's published files."""
+    save_byte_level_tokenizer(directory)
+    definition = (directory / "tokenizer.json").read_text().replace('"</s>"', '"<|endoftext|>"')
+    files = {"tokenizer.json": definition, "tokenizer_config.json": "{}", "config.json": '{"model_type": "gpt2"}'}
+    write_files(directory, files)
+
+
+def save_unigram_tokenizer(directory: Path, **settings: object) -> None:
+    names = (
+        ["<pad>", "</s>", "<unk>", "<s>"]
+        if settings["tokenizer_class"] == "T5Tokenizer"
+        else ["<s>", "<pad>", "</s>", "<unk>"]
+    )
+    pieces = [*names, "▁", "▁stage", *sorted(set("".join(DOCUMENTS)) - {" "})]
+    model = TOKENIZERS.models.Unigram([(piece, -1.0) for piece in pieces], names.index("<unk>"))
+    tokenizer = TOKENIZERS.Tokenizer(model)
+    tokenizer.pre_tokenizer = TOKENIZERS.pre_tokenizers.Metaspace()
+    tokenizer.add_special_tokens(names)
+    save_tokenizer(directory, tokenizer, settings)
 
 
 TOKENIZER_WRITERS: dict[str, Callable[[Path], object]] = {
@@ -46,6 +72,15 @@ TOKENIZER_WRITERS: dict[str, Callable[[Path], object]] = {
     "byte_level": partial(save_byte_level_tokenizer, tokenizer_class="PreTrainedTokenizerFast"),
     "byte_level_llama": partial(save_byte_level_tokenizer, tokenizer_class="LlamaTokenizerFast"),
     "gpt2": partial(save_byte_level_tokenizer, tokenizer_class="GPT2Tokenizer"),
+    "gpt2_by_model_type": save_tokenizer_without_class,
+    "gpt_neox": partial(save_byte_level_tokenizer, tokenizer_class="GPTNeoXTokenizer"),
+    "qwen2": partial(save_byte_level_tokenizer, tokenizer_class="Qwen2Tokenizer"),
+    "roberta": partial(save_byte_level_tokenizer, tokenizer_class="RobertaTokenizer", pad_token=None),
+    "code_llama": partial(save_llama_tokenizer, tokenizer_class="CodeLlamaTokenizer", legacy=True),
+    "gemma": partial(save_llama_tokenizer, tokenizer_class="GemmaTokenizer", eos_token="</s>"),
+    "split_special_tokens": partial(save_llama_tokenizer, split_special_tokens=True),
+    "t5": partial(save_unigram_tokenizer, tokenizer_class="T5Tokenizer", extra_ids=0),
+    "xlm_roberta": partial(save_unigram_tokenizer, tokenizer_class="XLMRobertaTokenizer"),
 }
 
 
@@ -127,3 +162,60 @@ def test_output_replaces_no_foreign_file_or_other_dataset(tmp_path: Path) -> Non
     next((tmp_path / "dataset").glob("*.tokens")).write_text("corrupt")
     run_command(*command, tmp_path / "dataset", "--corpus", tmp_path / "a")
     assert read_files(tmp_path / "dataset") == files
+
+
+@pytest.mark.parametrize("separator", ["", "\n\n", "\n\u3000\u3000"])
+def test_cuts_in_text_without_spaces_keep_the_tokens(tmp_path: Path, separator: str) -> None:
+    text = "".join(f"{'模型训练数据'[index % 5 :] * (index % 3 + 1)}。{separator}" for index in range(20_000)) + "\n"
+    tokenizer, pre_tokenizers = TOKENIZERS.Tokenizer(TOKENIZERS.models.BPE()), TOKENIZERS.pre_tokenizers
+    pattern = TOKENIZERS.Regex(r"[^\n\p{L}]?\p{L}+|[^\s\p{L}]+\n*|\s*\n+|\s+")
+    steps = [pre_tokenizers.Split(pattern, "isolated"), pre_tokenizers.ByteLevel(False, use_regex=False)]
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence(steps)
+    alphabet = pre_tokenizers.ByteLevel.alphabet()
+    tokenizer.train_from_iterator([text], TOKENIZERS.trainers.BpeTrainer(initial_alphabet=alphabet))
+    save_tokenizer(tmp_path / "model", tokenizer, {})
+    write_files(tmp_path, {"a.txt": text})
+    tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    assert tokens == tokenizer.encode(text).ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transformers normalizes with older Unicode tables")
+def test_known_issue_recent_combining_marks_are_normalized_as_in_transformers(tmp_path: Path) -> None:
+    save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="Qwen2Tokenizer")
+    text = "a\u1ab0\u1abf\n"
+    write_files(tmp_path, {"a.txt": text})
+    tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    assert tokens[:-1] == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode(text)
+
+
+def test_unknown_tokenizer_class_is_named(tmp_path: Path) -> None:
+    save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
+    write_files(tmp_path, {"a.txt": PARAGRAPH})
+    _, summary = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    assert 'tokenizer_class is "CohereTokenizer"' in summary
+
+
+def test_template_with_date_is_repaired_on_another_day(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    template = "{{ strftime_now('%d %b %Y') }}{% for message in messages %}{{ message.content }}{% endfor %}"
+    save_byte_level_tokenizer(tmp_path / "model", chat_template=template)
+    messages = [{"role": role, "content": PARAGRAPH} for role in ["user", "assistant"]]
+    write_files(tmp_path, {"chat.jsonl": f"{json.dumps({'messages': messages})}\n" * 10})
+    options = [f"--corpus={tmp_path}/chat.jsonl", f"--tokenizer={tmp_path}/model", f"--output={tmp_path}/dataset"]
+    # The two zones are 26 hours apart.
+    monkeypatch.setenv("TZ", "AAA+12")
+    run_command("prepare", *options)
+    files = read_files(tmp_path / "dataset")
+    next((tmp_path / "dataset").glob("*.tokens")).unlink()
+    monkeypatch.setenv("TZ", "BBB-14")
+    run_command("prepare", *options)
+    assert read_files(tmp_path / "dataset") == files
+
+
+@pytest.mark.parametrize("umask", [0o022, 0o077])
+def test_file_modes_follow_the_umask(tmp_path: Path, umask: int) -> None:
+    previous_umask = os.umask(umask)
+    try:
+        run_command("prepare", "--output", tmp_path / "dataset")
+    finally:
+        os.umask(previous_umask)
+    assert {path.stat().st_mode & 0o777 for path in (tmp_path / "dataset").iterdir()} == {0o666 & ~umask}

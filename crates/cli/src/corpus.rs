@@ -80,8 +80,7 @@ impl CorpusOptions {
 
     /// Returns whether the dataset in `directory` was prepared with these options.
     pub fn matches_dataset(&self, directory: &Path) -> anyhow::Result<bool> {
-        let manifest = DatasetManifest::read(directory)?;
-        self.read_corpus(|options, report_progress| is_prepared_from(&manifest, options, report_progress))
+        self.read_corpus(|options, report_progress| is_prepared_from(directory, options, report_progress))
     }
 
     /// Runs `operation` with a progress bar on a terminal.
@@ -167,6 +166,12 @@ pub fn print_dataset_use(config: &RunConfig, manifest: &DatasetManifest) {
 
 /// Prints to standard error, so that standard output can be JSON.
 fn print_summary(summary: &CorpusSummary) {
+    if let Some(class) = &summary.unknown_tokenizer_class {
+        eprintln!(
+            "warning: tokenizer_class is {class:?}, so tokenizer.json is applied as it is, and the tokens may differ \
+             from those of that class in transformers"
+        );
+    }
     let mut groups: BTreeMap<String, Vec<&Path>> = BTreeMap::new();
     for (split, files) in [("training", &summary.training_files), ("validation", &summary.validation_files)] {
         for (path, format) in files {
@@ -185,6 +190,7 @@ fn print_summary(summary: &CorpusSummary) {
         let heading = match reason {
             SkipReason::Hidden => "Skipped as hidden",
             SkipReason::Metadata => "Skipped as metadata",
+            SkipReason::Duplicate => "Skipped as a duplicate",
             SkipReason::UsedForValidation => "Skipped in --corpus as validation data",
             SkipReason::UsedForTraining => "Skipped in --validation-corpus as training data",
         };

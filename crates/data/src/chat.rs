@@ -1,11 +1,13 @@
 //! Renders a conversation as a prompt.
 
+use minijinja::value::Serde;
 use minijinja::{Value, context};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::error::DataError;
-use crate::template_environment::render_template;
+use crate::template_environment::{RenderOptions, render_template};
 use crate::tokenizer::TokenizerConfig;
+use crate::tool_call::ToolCall;
 
 /// Ends the assistant's reply under [`PLAIN_TEMPLATE`].
 pub(crate) const PLAIN_STOP_STRING: &str = "\nUser:";
@@ -34,28 +36,6 @@ pub struct ChatMessage {
     pub tool_call_id: Option<String>,
 }
 
-/// A tool call in the OpenAI format. The fields are declared in the order in which `tojson` prints them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ToolCall {
-    /// The value of `tool_call_id` in the message that answers the call.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub id: Option<String>,
-    /// `function`.
-    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
-    pub call_type: Option<String>,
-    /// The function and its arguments.
-    pub function: FunctionCall,
-}
-
-/// The function of a [`ToolCall`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FunctionCall {
-    /// The name of the function.
-    pub name: String,
-    /// An object or its JSON text. The template receives it unchanged.
-    pub arguments: serde_json::Value,
-}
-
 impl ChatMessage {
     /// Creates a message that has only text.
     pub fn from_text(role: impl Into<String>, content: impl Into<String>) -> Self {
@@ -68,17 +48,18 @@ pub(crate) fn render_chat(
     config: &TokenizerConfig,
     messages: &[ChatMessage],
     add_generation_prompt: bool,
+    options: RenderOptions,
 ) -> Result<String, DataError> {
     let convert_token = |token: &Option<String>| token.as_deref().map_or(Value::UNDEFINED, Value::from);
     let variables = context! {
-        messages,
+        messages => Serde(messages),
         tools => (),
         documents => (),
         add_generation_prompt,
         bos_token => convert_token(&config.bos_token),
         eos_token => convert_token(&config.eos_token),
-        ..Value::from_serialize(&config.special_tokens)
+        ..Value::from(Serde(&config.special_tokens))
     };
     let template = config.chat_template.as_deref().unwrap_or(PLAIN_TEMPLATE);
-    render_template(template, variables).map_err(|error| DataError::ChatTemplate(error.to_string()))
+    render_template(template, variables, options).map_err(|error| DataError::ChatTemplate(error.to_string()))
 }

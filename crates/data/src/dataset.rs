@@ -5,11 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use shapeshift_kernels::IGNORED_TARGET;
 
 use crate::conversation;
 use crate::error::DataError;
 use crate::file_store::DirectoryStore;
-use crate::manifest::DatasetManifest;
+use crate::manifest::{DISJOINT_TARGETS_FORMAT_VERSION, DatasetManifest};
 use crate::permutation::Permutation;
 use crate::prefetch::{Prefetcher, THREAD_COUNT, Window};
 use crate::split::Split;
@@ -23,6 +24,13 @@ pub struct Sequences {
     pub inputs: Vec<u32>,
     /// The next token for each input, or `IGNORED_TARGET` outside the replies of a conversation.
     pub targets: Vec<u32>,
+}
+
+impl Sequences {
+    /// Returns whether the loss includes any target.
+    pub fn has_targets(&self) -> bool {
+        self.targets.iter().any(|target| *target != IGNORED_TARGET)
+    }
 }
 
 /// A dataset whose tokens are read on demand, and verified each time.
@@ -134,9 +142,15 @@ impl Dataset {
         let stride = sequence_length as u64;
         let locate_sequence = |sequence_index: u64| {
             let permutation = Permutation::new(data_seed, sequence_index / pass_length, pass_length);
-            let start =
-                permutation.permute_index(sequence_index % pass_length) * stride + permutation.get_offset(stride);
-            self.create_window(&self.training, start, sequence_length)
+            let window_index = permutation.permute_index(sequence_index % pass_length);
+            let start = window_index * stride + permutation.get_offset(stride);
+            // The split is circular, so the first window of a pass follows the last one.
+            let previous_distance = match (pass_length, window_index) {
+                (1, _) => 0,
+                (_, 0) => self.training.get_token_count() - (pass_length - 1) * stride,
+                _ => stride,
+            };
+            self.create_window(&self.training, start, previous_distance, sequence_length)
         };
         Ok(sequences.map(locate_sequence).collect())
     }
@@ -145,12 +159,18 @@ impl Dataset {
         self.get_manifest().is_some_and(DatasetManifest::has_conversations)
     }
 
-    fn create_window(&self, split: &Arc<Split>, start: u64, sequence_length: usize) -> Window {
+    /// `previous_distance` is the distance from the start of the adjacent sequence's window, or 0 if there is none.
+    fn create_window(&self, split: &Arc<Split>, start: u64, previous_distance: u64, sequence_length: usize) -> Window {
+        let has_disjoint_targets =
+            self.get_manifest().is_some_and(|manifest| manifest.format_version >= DISJOINT_TARGETS_FORMAT_VERSION);
+        let distance = if has_disjoint_targets { previous_distance } else { 0 };
+        let start = start.checked_sub(distance).unwrap_or_else(|| start + split.get_token_count() - distance);
         let token_count = if self.has_conversations() { 2 * sequence_length } else { sequence_length + 1 };
-        Window { split: split.clone(), start, token_count }
+        Window { split: split.clone(), start, token_count: distance as usize + token_count }
     }
 
-    /// Reads at most `max_sequence_count` disjoint sequences, spread evenly over the validation split.
+    /// Reads at most `max_sequence_count` disjoint sequences, spread evenly over the validation split. If none of them
+    /// has a target, the result is the split's first sequence that has one.
     pub fn read_validation_sequences(
         &self,
         max_sequence_count: usize,
@@ -158,11 +178,31 @@ impl Dataset {
     ) -> Result<Sequences, DataError> {
         let available_count = self.validation.count_sequences("validation", sequence_length)?;
         let sequence_count = available_count.min(max_sequence_count as u64);
-        let starts = (0..sequence_count).map(|index| index * available_count / sequence_count * sequence_length as u64);
-        let create_window = |start| self.create_window(&self.validation, start, sequence_length);
-        let windows = Vec::from_iter(starts.map(create_window));
+        let stride = sequence_length as u64;
+        let get_start = |index: u64| index * available_count / sequence_count * stride;
+        let create_window = |index| {
+            let is_adjacent = index > 0 && get_start(index - 1) + stride == get_start(index);
+            self.create_window(
+                &self.validation,
+                get_start(index),
+                if is_adjacent { stride } else { 0 },
+                sequence_length,
+            )
+        };
+        let windows = Vec::from_iter((0..sequence_count).map(create_window));
         self.prefetch_windows(&windows);
-        self.read_sequences(&windows, sequence_length)
+        let sequences = self.read_sequences(&windows, sequence_length)?;
+        if windows.is_empty() || sequences.has_targets() {
+            return Ok(sequences);
+        }
+        for index in 0..=available_count {
+            let window = self.create_window(&self.validation, index * stride, 0, sequence_length);
+            let sequence = self.read_sequences(&[window], sequence_length)?;
+            if sequence.has_targets() {
+                return Ok(sequence);
+            }
+        }
+        Ok(sequences)
     }
 
     /// Returns whether all `windows` were cached.

@@ -12,6 +12,7 @@ use std::sync::mpsc::sync_channel;
 use std::thread;
 
 use rayon::prelude::*;
+use serde_json::value::RawValue;
 
 use crate::conversation::encode_conversation;
 use crate::error::DataError;
@@ -27,7 +28,7 @@ const BATCH_BYTES: usize = 8 << 20;
 /// The limit on one call of a Hugging Face tokenizer, which needs over 100 bytes of memory for each input byte.
 const MAX_ENCODE_BYTES: usize = 64 << 10;
 
-/// Receives packed tokens in corpus order.
+/// Receives the packed tokens of each record, in corpus order.
 type TokenSink<'a> = &'a mut (dyn FnMut(&[u8]) -> Result<(), DataError> + Send);
 
 pub(crate) struct Encoder<'a> {
@@ -122,9 +123,9 @@ impl Encoder<'_> {
     }
 
     /// Returns a conversation's packed tokens. One without a reply counts as empty.
-    fn encode_messages(&self, record: &Record, messages: Vec<serde_json::Value>) -> Result<Vec<u8>, DataError> {
+    fn encode_messages(&self, record: &Record, messages: &[Box<RawValue>]) -> Result<Vec<u8>, DataError> {
         self.check_record_kind(record, true)?;
-        let tokens = encode_conversation(self.tokenizer, messages)
+        let tokens = encode_conversation(self.tokenizer, messages, self.rules)
             .map_err(|reason| DataError::from_invalid_record(record.path, record.number, reason))?;
         let EncoderStatistics { document_count, empty_document_count, .. } = &self.statistics;
         if tokens.is_empty() { empty_document_count } else { document_count }.fetch_add(1, Ordering::Relaxed);
@@ -137,9 +138,9 @@ impl Encoder<'_> {
     fn encode_record(&self, record: &Record) -> Result<Vec<u8>, DataError> {
         let (mut text, is_first, is_last) = match record.kind {
             RecordKind::Text { is_first, is_last } => (Cow::Borrowed(record.bytes.as_slice()), is_first, is_last),
-            RecordKind::Json => match reader::parse_json_record(record, &self.options.text_field)? {
+            RecordKind::Json => match reader::parse_json_record(record, &self.options.text_field, self.rules)? {
                 Document::Text(text) => (text.into_bytes().into(), true, true),
-                Document::Conversation(messages) => return self.encode_messages(record, messages),
+                Document::Conversation(messages) => return self.encode_messages(record, &messages),
             },
         };
         if is_first && is_last && text.trim_ascii().is_empty() {
@@ -165,16 +166,16 @@ impl Encoder<'_> {
                 self.statistics.invalid_utf8_path.get_or_init(|| record.path.to_owned());
             }
             let result = match (self.rules, mem::take(&mut is_start)) {
-                (Rules::Current, true) => {
+                (Rules::Current | Rules::Version3, true) => {
                     self.tokenizer.encode_text(&part, false).map(|body| [&prefix[..], &body].concat())
                 }
-                (Rules::Current, false) => self.tokenizer.encode_continuation(&part),
+                (Rules::Current | Rules::Version3, false) => self.tokenizer.encode_continuation(&part),
                 (Rules::Version1, is_start) => self.tokenizer.encode_text(&part, is_start),
             };
             tokens.extend(result.map_err(|error| DataError::from_invalid_record(record.path, record.number, error))?);
             remainder = &remainder[cut_index..];
         }
-        let suffix = if is_last && self.rules == Rules::Current { &suffix[..] } else { &[] };
+        let suffix = if is_last && self.rules != Rules::Version1 { &suffix[..] } else { &[] };
         tokens.extend(suffix);
         tokens.extend(eos_token.filter(|token| !suffix.contains(token)));
         let mut packed = Vec::new();

@@ -1,8 +1,9 @@
 //! The manifest, which names every file of a prepared dataset by its hash.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rayon::prelude::*;
@@ -15,6 +16,8 @@ use crate::tokenizer::TokenizerConfig;
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// The version of a dataset of conversations, whose tokens take four bytes and carry flags.
 pub(crate) const CONVERSATION_FORMAT_VERSION: u32 = 2;
+/// Like [`CONVERSATION_FORMAT_VERSION`], and a sequence ignores the targets that the preceding one covers.
+pub(crate) const DISJOINT_TARGETS_FORMAT_VERSION: u32 = 3;
 pub(crate) const TOKENIZER_FILE_NAME: &str = "tokenizer.json";
 
 /// The contents of a prepared dataset. Its digest identifies the tokens and the tokenizer.
@@ -92,9 +95,11 @@ impl DatasetManifest {
         }
         let manifest: Self = serde_json::from_slice(&fs::read(&path).with_path(&path)?)
             .map_err(|error| DataError::from_invalid_file(&path, error))?;
-        if !(FORMAT_VERSION..=CONVERSATION_FORMAT_VERSION).contains(&manifest.format_version) {
-            let reason =
-                format!("format_version is {}, expected 1 to {CONVERSATION_FORMAT_VERSION}", manifest.format_version);
+        if !(FORMAT_VERSION..=DISJOINT_TARGETS_FORMAT_VERSION).contains(&manifest.format_version) {
+            let reason = format!(
+                "format_version is {}, expected 1 to {DISJOINT_TARGETS_FORMAT_VERSION}",
+                manifest.format_version
+            );
             return Err(DataError::from_invalid_file(&path, reason));
         }
         Ok(manifest)
@@ -122,7 +127,13 @@ impl DatasetManifest {
 
     /// Returns whether the dataset holds conversations, of which only the assistant's replies are targets.
     pub fn has_conversations(&self) -> bool {
-        self.format_version == CONVERSATION_FORMAT_VERSION
+        self.format_version >= CONVERSATION_FORMAT_VERSION
+    }
+
+    /// Returns whether release 0.3.0 can read the dataset.
+    pub fn is_readable_by_version_3(&self) -> bool {
+        self.format_version < DISJOINT_TARGETS_FORMAT_VERSION
+            && self.tokenizer.as_ref().is_none_or(|tokenizer| !tokenizer.config.split_special_tokens)
     }
 
     pub(crate) fn get_token_width(&self) -> usize {
@@ -202,11 +213,14 @@ impl DatasetFile {
     }
 }
 
-/// Writes and syncs a temporary file, then renames it to `name`.
+/// Writes and syncs a temporary file, then renames it to `name`. The umask determines its mode.
 pub(crate) fn write_atomically(directory: &Path, name: &str, contents: &[u8]) -> Result<(), DataError> {
     let path = directory.join(name);
     fs::create_dir_all(directory).with_path(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory).with_path(directory)?;
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(directory)
+        .with_path(directory)?;
     file.write_all(contents).and_then(|()| file.as_file().sync_data()).with_path(&path)?;
     file.persist(&path).map_err(|error| error.error).with_path(&path)?;
     File::open(directory).and_then(|handle| handle.sync_all()).with_path(directory)

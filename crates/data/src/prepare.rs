@@ -5,24 +5,21 @@ use std::path::{Path, PathBuf};
 
 use crate::encoder::{Encoder, EncoderStatistics};
 use crate::error::{DataError, WithPath};
+use crate::holdout::{encode_with_block_holdout, encode_with_record_holdout};
 use crate::manifest::{
-    CONVERSATION_FORMAT_VERSION, DatasetManifest, FORMAT_VERSION, HuggingFaceTokenizer, TOKENIZER_FILE_NAME,
-    write_atomically,
+    CONVERSATION_FORMAT_VERSION, DISJOINT_TARGETS_FORMAT_VERSION, DatasetManifest, FORMAT_VERSION,
+    HuggingFaceTokenizer, TOKENIZER_FILE_NAME, write_atomically,
 };
 use crate::reader::starts_with_conversation;
 use crate::selection::select_files;
 use crate::shard::{self, ShardWriter};
 use crate::source::Format;
 use crate::summary::CorpusSummary;
-use crate::tokenizer::{Tokenizer, TokenizerConfig};
-use crate::tokenizer_files::{read_tokenizer_files, resolve_tokenizer_path};
+use crate::template_environment::{RenderOptions, uses_time};
+use crate::template_time::{TemplateTime, get_current_time, read_template_time, write_template_time};
+use crate::tokenizer::Tokenizer;
+use crate::tokenizer_files::{TokenizerFiles, read_tokenizer_files, resolve_tokenizer_path};
 use crate::version_1::{self, Rules};
-
-const VALIDATION_BLOCK_TOKENS: usize = 4096;
-/// The last of every so many blocks is held out.
-const VALIDATION_BLOCK_PERIOD: usize = 64;
-/// A corpus shorter than one period holds out its last tenth.
-const SMALL_CORPUS_VALIDATION_DIVISOR: usize = 10;
 
 /// What to prepare.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,53 +75,62 @@ pub fn prepare_dataset_with_progress(
     report_progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<(DatasetManifest, CorpusSummary), DataError> {
     check_output_directory(options, output_directory)?;
-    let preparation = Preparation::new(options, Rules::Current, read_tokenizer_files, report_progress)?;
     let refuse_file = |name: &str, reason: &str| {
         let reason = format!("{reason}; remove it or choose another output directory");
         DataError::from_invalid_file(&output_directory.join(name), reason)
     };
-    if output_directory.join(DatasetManifest::FILE_NAME).exists() {
-        let stored = DatasetManifest::read(output_directory)
-            .map_err(|_| refuse_file(DatasetManifest::FILE_NAME, "the file exists and is not a dataset manifest"))?;
-        let (manifest, summary) = preparation.encode_corpus(None)?;
-        if manifest != stored {
-            let digest = hex::encode(stored.get_digest());
-            let reason = format!("the directory holds the different dataset {digest}, which a run may use");
-            return Err(refuse_file(DatasetManifest::FILE_NAME, &reason));
+    if !output_directory.join(DatasetManifest::FILE_NAME).exists() {
+        let preparation = Preparation::new(options, Rules::Current, get_current_time(), None, report_progress)?;
+        if let Some(definition) = &preparation.tokenizer_definition
+            && fs::read(output_directory.join(TOKENIZER_FILE_NAME)).is_ok_and(|stored| stored != definition.as_bytes())
+        {
+            return Err(refuse_file(TOKENIZER_FILE_NAME, "the file exists and differs from the dataset's tokenizer"));
         }
-        if manifest.find_missing_files(output_directory).is_empty() {
-            return Ok((manifest, summary));
-        }
-    } else if let Some(definition) = &preparation.tokenizer_definition
-        && fs::read(output_directory.join(TOKENIZER_FILE_NAME)).is_ok_and(|stored| stored != definition.as_bytes())
+        let (manifest, summary) = preparation.write_files(output_directory)?;
+        manifest.write(output_directory)?;
+        return Ok((manifest, summary));
+    }
+    let stored = DatasetManifest::read(output_directory)
+        .map_err(|_| refuse_file(DatasetManifest::FILE_NAME, "the file exists and is not a dataset manifest"))?;
+    if let Some((preparation, summary)) = find_preparation(output_directory, &stored, options, report_progress)?
+        && (stored.find_missing_files(output_directory).is_empty()
+            || preparation.write_files(output_directory)?.0 == stored)
     {
-        return Err(refuse_file(TOKENIZER_FILE_NAME, "the file exists and differs from the dataset's tokenizer"));
+        return Ok((stored, summary));
     }
-    let (manifest, summary) = preparation.encode_corpus(Some(output_directory))?;
-    if let Some(definition) = &preparation.tokenizer_definition {
-        write_atomically(output_directory, TOKENIZER_FILE_NAME, definition.as_bytes())?;
-    }
-    manifest.write(output_directory)?;
-    Ok((manifest, summary))
+    let digest = hex::encode(stored.get_digest());
+    let reason = format!("the directory holds the different dataset {digest}, which a run may use");
+    Err(refuse_file(DatasetManifest::FILE_NAME, &reason))
 }
 
-/// Returns whether this release or the first one prepares `manifest` from `options`. Nothing is written.
+/// Returns whether this release or an earlier one prepares the dataset in `directory` from `options`. Nothing is written.
 pub fn is_prepared_from(
-    manifest: &DatasetManifest,
+    directory: &Path,
     options: &PrepareOptions,
     report_progress: &(dyn Fn(Progress) + Sync),
 ) -> Result<bool, DataError> {
-    let compare_manifest = |preparation: Preparation| Ok(preparation.encode_corpus(None)?.0 == *manifest);
-    let result =
-        Preparation::new(options, Rules::Current, read_tokenizer_files, report_progress).and_then(compare_manifest);
-    if matches!(result, Ok(true)) {
-        return result;
-    }
-    let stored_config = manifest.tokenizer.as_ref().map(|tokenizer| tokenizer.config.clone()).unwrap_or_default();
-    let read_tokenizer = |path: &Path| Ok((fs::read_to_string(path).with_path(path)?, stored_config));
-    match Preparation::new(options, Rules::Version1, read_tokenizer, report_progress).and_then(compare_manifest) {
-        Ok(true) => Ok(true),
-        _ => result,
+    Ok(find_preparation(directory, &DatasetManifest::read(directory)?, options, report_progress)?.is_some())
+}
+
+/// Returns the preparation that gives `manifest`. If there is none, an error under the current rules is returned.
+fn find_preparation<'a>(
+    directory: &Path,
+    manifest: &DatasetManifest,
+    options: &'a PrepareOptions,
+    report_progress: &'a (dyn Fn(Progress) + Sync),
+) -> Result<Option<(Preparation<'a>, CorpusSummary)>, DataError> {
+    let template_time = read_template_time(directory)?;
+    let try_rules = |rules| {
+        let preparation = Preparation::new(options, rules, template_time, Some(manifest), report_progress)?;
+        let (prepared, summary) = preparation.encode_corpus(None)?;
+        Ok((prepared == *manifest).then_some((preparation, summary)))
+    };
+    match try_rules(Rules::Current) {
+        Ok(Some(found)) => Ok(Some(found)),
+        result => {
+            let found = [Rules::Version3, Rules::Version1].into_iter().find_map(|rules| try_rules(rules).ok()?);
+            found.map_or(result, |found| Ok(Some(found)))
+        }
     }
 }
 
@@ -134,39 +140,77 @@ struct Preparation<'a> {
     tokenizer: Tokenizer,
     /// The contents of the dataset's `tokenizer.json`.
     tokenizer_definition: Option<String>,
+    unknown_tokenizer_class: Option<String>,
+    template_time: TemplateTime,
     report_progress: &'a (dyn Fn(Progress) + Sync),
 }
 
 impl<'a> Preparation<'a> {
+    /// [`Rules::Version1`] take the tokenizer's settings from `stored_manifest`.
     fn new(
         options: &'a PrepareOptions,
         rules: Rules,
-        read_tokenizer: impl FnOnce(&Path) -> Result<(String, TokenizerConfig), DataError>,
+        template_time: TemplateTime,
+        stored_manifest: Option<&DatasetManifest>,
         report_progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Self, DataError> {
-        let (tokenizer, tokenizer_definition) = match options.tokenizer.as_deref().map(resolve_tokenizer_path) {
+        let (tokenizer, tokenizer_definition, unknown_tokenizer_class) = match &options.tokenizer {
             Some(path) => {
-                let (definition, config) = read_tokenizer(&path)?;
-                (Tokenizer::parse_definition(&path, definition.as_bytes(), config)?, Some(definition))
+                let path = resolve_tokenizer_path(path);
+                let TokenizerFiles { definition, config, unknown_class } = if rules == Rules::Version1 {
+                    let stored = stored_manifest.and_then(|manifest| manifest.tokenizer.as_ref());
+                    let config = stored.map(|tokenizer| tokenizer.config.clone()).unwrap_or_default();
+                    TokenizerFiles {
+                        definition: fs::read_to_string(&path).with_path(&path)?,
+                        config,
+                        unknown_class: None,
+                    }
+                } else {
+                    read_tokenizer_files(&path, rules)?
+                };
+                (Tokenizer::parse_definition(&path, definition.as_bytes(), config)?, Some(definition), unknown_class)
             }
-            None => (Tokenizer::for_bytes(), None),
+            None => (Tokenizer::for_bytes(), None, None),
         };
-        Ok(Self { options, rules, tokenizer, tokenizer_definition, report_progress })
+        let tokenizer = tokenizer.with_render_options(RenderOptions { rules, time: Some(template_time) });
+        Ok(Self {
+            options,
+            rules,
+            tokenizer,
+            tokenizer_definition,
+            unknown_tokenizer_class,
+            template_time,
+            report_progress,
+        })
+    }
+
+    /// Writes every file of the dataset except the manifest.
+    fn write_files(&self, directory: &Path) -> Result<(DatasetManifest, CorpusSummary), DataError> {
+        let (manifest, summary) = self.encode_corpus(Some(directory))?;
+        if let Some(definition) = &self.tokenizer_definition {
+            write_atomically(directory, TOKENIZER_FILE_NAME, definition.as_bytes())?;
+        }
+        if manifest.has_conversations() && self.tokenizer.get_config().chat_template.as_deref().is_some_and(uses_time) {
+            write_template_time(directory, self.template_time)?;
+        }
+        Ok((manifest, summary))
     }
 
     /// Tokenizes both splits, and writes their shards if there is a `shard_directory`.
     fn encode_corpus(&self, shard_directory: Option<&Path>) -> Result<(DatasetManifest, CorpusSummary), DataError> {
         let Self { options, rules, ref tokenizer, report_progress, .. } = *self;
-        let mut summary = CorpusSummary::default();
+        let mut summary =
+            CorpusSummary { unknown_tokenizer_class: self.unknown_tokenizer_class.clone(), ..Default::default() };
         let files = match rules {
-            Rules::Current => select_files(options, &mut summary)?,
+            Rules::Current | Rules::Version3 => select_files(options, rules, &mut summary)?,
             Rules::Version1 => version_1::select_files(options)?,
         };
         let file_sizes =
             files.training.iter().chain(&files.validation).map(|path| Ok(path.metadata().with_path(path)?.len()));
         let total_byte_count = file_sizes.sum::<Result<u64, DataError>>()?;
-        let has_conversations = rules == Rules::Current && starts_with_conversation(&files.training, options);
+        let has_conversations = rules != Rules::Version1 && starts_with_conversation(&files.training, options, rules);
         let (format_version, token_width) = match has_conversations {
+            true if rules == Rules::Current => (DISJOINT_TARGETS_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH),
             true => (CONVERSATION_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH),
             false => (FORMAT_VERSION, shard::get_token_width(tokenizer.get_vocabulary_size())),
         };
@@ -185,6 +229,9 @@ impl<'a> Preparation<'a> {
         let mut training = ShardWriter::new(shard_directory, token_width);
         let mut validation = ShardWriter::new(shard_directory, token_width);
         if files.validation.is_empty() {
+            let holds_out_records = has_conversations && rules == Rules::Current;
+            let encode_with_holdout =
+                if holds_out_records { encode_with_record_holdout } else { encode_with_block_holdout };
             summary.training_files = encode_with_holdout(&encoder, &files.training, &mut training, &mut validation)?;
         } else {
             summary.training_files =
@@ -227,31 +274,4 @@ fn check_output_directory(options: &PrepareOptions, output_directory: &Path) -> 
         }
     }
     Ok(())
-}
-
-fn encode_with_holdout(
-    encoder: &Encoder,
-    files: &[PathBuf],
-    training: &mut ShardWriter,
-    validation: &mut ShardWriter,
-) -> Result<Vec<(PathBuf, Format)>, DataError> {
-    let block_bytes = VALIDATION_BLOCK_TOKENS * encoder.token_width;
-    let period_bytes = block_bytes * VALIDATION_BLOCK_PERIOD;
-    let (mut pending, mut has_validation_block) = (Vec::new(), false);
-    let formats = encoder.encode_files(files, &mut |packed| {
-        pending.extend_from_slice(packed);
-        for period in pending.chunks_exact(period_bytes) {
-            training.append_tokens(&period[..period_bytes - block_bytes])?;
-            validation.append_tokens(&period[period_bytes - block_bytes..])?;
-            has_validation_block = true;
-        }
-        pending.drain(..pending.len() / period_bytes * period_bytes);
-        Ok(())
-    })?;
-    let token_count = pending.len() / encoder.token_width;
-    let held_out_count = if has_validation_block { 0 } else { token_count / SMALL_CORPUS_VALIDATION_DIVISOR };
-    let (training_part, validation_part) = pending.split_at((token_count - held_out_count) * encoder.token_width);
-    training.append_tokens(training_part)?;
-    validation.append_tokens(validation_part)?;
-    Ok(formats)
 }

@@ -2,21 +2,39 @@
 
 use std::sync::LazyLock;
 
-use minijinja::value::{Kwargs, ValueKind};
+use minijinja::value::{Kwargs, ValueKind, from_args};
 use minijinja::{Environment, Error, ErrorKind, State, Value};
+use minijinja_contrib::pycompat::unknown_method_callback;
 use regex::{Captures, Regex};
+
+use crate::version_1::Rules;
 
 /// Bounds the recursion, because a namespace can contain itself.
 const MAX_DEPTH: usize = 128;
 
-pub(crate) fn install_python_text(environment: &mut Environment) {
+static LINE_BREAK: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\r\n|[\n-\r\x1c-\x1e\x85\u2028\u2029]"));
+
+pub(crate) fn install_python_text(environment: &mut Environment, rules: Rules) {
     environment.set_formatter(|output, _, value| Ok(output.write_str(&format_text(value)?)?));
-    environment.set_unknown_method_callback(call_method);
     environment.add_filter("string", format_text);
     environment.add_filter("join", join_items);
     environment.add_filter("title", format_title);
     environment.add_filter("indent", indent_lines);
     environment.add_filter("round", round_number);
+    if rules != Rules::Current {
+        environment.set_unknown_method_callback(unknown_method_callback);
+        return;
+    }
+    environment.set_unknown_method_callback(call_method);
+    environment.add_filter("trim", |value: &Value, characters: Option<&str>| {
+        format_text(value).map(|text| strip_text(&text, "strip", characters).to_owned())
+    });
+    environment.add_filter("escape", escape_html);
+    environment.add_filter("e", escape_html);
+    // Jinja's test accepts whatever has a length and items.
+    environment.add_test("sequence", |value: &Value| {
+        matches!(value.kind(), ValueKind::Undefined | ValueKind::String | ValueKind::Seq | ValueKind::Map)
+    });
 }
 
 fn compile_pattern(pattern: &str) -> Regex {
@@ -42,6 +60,9 @@ fn format_representation(value: &Value, depth: usize) -> Result<String, Error> {
     Ok(match value.kind() {
         ValueKind::String => quote_string(value.as_str().unwrap_or_default()),
         ValueKind::Number if !value.is_integer() => format_float(f64::try_from(value.clone())?),
+        ValueKind::Seq if value.is_tuple() => {
+            format!("({}{})", join_all(&format_item)?, if value.len() == Some(1) { "," } else { "" })
+        }
         ValueKind::Seq | ValueKind::Iterable => format!("[{}]", join_all(&format_item)?),
         ValueKind::Map => format!("{{{}}}", join_all(&format_entry)?),
         _ => value.to_string(),
@@ -73,13 +94,75 @@ pub(crate) fn format_float(number: f64) -> String {
     parts.map_or_else(|| text.clone(), |(mantissa, exponent)| format!("{mantissa}e{exponent:+03}"))
 }
 
-/// Python's string offsets count characters, not bytes.
-fn call_method(state: &State, value: &Value, method: &str, arguments: &[Value]) -> Result<Value, Error> {
-    let result = minijinja_contrib::pycompat::unknown_method_callback(state, value, method, arguments)?;
-    Ok(match (method, value.as_str(), result.as_usize()) {
-        ("find" | "rfind", Some(text), Some(offset)) => text[..offset].chars().count().into(),
-        _ => result,
+/// Python's `str.isspace`, which includes the ASCII separators.
+fn is_whitespace(character: char) -> bool {
+    character.is_whitespace() || ('\x1c'..='\x1f').contains(&character)
+}
+
+/// Python's `strip`, `lstrip` or `rstrip`.
+fn strip_text<'a>(text: &'a str, method: &str, characters: Option<&str>) -> &'a str {
+    let is_stripped = |character| characters.map_or(is_whitespace(character), |set| set.contains(character));
+    let text = if method == "rstrip" { text } else { text.trim_start_matches(is_stripped) };
+    if method == "lstrip" { text } else { text.trim_end_matches(is_stripped) }
+}
+
+fn split_lines(text: &str, keeps_ends: bool) -> Value {
+    let (mut lines, mut start) = (Vec::new(), 0);
+    for line_break in LINE_BREAK.find_iter(text) {
+        lines.push(&text[start..if keeps_ends { line_break.end() } else { line_break.start() }]);
+        start = line_break.end();
+    }
+    lines.into_iter().chain(Some(&text[start..]).filter(|line| !line.is_empty())).collect()
+}
+
+/// Python's `split` without a separator. A negative `max_split_count` is no limit.
+fn split_words(text: &str, max_split_count: i64) -> Value {
+    let (mut words, mut remainder) = (Vec::new(), text.trim_start_matches(is_whitespace));
+    while let Some((word, rest)) = remainder.split_once(is_whitespace).filter(|_| words.len() as i64 != max_split_count)
+    {
+        words.push(word);
+        remainder = rest.trim_start_matches(is_whitespace);
+    }
+    words.into_iter().chain(Some(remainder).filter(|word| !word.is_empty())).collect()
+}
+
+/// Python's `str.title`, in which every character without case ends a word.
+fn capitalize_words(text: &str) -> String {
+    static WORD: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(\p{Cased})(\p{Cased}*)"));
+    WORD.replace_all(text, capitalize_word).into_owned()
+}
+
+fn capitalize_word(word: &Captures) -> String {
+    word[1].to_uppercase() + &word[2].to_lowercase()
+}
+
+fn call_method(state: &mut State, value: &Value, method: &str, arguments: &[Value]) -> Result<Value, Error> {
+    static DIGITS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^[\d²³¹⁰⁴-⁹₀-₉①-⑨]+$"));
+    let Some(text) = value.as_str() else { return unknown_method_callback(state, value, method, arguments) };
+    Ok(match (method, arguments) {
+        ("strip" | "lstrip" | "rstrip", _) => {
+            strip_text(text, method, from_args::<(Option<&str>,)>(arguments)?.0).into()
+        }
+        ("splitlines", _) => split_lines(text, from_args::<(Option<bool>,)>(arguments)?.0.unwrap_or(false)),
+        ("split", _) if arguments.first().is_none_or(Value::is_none) => {
+            split_words(text, from_args::<(Option<&str>, Option<i64>)>(arguments)?.1.unwrap_or(-1))
+        }
+        ("isspace", []) => (!text.is_empty() && text.chars().all(is_whitespace)).into(),
+        ("isdigit", []) => DIGITS.is_match(text).into(),
+        ("title", []) => capitalize_words(text).into(),
+        _ => unknown_method_callback(state, value, method, arguments)?,
     })
+}
+
+/// MarkupSafe's `escape`.
+fn escape_html(value: &Value) -> Result<Value, Error> {
+    if value.is_safe() {
+        return Ok(value.clone());
+    }
+    let entities = [('&', "&amp;"), ('<', "&lt;"), ('>', "&gt;"), ('\'', "&#39;"), ('"', "&#34;")];
+    let escaped =
+        entities.iter().fold(format_text(value)?, |text, (character, entity)| text.replace(*character, entity));
+    Ok(Value::from_safe_string(escaped))
 }
 
 fn join_items(items: &Value, separator: Option<&str>) -> Result<String, Error> {
@@ -89,7 +172,7 @@ fn join_items(items: &Value, separator: Option<&str>) -> Result<String, Error> {
 
 fn format_title(text: String) -> String {
     static WORD: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"([^-\s({\[<])([^-\s({\[<]*)"));
-    WORD.replace_all(&text, |word: &Captures| word[1].to_uppercase() + &word[2].to_lowercase()).into_owned()
+    WORD.replace_all(&text, capitalize_word).into_owned()
 }
 
 fn indent_lines(
@@ -99,7 +182,6 @@ fn indent_lines(
     blank: Option<bool>,
     keywords: Kwargs,
 ) -> Result<String, Error> {
-    static LINE_BREAK: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\r\n|[\n-\r\x1c-\x1e\x85\u2028\u2029]"));
     let indentation = " ".repeat(width.or(keywords.get("width")?).unwrap_or(4).into());
     let indents_first = first.or(keywords.get("first")?).unwrap_or(false);
     let indents_blank = blank.or(keywords.get("blank")?).unwrap_or(false);
@@ -124,7 +206,7 @@ fn round_number(number: Value, digit_count: Option<u8>) -> Result<Value, Error> 
 mod tests {
     use minijinja::context;
 
-    use crate::template_environment::render_template;
+    use crate::template_environment::{RenderOptions, render_template};
 
     /// The expected texts are Jinja2's.
     #[test]
@@ -144,7 +226,7 @@ mod tests {
         ] {
             let variables = context! { text => " a\u{e9} it's\r\nb\u{a0}" };
             assert_eq!(
-                render_template(&format!("{{{{ {expression} }}}}"), variables).unwrap(),
+                render_template(&format!("{{{{ {expression} }}}}"), variables, RenderOptions::default()).unwrap(),
                 expected,
                 "{expression}"
             );

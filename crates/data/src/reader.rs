@@ -1,13 +1,19 @@
 //! Splits corpus files into records of bounded size, which can be parsed and tokenized in parallel.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, Read};
 use std::mem;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use regex::bytes::Regex;
+use serde_json::value::RawValue;
 
 use crate::conversation::MESSAGES_FIELD;
 use crate::error::{DataError, WithPath};
+use crate::messages::is_empty_value;
 use crate::parquet_reader::read_parquet;
 use crate::prepare::PrepareOptions;
 use crate::source::{self, Format};
@@ -17,6 +23,8 @@ use crate::version_1::{self, Rules};
 const TEXT_RECORD_BYTES: usize = 32 << 10;
 /// The limit on one line of JSON Lines.
 const MAX_JSON_LINE_BYTES: usize = 64 << 20;
+/// The fields in which OpenAI's fine-tuning files define a conversation's tools.
+const TOOL_FIELDS: [&str; 2] = ["tools", "functions"];
 
 /// A unit of tokenization work.
 pub(crate) struct Record<'a> {
@@ -48,7 +56,7 @@ pub(crate) fn read_file<'a>(
 ) -> Result<Format, DataError> {
     let open_stream = || source::open_decompressed(path, read_byte_count).with_path(path);
     let declared_format = options.format.or_else(|| match rules {
-        Rules::Current => source::infer_record_format(path),
+        Rules::Current | Rules::Version3 => source::infer_record_format(path),
         Rules::Version1 => Some(version_1::infer_format(path)),
     });
     if declared_format == Some(Format::Parquet) {
@@ -61,7 +69,7 @@ pub(crate) fn read_file<'a>(
             file = tempfile::tempfile().with_path(&std::env::temp_dir())?;
             io::copy(&mut open_stream()?, &mut file).with_path(path)?;
         }
-        return read_parquet(path, file, &options.text_field, sink).map(|()| Format::Parquet);
+        return read_parquet(path, file, &options.text_field, rules, sink).map(|()| Format::Parquet);
     }
     let (mut reader, mut first_lines) = (source::decode_text(open_stream()?), Vec::new());
     let format = match declared_format {
@@ -72,7 +80,7 @@ pub(crate) fn read_file<'a>(
     if format == Format::JsonLines {
         read_json_lines(path, reader, sink)?;
     } else {
-        read_text(path, reader, options.keep_blank_lines.unwrap_or(rules == Rules::Current), rules, sink)?;
+        read_text(path, reader, options.keep_blank_lines.unwrap_or(rules != Rules::Version1), rules, sink)?;
     }
     Ok(format)
 }
@@ -194,22 +202,46 @@ pub(crate) fn read_text<'a>(
 }
 
 /// Returns an index in `1..text.len()` that no token is likely to span: before the last space between two words, after
-/// the last single line break, before the last run of whitespace, or else before the last character.
+/// the last single line break, after the last letter that precedes whitespace or punctuation, before the last run of
+/// whitespace, or else before the last character.
 pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
+    static WORD_END: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"\p{L}([\s\p{P}--'])").expect("the pattern is valid"));
     let indices = || (1..text.len()).rev();
     let is_word_byte = |byte: u8| byte.is_ascii_alphanumeric() || !byte.is_ascii();
-    let find_separator = |separator: u8, is_valid_before: &dyn Fn(u8) -> bool| {
-        text.windows(3).rposition(|bytes| is_valid_before(bytes[0]) && bytes[1] == separator && is_word_byte(bytes[2]))
+    // A run of whitespace may continue with a character outside ASCII, such as U+3000. A part that starts with
+    // punctuation is encoded as if it followed a letter.
+    let is_isolated = |index: usize| {
+        let before = String::from_utf8_lossy(&text[index.saturating_sub(char::MAX_LEN_UTF8)..index]);
+        let after = text[index + 1..text.len().min(index + 1 + char::MAX_LEN_UTF8)].utf8_chunks().next();
+        let after = after.map_or("", |chunk| chunk.valid());
+        !before.ends_with(char::is_whitespace)
+            && after.starts_with(|character: char| !character.is_whitespace())
+            && !starts_with_punctuation(after)
     };
+    let find_separator = |separator: u8, is_valid_before: &dyn Fn(u8) -> bool| {
+        (1..text.len() - 1).rev().find(|&index| {
+            text[index] == separator
+                && is_valid_before(text[index - 1])
+                && is_word_byte(text[index + 1])
+                && (rules != Rules::Current || is_isolated(index))
+        })
+    };
+    let find_word_end = || Some(WORD_END.captures_iter(text).last()?.get(1)?.start());
     find_separator(b' ', &is_word_byte)
-        .map(|index| index + 1)
-        .or_else(|| find_separator(b'\n', &|byte| !byte.is_ascii_whitespace()).map(|index| index + 2))
-        .filter(|_| rules == Rules::Current)
+        .or_else(|| find_separator(b'\n', &|byte| !byte.is_ascii_whitespace()).map(|index| index + 1))
+        .filter(|_| rules != Rules::Version1)
+        .or_else(|| (rules == Rules::Current).then(find_word_end)?)
         .or_else(|| {
             indices().find(|&index| text[index].is_ascii_whitespace() && !text[index - 1].is_ascii_whitespace())
         })
         .or_else(|| indices().find(|&index| text[index] & 0xc0 != 0x80))
         .unwrap_or(text.len() - 1)
+}
+
+pub(crate) fn starts_with_punctuation(text: &str) -> bool {
+    static PUNCTUATION: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"^\p{P}").expect("the pattern is valid"));
+    PUNCTUATION.is_match(text.as_bytes())
 }
 
 fn read_json_lines<'a>(path: &'a Path, reader: impl BufRead, sink: RecordSink<'a, '_>) -> Result<(), DataError> {
@@ -234,16 +266,17 @@ fn read_json_lines<'a>(path: &'a Path, reader: impl BufRead, sink: RecordSink<'a
 /// The contents of one line of JSON Lines.
 pub(crate) enum Document {
     Text(String),
-    Conversation(Vec<serde_json::Value>),
+    /// The text of each message, which keeps the order of its keys.
+    Conversation(Vec<Box<RawValue>>),
 }
 
 /// Returns whether the first record in `files` is a conversation. The encoder reports any error.
-pub(crate) fn starts_with_conversation(files: &[PathBuf], options: &PrepareOptions) -> bool {
+pub(crate) fn starts_with_conversation(files: &[PathBuf], options: &PrepareOptions, rules: Rules) -> bool {
     let inspect_file = |path: &PathBuf| {
         let mut is_conversation = None;
-        let _ = read_file(path, options, Rules::Current, &AtomicU64::new(0), &mut |record| {
+        let _ = read_file(path, options, rules, &AtomicU64::new(0), &mut |record| {
             let document =
-                matches!(record.kind, RecordKind::Json).then(|| parse_json_record(&record, &options.text_field));
+                matches!(record.kind, RecordKind::Json).then(|| parse_json_record(&record, &options.text_field, rules));
             is_conversation = Some(matches!(document, Some(Ok(Document::Conversation(_)))));
             Err(DataError::from_invalid_file(path, "reading stopped after the first record"))
         });
@@ -253,7 +286,7 @@ pub(crate) fn starts_with_conversation(files: &[PathBuf], options: &PrepareOptio
 }
 
 /// Extracts `text_field`, or else a list of `messages`, from one line of JSON Lines. A null value is an empty document.
-pub(crate) fn parse_json_record(record: &Record, text_field: &str) -> Result<Document, DataError> {
+pub(crate) fn parse_json_record(record: &Record, text_field: &str, rules: Rules) -> Result<Document, DataError> {
     let reason = match serde_json::from_slice(&record.bytes) {
         Ok(serde_json::Value::Object(mut fields)) => match fields
             .remove(text_field)
@@ -262,7 +295,13 @@ pub(crate) fn parse_json_record(record: &Record, text_field: &str) -> Result<Doc
             Some(serde_json::Value::String(text)) => return Ok(Document::Text(text)),
             Some(serde_json::Value::Null) => return Ok(Document::Text(String::new())),
             Some(serde_json::Value::Array(messages)) if messages.iter().all(serde_json::Value::is_object) => {
-                return Ok(Document::Conversation(messages));
+                match TOOL_FIELDS.iter().find(|name| fields.get(**name).is_some_and(|value| !is_empty_value(value))) {
+                    Some(name) if rules == Rules::Current => describe_unsupported_tools(name),
+                    _ => match extract_messages(record, text_field) {
+                        Ok(messages) => return Ok(Document::Conversation(messages)),
+                        Err(error) => error.to_string(),
+                    },
+                }
             }
             Some(value) => describe_wrong_type(text_field, &value),
             None => describe_missing_field(text_field, &fields.keys().map(String::as_str).collect::<Vec<_>>()),
@@ -274,6 +313,15 @@ pub(crate) fn parse_json_record(record: &Record, text_field: &str) -> Result<Doc
         }
     };
     Err(DataError::from_invalid_record(record.path, record.number, reason))
+}
+
+fn extract_messages(record: &Record, text_field: &str) -> serde_json::Result<Vec<Box<RawValue>>> {
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(&record.bytes)?;
+    serde_json::from_str(fields.get(text_field).or(fields.get(MESSAGES_FIELD)).map_or("[]", |value| value.get()))
+}
+
+fn describe_unsupported_tools(field: &str) -> String {
+    format!("{field} is not supported, because the chat API has no tool definitions; put them into a system message")
 }
 
 pub(crate) fn describe_missing_field(text_field: &str, names: &[&str]) -> String {

@@ -9,6 +9,7 @@ use walkdir::{DirEntry, WalkDir};
 use crate::error::{DataError, WithPath};
 use crate::prepare::PrepareOptions;
 use crate::summary::{CorpusSummary, SkipReason};
+use crate::version_1::Rules;
 
 /// The name prefixes of the metadata that Spark, Hadoop, Delta Lake, macOS and Python write beside data.
 const METADATA_PREFIXES: [&str; 10] = [
@@ -32,7 +33,11 @@ pub(crate) struct CorpusFiles {
 
 /// Lists both splits, and records the skipped paths in `summary`. A file in both corpora is used only for validation,
 /// unless that would leave nothing to train on.
-pub(crate) fn select_files(options: &PrepareOptions, summary: &mut CorpusSummary) -> Result<CorpusFiles, DataError> {
+pub(crate) fn select_files(
+    options: &PrepareOptions,
+    rules: Rules,
+    summary: &mut CorpusSummary,
+) -> Result<CorpusFiles, DataError> {
     let mut is_included = |entry: &DirEntry| {
         let name = entry.file_name().to_string_lossy();
         let is_metadata = METADATA_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
@@ -41,8 +46,12 @@ pub(crate) fn select_files(options: &PrepareOptions, summary: &mut CorpusSummary
         summary.skipped_paths.extend(reason.map(|reason| (entry.path().to_owned(), reason)));
         reason.is_none()
     };
-    let training = list_files(&options.corpus, &mut is_included)?;
-    let validation = list_files(&options.validation_corpus, &mut is_included)?;
+    let mut training = list_files(&options.corpus, &mut is_included)?;
+    let mut validation = list_files(&options.validation_corpus, &mut is_included)?;
+    if rules == Rules::Current {
+        training = select_distinct_files(training, summary)?;
+        validation = select_distinct_files(validation, summary)?;
+    }
     let (shared, training_only) = partition_files(&training, &validation);
     if !training_only.is_empty() {
         summary.skipped_paths.extend(shared.into_iter().map(|path| (path, SkipReason::UsedForValidation)));
@@ -55,6 +64,25 @@ pub(crate) fn select_files(options: &PrepareOptions, summary: &mut CorpusSummary
     }
     summary.has_identical_splits = !shared.is_empty();
     Ok(CorpusFiles { training, validation })
+}
+
+/// Keeps the first name of each file, because a second copy would put held-out tokens into the training split. Refuses
+/// pipes and devices, because a file is opened several times.
+fn select_distinct_files(files: Vec<PathBuf>, summary: &mut CorpusSummary) -> Result<Vec<PathBuf>, DataError> {
+    let (mut inodes, mut distinct_files) = (BTreeSet::new(), Vec::new());
+    for path in files {
+        let metadata = path.metadata().with_path(&path)?;
+        if !metadata.is_file() {
+            let reason = "found a pipe, socket or device, expected a regular file; write the corpus to a file first";
+            return Err(DataError::from_invalid_file(&path, reason));
+        }
+        if inodes.insert((metadata.dev(), metadata.ino())) {
+            distinct_files.push(path);
+        } else {
+            summary.skipped_paths.insert(path, SkipReason::Duplicate);
+        }
+    }
+    Ok(distinct_files)
 }
 
 /// Divides `files` into those that are also among `other_files`, under any name, and the rest.

@@ -28,7 +28,7 @@ impl Split {
         Self::Files { shards: shards.collect(), token_width, reader }
     }
 
-    fn get_token_count(&self) -> u64 {
+    pub fn get_token_count(&self) -> u64 {
         match self {
             Self::Memory(tokens) => tokens.len() as u64,
             Self::Files { shards, .. } => shards.last().map_or(0, |(start, shard)| start + shard.token_count),

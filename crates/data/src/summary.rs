@@ -20,6 +20,8 @@ pub struct CorpusSummary {
     pub empty_document_count: u64,
     /// Whether both corpora name the same files, so that the validation split is trained on.
     pub has_identical_splits: bool,
+    /// A `tokenizer_class` whose behavior in `transformers` is not reproduced, so that `tokenizer.json` applies as it is.
+    pub unknown_tokenizer_class: Option<String>,
 }
 
 /// Why a path was left out of a split.
@@ -29,6 +31,8 @@ pub enum SkipReason {
     Hidden,
     /// Another program's metadata, such as `_SUCCESS`.
     Metadata,
+    /// The corpus has already listed the file, possibly under another name.
+    Duplicate,
     /// A file of the training corpus is in the validation split.
     UsedForValidation,
     /// A file of the validation corpus is in the training split.

@@ -3,28 +3,46 @@
 use std::fmt::Write;
 use std::sync::LazyLock;
 
+use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Environment, Error, ErrorKind, Value};
 use regex::Regex;
 
 use crate::python_text::{format_float, install_python_text};
+use crate::template_time::{TemplateTime, get_current_time};
+use crate::version_1::Rules;
 
 /// Bounds the work of a template, which comes with a downloaded model.
 const MAX_INSTRUCTION_COUNT: u64 = 5_000_000;
 /// Bounds the recursion of `tojson`, because a namespace can contain itself.
 const MAX_JSON_DEPTH: usize = 128;
+const TIME_FUNCTION_NAME: &str = "strftime_now";
+
+/// What the preparation of a dataset fixes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RenderOptions {
+    pub(crate) rules: Rules,
+    /// `None` selects the current time.
+    pub(crate) time: Option<TemplateTime>,
+}
+
+/// Returns whether the result of `template` may depend on the time.
+pub(crate) fn uses_time(template: &str) -> bool {
+    template.contains(TIME_FUNCTION_NAME)
+}
 
 /// Renders `template` with `variables`.
-pub(crate) fn render_template(template: &str, variables: Value) -> Result<String, Error> {
+pub(crate) fn render_template(template: &str, variables: Value, options: RenderOptions) -> Result<String, Error> {
     static GENERATION_TAG: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"(\{%[-+]?\s*(?:end)?)generation(\s*[-+]?%\})").expect("the pattern is valid"));
     let mut environment = Environment::new();
-    environment.set_trim_blocks(true);
-    environment.set_lstrip_blocks(true);
+    environment.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
     environment.set_fuel(Some(MAX_INSTRUCTION_COUNT));
-    install_python_text(&mut environment);
+    install_python_text(&mut environment, options.rules);
     environment.add_function("raise_exception", |message: String| Err::<(), _>(create_error(message)));
-    environment.add_function("strftime_now", format_current_time);
+    environment.add_function(TIME_FUNCTION_NAME, move |format: &str| {
+        format_time(options.time.unwrap_or_else(get_current_time), format)
+    });
     environment.add_filter("tojson", format_json);
     // Python cannot iterate over `None`, and templates test `tools` in this way.
     environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
@@ -37,9 +55,9 @@ fn create_error(message: impl ToString) -> Error {
     Error::new(ErrorKind::InvalidOperation, message.to_string())
 }
 
-fn format_current_time(format: &str) -> Result<String, Error> {
+fn format_time(time: TemplateTime, format: &str) -> Result<String, Error> {
     let mut text = String::new();
-    write!(text, "{}", chrono::Local::now().format(format))
+    write!(text, "{}", time.format(format))
         .map_err(|_| create_error(format!("strftime_now: format {format:?} is invalid")))?;
     Ok(text)
 }

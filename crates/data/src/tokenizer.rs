@@ -9,7 +9,10 @@ use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::chat::{self, ChatMessage};
 use crate::error::DataError;
-use crate::tokenizer_files::{read_tokenizer_files, resolve_tokenizer_path};
+use crate::reader::starts_with_punctuation;
+use crate::template_environment::RenderOptions;
+use crate::tokenizer_files::{TokenizerFiles, read_tokenizer_files, resolve_tokenizer_path};
+use crate::version_1::Rules;
 
 /// The settings that Hugging Face stores beside `tokenizer.json`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,9 @@ pub struct TokenizerConfig {
     /// that manifests without this field keep their digest.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub special_tokens: BTreeMap<String, String>,
+    /// Whether the text of a special token is encoded as ordinary text.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub split_special_tokens: bool,
 }
 
 /// Converts between text and tokens.
@@ -34,19 +40,25 @@ pub struct Tokenizer {
     model: Option<tokenizers::Tokenizer>,
     config: TokenizerConfig,
     vocabulary_size: usize,
+    render_options: RenderOptions,
 }
 
 impl Tokenizer {
     /// Creates the tokenizer whose tokens are the bytes of the text.
     pub fn for_bytes() -> Self {
-        Self { model: None, config: TokenizerConfig::default(), vocabulary_size: 256 }
+        Self {
+            model: None,
+            config: TokenizerConfig::default(),
+            vocabulary_size: 256,
+            render_options: RenderOptions::default(),
+        }
     }
 
     /// Loads a Hugging Face tokenizer from a `tokenizer.json` or its directory, with those of
     /// [`crate::TOKENIZER_SETTINGS_FILE_NAMES`] that the directory holds.
     pub fn load(path: &Path) -> Result<Self, DataError> {
         let path = resolve_tokenizer_path(path);
-        let (definition, config) = read_tokenizer_files(&path)?;
+        let TokenizerFiles { definition, config, .. } = read_tokenizer_files(&path, Rules::Current)?;
         Self::parse_definition(&path, definition.as_bytes(), config)
     }
 
@@ -55,7 +67,18 @@ impl Tokenizer {
         let model = tokenizers::from_bytes(definition)
             .map_err(|error| DataError::from_invalid_file(path, format!("invalid tokenizer: {error}")))?;
         let vocabulary_size = model.get_vocab(true).map(|(_, token)| token as usize + 1).max().unwrap_or(0);
-        Ok(Self { model: Some(model), config, vocabulary_size })
+        Ok(Self { model: Some(model), config, vocabulary_size, render_options: RenderOptions::default() })
+    }
+
+    pub(crate) fn with_render_options(self, render_options: RenderOptions) -> Self {
+        Self { render_options, ..self }
+    }
+
+    /// Returns a digest of the tokens' names and IDs, without added tokens. `None` stands for byte tokens.
+    pub fn compute_vocabulary_digest(&self) -> Option<[u8; 32]> {
+        let vocabulary: BTreeMap<_, _> = self.model.as_ref()?.get_vocab(false).collect();
+        let json = serde_json::to_vec(&vocabulary).expect("a vocabulary has only string keys");
+        Some(blake3::derive_key("shapeshift vocabulary", &json))
     }
 
     /// Returns whether each token is one byte.
@@ -92,8 +115,11 @@ impl Tokenizer {
     pub(crate) fn encode_text(&self, text: &str, add_special_tokens: bool) -> Result<Vec<u32>, DataError> {
         let Some(model) = &self.model else { return Ok(text.bytes().map(u32::from).collect()) };
         // Some files configure truncation or padding, which would silently change documents and prompts.
-        let options =
-            EncodeOptions::default().with_add_special_tokens(add_special_tokens).without_truncation().without_padding();
+        let options = EncodeOptions::default()
+            .with_add_special_tokens(add_special_tokens)
+            .with_encode_special_tokens(self.config.split_special_tokens)
+            .without_truncation()
+            .without_padding();
         let encodings = model.encode(text, &options).wait().map_err(|error| DataError::Tokenizer(error.to_string()))?;
         Ok(encodings.iter().flat_map(|encoding| encoding.ids()).copied().collect())
     }
@@ -101,12 +127,18 @@ impl Tokenizer {
     /// Encodes a later part of a document, without the space that some tokenizers put before a text.
     pub(crate) fn encode_continuation(&self, text: &str) -> Result<Vec<u32>, DataError> {
         // The context receives that space, and is chosen not to merge with the first token of `text`.
-        let context = if text.starts_with(char::is_whitespace) { "a" } else { "\n" };
-        let tokens = self.encode_text(&format!("{context}{text}"), false)?;
-        match tokens.strip_prefix(self.encode_text(context, false)?.as_slice()) {
-            Some(tokens) => Ok(tokens.to_vec()),
-            None => self.encode_text(text, false),
+        let contexts: &[&str] = match self.render_options.rules {
+            _ if text.starts_with(char::is_whitespace) => &["a"],
+            Rules::Current if starts_with_punctuation(text) => &["a", "\n"],
+            _ => &["\n"],
+        };
+        for context in contexts {
+            let tokens = self.encode_text(&format!("{context}{text}"), false)?;
+            if let Some(tokens) = tokens.strip_prefix(self.encode_text(context, false)?.as_slice()) {
+                return Ok(tokens.to_vec());
+            }
         }
+        self.encode_text(text, false)
     }
 
     /// Returns the special tokens that [`Self::encode`] adds before and after a text.
@@ -118,13 +150,20 @@ impl Tokenizer {
 
     /// Encodes a conversation, followed by the start of the assistant's reply.
     pub fn encode_chat(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, DataError> {
-        // A template writes its own special tokens.
-        self.encode_text(&chat::render_chat(&self.config, messages, true)?, self.config.chat_template.is_none())
+        self.encode_rendered_chat(&self.render_chat(messages, true)?)
     }
 
-    /// Encodes a conversation whose last message is the assistant's, up to the end of that reply.
-    pub(crate) fn encode_answered_chat(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, DataError> {
-        self.encode_text(&chat::render_chat(&self.config, messages, false)?, self.config.chat_template.is_none())
+    pub(crate) fn render_chat(
+        &self,
+        messages: &[ChatMessage],
+        add_generation_prompt: bool,
+    ) -> Result<String, DataError> {
+        chat::render_chat(&self.config, messages, add_generation_prompt, self.render_options)
+    }
+
+    pub(crate) fn encode_rendered_chat(&self, text: &str) -> Result<Vec<u32>, DataError> {
+        // A template writes its own special tokens.
+        self.encode_text(text, self.config.chat_template.is_none())
     }
 
     /// Returns the string that ends the assistant's reply, for a tokenizer without a chat template.

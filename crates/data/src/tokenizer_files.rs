@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use serde_json::{Map, Value, json};
 
 use crate::error::{DataError, WithPath};
-use crate::manifest::TOKENIZER_FILE_NAME;
+use crate::manifest::{DatasetManifest, TOKENIZER_FILE_NAME};
 use crate::source::read_text_file;
 use crate::tokenizer::TokenizerConfig;
+use crate::tokenizer_class::{TokenizerClass, find_class_name};
+use crate::version_1::Rules;
 
 /// The optional files beside `tokenizer.json` that affect prompts and answers.
 pub const TOKENIZER_SETTINGS_FILE_NAMES: [&str; 5] = [
@@ -19,11 +21,14 @@ pub const TOKENIZER_SETTINGS_FILE_NAMES: [&str; 5] = [
     "chat_template.jinja",
 ];
 
-/// A tokenizer class of `transformers` that replaces the pipeline of `tokenizer.json` with its own.
-#[derive(Clone, Copy)]
-enum TokenizerClass {
-    Llama,
-    Gpt2,
+/// The result of combining a tokenizer's files.
+pub(crate) struct TokenizerFiles {
+    /// `tokenizer.json` with the settings of its directory applied.
+    pub(crate) definition: String,
+    /// The remaining settings.
+    pub(crate) config: TokenizerConfig,
+    /// The name of a class that `transformers` would use and that is not a [`TokenizerClass`].
+    pub(crate) unknown_class: Option<String>,
 }
 
 /// Returns the path of the `tokenizer.json` that `path` names or contains.
@@ -31,9 +36,12 @@ pub(crate) fn resolve_tokenizer_path(path: &Path) -> PathBuf {
     if path.is_dir() { path.join(TOKENIZER_FILE_NAME) } else { path.to_owned() }
 }
 
-/// Returns the `tokenizer.json` at `path` with the settings of its directory applied, and the remaining settings.
-pub(crate) fn read_tokenizer_files(path: &Path) -> Result<(String, TokenizerConfig), DataError> {
+/// Reads the `tokenizer.json` at `path` and the settings beside it. A dataset's tokenizer is returned unchanged.
+pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<TokenizerFiles, DataError> {
     let text = read_text_file(path).with_path(path)?;
+    if let Some(config) = read_dataset_tokenizer(path, &text).filter(|_| rules == Rules::Current) {
+        return Ok(TokenizerFiles { definition: text, config, unknown_class: None });
+    }
     let original = parse_object(path, &text)?;
     let [settings_path, map_path, generation_path, model_path, template_path] =
         TOKENIZER_SETTINGS_FILE_NAMES.map(|name| path.with_file_name(name));
@@ -46,82 +54,60 @@ pub(crate) fn read_tokenizer_files(path: &Path) -> Result<(String, TokenizerConf
     }
 
     let mut definition = original.clone();
-    let class = TokenizerClass::detect_class(&settings, &model, &definition);
+    let class_name = find_class_name(&settings, &model, &definition, rules);
+    let class = class_name.and_then(|name| TokenizerClass::detect_class(name, &definition, rules));
+    let unknown_class = class_name.filter(|_| class.is_none()).map(str::to_owned);
     if let Some(class) = class {
         class.replace_pipeline(&mut definition, &settings);
     }
     let mut special_tokens = collect_special_tokens(&settings, class);
     register_added_tokens(&mut definition, &settings, &special_tokens);
+    if let Some(class) = class {
+        class.replace_post_processor(&mut definition, &special_tokens);
+    }
 
     let generation = if generation_path.exists() { read_optional_object(&generation_path)? } else { model };
     let stop_tokens = &generation["eos_token_id"];
     let stop_tokens = stop_tokens.as_array().map_or(std::slice::from_ref(stop_tokens), Vec::as_slice);
+    let stop_tokens: Vec<u32> = stop_tokens.iter().filter_map(|token| token.as_u64()?.try_into().ok()).collect();
     let template = match &settings["chat_template"] {
         Value::Array(templates) => {
             templates.iter().find(|entry| entry["name"] == "default").and_then(|entry| entry["template"].as_str())
         }
         template => template.as_str(),
     };
+    let chat_template = read_optional_text(&template_path)?.or(template.map(str::to_owned));
+    // Without a named token, the one that ends an answer ends the documents, unless that would change the template's text.
+    let may_use_stop_token =
+        rules == Rules::Current && chat_template.as_ref().is_none_or(|text| !text.contains("eos_token"));
+    let find_stop_text = || find_special_token_text(&definition, *stop_tokens.first().filter(|_| may_use_stop_token)?);
+    let eos_token = special_tokens.remove("eos_token").or_else(find_stop_text);
     let config = TokenizerConfig {
         bos_token: special_tokens.remove("bos_token"),
-        eos_token: special_tokens.remove("eos_token"),
-        stop_tokens: stop_tokens.iter().filter_map(|token| token.as_u64()?.try_into().ok()).collect(),
-        chat_template: read_optional_text(&template_path)?.or(template.map(str::to_owned)),
+        eos_token,
+        stop_tokens,
+        chat_template,
         special_tokens,
+        split_special_tokens: settings["split_special_tokens"] == true && rules == Rules::Current,
     };
-    Ok((if definition == original { text } else { definition.to_string() }, config))
+    let definition = if definition == original { text } else { definition.to_string() };
+    Ok(TokenizerFiles { definition, config, unknown_class })
 }
 
-impl TokenizerClass {
-    fn detect_class(settings: &Value, model: &Value, definition: &Value) -> Option<Self> {
-        let name = settings["tokenizer_class"].as_str().or(model["tokenizer_class"].as_str())?;
-        definition["model"].get("merges")?;
-        let is_byte_level =
-            ["pre_tokenizer", "decoder"].iter().any(|key| definition[key].to_string().contains("\"ByteLevel\""));
-        match name.trim_end_matches("Fast") {
-            "LlamaTokenizer" if !is_byte_level => Some(Self::Llama),
-            "GPT2Tokenizer" => Some(Self::Gpt2),
-            _ => None,
-        }
+/// Returns the tokenizer of the dataset to which `path` belongs, unless its directory has settings of its own.
+fn read_dataset_tokenizer(path: &Path, definition: &str) -> Option<TokenizerConfig> {
+    if TOKENIZER_SETTINGS_FILE_NAMES.iter().any(|name| path.with_file_name(name).exists()) {
+        return None;
     }
+    let tokenizer = DatasetManifest::read(path.parent()?).ok()?.tokenizer?;
+    (blake3::hash(definition.as_bytes()) == tokenizer.hash).then_some(tokenizer.config)
+}
 
-    fn get_default_tokens(self) -> [(&'static str, &'static str); 3] {
-        match self {
-            Self::Llama => [("bos_token", "<s>"), ("eos_token", "</s>"), ("unk_token", "<unk>")],
-            Self::Gpt2 => ["bos_token", "eos_token", "unk_token"].map(|name| (name, "<|endoftext|>")),
-        }
-    }
-
-    fn replace_pipeline(self, definition: &mut Value, settings: &Value) {
-        let is_llama = matches!(self, Self::Llama);
-        let add_prefix_space = settings["add_prefix_space"].as_bool().unwrap_or(is_llama);
-        definition["normalizer"] = Value::Null;
-        for (key, value) in [("fuse_unk", is_llama), ("byte_fallback", is_llama), ("ignore_merges", false)] {
-            definition["model"][key] = value.into();
-        }
-        if !is_llama {
-            let byte_level = json!({
-                "type": "ByteLevel", "add_prefix_space": add_prefix_space, "trim_offsets": true, "use_regex": true
-            });
-            definition["pre_tokenizer"] = byte_level.clone();
-            definition["decoder"] = byte_level;
-            return;
-        }
-        let prepend_scheme = match (add_prefix_space, settings["legacy"] == true) {
-            (false, _) => "never",
-            (true, true) => "always",
-            (true, false) => "first",
-        };
-        definition["pre_tokenizer"] =
-            json!({"type": "Metaspace", "replacement": "▁", "prepend_scheme": prepend_scheme, "split": false});
-        let mut decoders = vec![
-            json!({"type": "Replace", "pattern": {"String": "▁"}, "content": " "}),
-            json!({"type": "ByteFallback"}),
-            json!({"type": "Fuse"}),
-        ];
-        decoders.extend(add_prefix_space.then(|| json!({"type": "Strip", "content": " ", "start": 1, "stop": 0})));
-        definition["decoder"] = json!({"type": "Sequence", "decoders": decoders});
-    }
+/// Returns the text of the special token with `id`.
+fn find_special_token_text(definition: &Value, id: u32) -> Option<String> {
+    let token =
+        definition["added_tokens"].as_array()?.iter().find(|token| token["id"] == id && token["special"] == true)?;
+    get_token_text(token).map(str::to_owned)
 }
 
 /// Returns the text of each named special token, such as `pad_token`.

@@ -1,5 +1,5 @@
-//! The preparation rules of the first release, where they differ from the current ones. They never write a dataset;
-//! they only recognize one that was prepared from given options.
+//! The preparation rules of the first release, where they differ from the current ones. They never create a
+//! dataset; they only recognize and repair one that was prepared from given options.
 
 use std::path::Path;
 
@@ -9,9 +9,12 @@ use crate::selection::{CorpusFiles, list_files};
 use crate::source::Format;
 
 /// The rules by which a corpus is selected, parsed and cut.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Rules {
+    #[default]
     Current,
+    /// Releases 0.2.0 and 0.3.0. See [`crate::version_3`].
+    Version3,
     /// Drops blank lines by default, and encodes each part of a long document as a separate text.
     Version1,
 }

@@ -2,10 +2,15 @@
 
 mod common;
 
+use std::collections::BTreeSet;
+
 use common::Fixture;
 use serde_json::{Value, json};
 use shapeshift_data::{ChatMessage, Dataset, PrepareOptions, Sequences, Tokenizer};
 use shapeshift_kernels::IGNORED_TARGET;
+
+const SIMPLE_TEMPLATE: &str = "{% for message in messages %}{{ message.role[0] }}:{{ message.content }};{% endfor %}\
+    {% if add_generation_prompt %}a:{% endif %}";
 
 fn create_record(turns: &[(&str, &str)]) -> Value {
     json!({"messages": Vec::from_iter(turns.iter().map(|(role, content)| json!({"role": role, "content": content})))})
@@ -15,6 +20,26 @@ fn prepare_records(fixture: &Fixture, records: &[Value], options: PrepareOptions
     let corpus =
         vec![fixture.write_file("chat", String::from_iter(records.iter().map(|record| format!("{record}\n"))))];
     fixture.open_prepared(&PrepareOptions { validation_corpus: corpus.clone(), corpus, ..options }).unwrap()
+}
+
+/// Writes a tokenizer whose tokens are ASCII codes, and `:!` as U+0080. Returns the options that select it.
+fn write_tokenizer(fixture: &Fixture, template: &str) -> PrepareOptions {
+    let names = (0..128_u8).map(|byte| char::from(byte).to_string()).chain([":!".to_owned()]);
+    let vocabulary: Value = names.zip(0..).collect();
+    let tokenizer = json!({"version": "1.0", "model": {"type": "BPE", "vocab": vocabulary, "merges": [": !"]}});
+    fixture.write_file("model/tokenizer.json", tokenizer.to_string());
+    fixture.write_file("model/tokenizer_config.json", json!({"chat_template": template}).to_string());
+    PrepareOptions { tokenizer: Some(fixture.get_path("model")), ..PrepareOptions::default() }
+}
+
+/// Returns the inputs and the targets of the conversation in `line`.
+fn encode_line(template: &str, line: impl ToString) -> Result<[String; 2], String> {
+    let fixture = Fixture::new();
+    let (options, path) = (write_tokenizer(&fixture, template), fixture.write_file("chat.jsonl", line.to_string()));
+    let token_count = fixture.read_tokens(&path, options).map_err(|error| error.to_string())?.len();
+    let dataset = Dataset::open(&fixture.get_path("dataset")).unwrap();
+    let Sequences { inputs, targets } = dataset.read_validation_sequences(1, token_count).unwrap();
+    Ok([format_tokens(&inputs), format_tokens(&targets)])
 }
 
 /// Shows each byte token as its character, and an ignored one as `_`.
@@ -49,15 +74,11 @@ fn targets_are_the_replies_and_their_stop_string() {
 #[test]
 fn template_that_rewrites_earlier_replies_gives_each_reply_its_own_prompt() {
     let fixture = Fixture::new();
-    let vocabulary: Value = (0..128_u8).map(|byte| (char::from(byte).to_string(), byte)).collect();
-    let tokenizer = json!({"version": "1.0", "model": {"type": "BPE", "vocab": vocabulary, "merges": []}});
     let template = "{% for message in messages %}{{ message.role[0] }}:\
         {{ message.content if loop.last else message.content.split('|')[-1] }};{% endfor %}\
         {% if add_generation_prompt %}a:{% endif %}";
-    fixture.write_file("model/tokenizer.json", tokenizer.to_string());
-    fixture.write_file("model/tokenizer_config.json", json!({"chat_template": template}).to_string());
     let record = create_record(&[("user", "1"), ("assistant", "x|2"), ("user", "3"), ("assistant", "y|4")]);
-    let options = PrepareOptions { tokenizer: Some(fixture.get_path("model")), ..PrepareOptions::default() };
+    let options = write_tokenizer(&fixture, template);
     let sequences = prepare_records(&fixture, &[record], options).read_validation_sequences(1, 28).unwrap();
     assert_eq!(format_tokens(&sequences.inputs), "u:1;a:x|2;u:1;a:2;u:3;a:y|4;");
     assert_eq!(format_tokens(&sequences.targets), "_____x|2;______________y|4;_");
@@ -86,6 +107,15 @@ fn malformed_conversations_are_refused_with_their_line() {
         (json!({"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}), "list of text parts"),
         (json!({"messages": [{"role": "assistant", "content": "a", "weight": 0.5}]}), "weight is 0.5"),
         (create_record(&[("assistant", "a"); 1025]), "1025 messages"),
+        (
+            json!({"messages": [{"role": "assistant", "content": "", "function_call": {"name": "f"}}]}),
+            "function_call is not",
+        ),
+        (
+            json!({"messages": [{"role": "assistant", "content": "a", "reasoning_content": "b"}]}),
+            "reasoning_content is not",
+        ),
+        (json!({"messages": first_record["messages"], "tools": [{"type": "function"}]}), "tools is not supported"),
         (json!({"text": "a document"}), "both text and messages"),
     ] {
         let fixture = Fixture::new();
@@ -93,4 +123,79 @@ fn malformed_conversations_are_refused_with_their_line() {
         let error = fixture.read_tokens(&path, PrepareOptions::default()).unwrap_err().to_string();
         assert!(error.contains("chat.jsonl:2: ") && error.contains(expected_error), "{error}");
     }
+}
+
+#[test]
+fn reply_follows_the_prompt_of_the_api() {
+    let template = "{% for message in messages[1:] %}{% if message.role == 'user' %}\
+        [{{ messages[0].content if loop.last }}{{ message.content }}]{% else %}{{ message.content }};{% endif %}{% endfor %}";
+    let record =
+        create_record(&[("system", "s"), ("user", "1"), ("assistant", "2"), ("user", "3"), ("assistant", "4")]);
+    assert_eq!(encode_line(template, record).unwrap(), ["[s1]2;[1]2;[s3]4;", "___2;_________4;_"]);
+    let record = create_record(&[("user", "1"), ("assistant", "!:!")]);
+    assert_eq!(encode_line(SIMPLE_TEMPLATE, record).unwrap(), ["u:1;a:!\u{80};", "_____!\u{80};_"]);
+}
+
+#[test]
+fn template_whose_reply_does_not_continue_the_generation_prompt_is_refused() {
+    let record = create_record(&[("user", "1"), ("assistant", "2")]);
+    let error = encode_line(&SIMPLE_TEMPLATE.replace("%}a:", "%}a:<think>"), record).unwrap_err();
+    assert!(error.contains("messages[1] does not continue its prompt, which ends with \";a:<think>\""), "{error}");
+}
+
+#[test]
+fn tool_calls_reach_the_template_as_written_or_are_refused() {
+    let function = r#"{"arguments": {"path": 12345678901234567890123, "content": [0.1]}, "name": "f"}"#;
+    let line = format!(
+        r#"{{"messages": [{{"role": "user", "content": "1"}}, {{"role": "assistant", "tool_calls": [{{"function": {function}}}]}}]}}"#
+    );
+    let template =
+        SIMPLE_TEMPLATE.replace(";", "{% for call in message.tool_calls %}{{ call.function | tojson }}{% endfor %};");
+    assert_eq!(encode_line(&template, &line).unwrap()[0], format!("u:1;a:{function};"));
+    let error = encode_line(SIMPLE_TEMPLATE, &line).unwrap_err();
+    assert!(error.contains("chat.jsonl:1: messages[1]: tool_calls would be ignored"), "{error}");
+}
+
+#[test]
+fn holdout_takes_whole_conversations() {
+    // A conversation has 1,027 tokens, so 252 fill the training part of a period.
+    for (record_count, expected_count) in [(2, 1), (25, 2), (252, 25), (253, 1), (600, 8)] {
+        let fixture = Fixture::new();
+        let record = create_record(&[("user", &"q".repeat(900)), ("assistant", &"a".repeat(103))]);
+        let corpus = vec![fixture.write_file("chat.jsonl", format!("{record}\n").repeat(record_count))];
+        let dataset = fixture.open_prepared(&PrepareOptions { corpus, ..Default::default() }).unwrap();
+        let manifest = dataset.get_manifest().unwrap();
+        assert_eq!(manifest.get_validation_token_count(), expected_count * 1027, "record_count={record_count}");
+        assert_eq!(manifest.get_training_token_count(), (record_count as u64 - expected_count) * 1027);
+        // The first window lies within a prompt.
+        assert!(dataset.read_validation_sequences(1, 64).unwrap().has_targets());
+    }
+}
+
+#[test]
+fn no_target_repeats_within_a_pass() {
+    const SEQUENCE_LENGTH: usize = 16;
+    let fixture = Fixture::new();
+    // Each character of a reply is a token of its own, which occurs once in the corpus.
+    let mut characters = '\u{100}'..;
+    let replies =
+        [3, 9, 1, 14, 40, 2, 20, 5, 70, 11, 7, 13].map(|length| String::from_iter(characters.by_ref().take(length)));
+    let vocabulary: Value = ('\0'..'\u{200}').map(|character| (character.to_string(), u32::from(character))).collect();
+    let options = write_tokenizer(&fixture, SIMPLE_TEMPLATE);
+    let tokenizer = json!({"version": "1.0", "model": {"type": "BPE", "vocab": vocabulary, "merges": []}});
+    fixture.write_file("model/tokenizer.json", tokenizer.to_string());
+    let records = replies.each_ref().map(|reply| create_record(&[("user", "q"), ("assistant", reply)]));
+    let dataset = prepare_records(&fixture, &records, options);
+    let pass_length = (dataset.get_manifest().unwrap().get_training_token_count() - 1) / SEQUENCE_LENGTH as u64;
+    let read_pass = |index| {
+        dataset.read_training_sequences(&[1; 32], index * pass_length..(index + 1) * pass_length, SEQUENCE_LENGTH)
+    };
+    let mut all_targets = BTreeSet::new();
+    for sequences in (0..100).map(read_pass).chain([dataset.read_validation_sequences(100, SEQUENCE_LENGTH)]) {
+        let targets =
+            Vec::from_iter(sequences.unwrap().targets.into_iter().filter(|token| (0x100..0x200).contains(token)));
+        assert_eq!(BTreeSet::from_iter(&targets).len(), targets.len());
+        all_targets.extend(targets);
+    }
+    assert_eq!(all_targets.len(), replies.concat().chars().count());
 }

@@ -3,6 +3,7 @@
 mod common;
 
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use common::Fixture;
@@ -158,6 +159,41 @@ fn truncated_or_empty_file_is_an_error() {
 }
 
 #[test]
+fn concatenated_parquet_files_are_refused() {
+    let encode_rows = |rows: &[&str]| {
+        encode_parquet("text", &Vec::from_iter(rows.iter().copied().map(Some)), Compression::UNCOMPRESSED)
+    };
+    for files in
+        [&[&["ab"][..], &["cd"]][..], &[&["ab", "cd"], &["ef"], &["gh"]], &[&["ab"], &["cd"; 20]], &[&["ab"], &[]]]
+    {
+        let contents = Vec::from_iter(files.iter().flat_map(|rows| encode_rows(rows)));
+        assert_error_contains("all.parquet", contents, "all.parquet: found several concatenated Parquet files");
+    }
+    let tokens = read_corpus("a.parquet", encode_rows(&["PAR1PAR1"]), PrepareOptions::default());
+    assert_eq!(tokens.unwrap(), b"PAR1PAR1\n");
+}
+
+#[test]
+fn pipe_is_refused() {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(TEXT.as_bytes()).unwrap();
+    drop(writer);
+    let path = format!("/dev/fd/{}", reader.as_raw_fd());
+    let error = Fixture::new().read_tokens(path.as_ref(), PrepareOptions::default()).unwrap_err().to_string();
+    assert!(error.starts_with(&format!("{path}: found a pipe")), "{error}");
+}
+
+#[test]
+fn file_with_several_names_is_read_once() {
+    let fixture = Fixture::new();
+    let path = fixture.write_file("corpus/2026/a.txt", "ab\n");
+    std::os::unix::fs::symlink("2026", fixture.get_path("corpus/latest")).unwrap();
+    std::fs::hard_link(path, fixture.get_path("corpus/b.txt")).unwrap();
+    let tokens = fixture.read_tokens(&fixture.get_path("corpus"), PrepareOptions::default()).unwrap();
+    assert_eq!(tokens, b"ab\n".map(u32::from));
+}
+
+#[test]
 fn null_text_is_skipped() {
     assert_reads_as_text("corpus.jsonl", format!("{{\"text\": null}}\n{JSON_LINES}"));
     let rows: Vec<_> = TEXT.lines().flat_map(|line| [None, Some(line)]).collect();
@@ -170,14 +206,15 @@ fn corrupt_parquet_never_panics() {
     let fixture = Fixture::new();
     let corpus = vec![fixture.write_file("corpus.parquet", &parquet)];
     let options = PrepareOptions { validation_corpus: corpus.clone(), corpus, ..Default::default() };
-    let manifest = prepare_dataset(&options, &fixture.get_path("dataset")).unwrap();
+    let directory = fixture.get_path("dataset");
+    prepare_dataset(&options, &directory).unwrap();
     let mut panic_count = 0;
     for (offset, mask) in (0..parquet.len()).flat_map(|offset| [1, 2, 0x40, 0xff].map(|mask| (offset, mask))) {
         let mut contents = parquet.clone();
         contents[offset] ^= mask;
         fixture.write_file("corpus.parquet", contents);
         // Parquet has no mandatory checksum, so some changes leave a valid file.
-        if let Err(error) = is_prepared_from(&manifest, &options, &|_| {}).map_err(|error| error.to_string()) {
+        if let Err(error) = is_prepared_from(&directory, &options, &|_| {}).map_err(|error| error.to_string()) {
             assert!(error.contains("corpus.parquet") || error.contains("split has"), "offset {offset}: {error}");
             panic_count += usize::from(error.contains("the file is corrupt"));
         }

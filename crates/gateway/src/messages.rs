@@ -1,100 +1,31 @@
 //! Validates and tokenizes the `messages` of a chat. Every field either reaches the prompt or is refused.
 
-use serde::Deserialize;
-use serde_json::{Map, Value};
-use shapeshift_data::{ChatMessage, Tokenizer, ToolCall};
+use shapeshift_data::{MessageError, MessageFields, Tokenizer, check_rendered_fields};
 
 use crate::error::ApiError;
 use crate::parameters::Parameters;
 
-#[derive(Deserialize)]
-struct Message {
-    role: String,
-    content: Option<Content>,
-    name: Option<String>,
-    tool_calls: Option<Vec<ToolCall>>,
-    tool_call_id: Option<String>,
-    #[serde(flatten)]
-    other_fields: Map<String, Value>,
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Content {
-    Text(String),
-    Parts(Vec<ContentPart>),
-}
-
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "lowercase")]
-enum ContentPart {
-    Text { text: String },
-}
-
 pub(crate) fn take_messages(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Vec<u32>, ApiError> {
     let expected = "an array of objects with a role, and text content or function tool_calls";
-    let messages: Vec<Message> = parameters.take_required("messages", expected)?;
+    let messages: Vec<MessageFields> = parameters.take_messages(expected)?;
     if messages.is_empty() {
         return Err(ApiError::for_invalid_value("messages", "messages is empty, expected at least one message"));
     }
-    let messages = messages.into_iter().enumerate().map(convert_message).collect::<Result<Vec<_>, _>>()?;
+    let messages = messages.into_iter().enumerate().map(|(index, fields)| fields.into_message(index));
+    let messages = messages.collect::<Result<Vec<_>, _>>().map_err(convert_message_error)?;
     let prompt = tokenizer.encode_chat(&messages).map_err(|error| ApiError::for_invalid_value("messages", error))?;
-    let check_field_is_rendered = |field: &str, remove_field: fn(ChatMessage) -> ChatMessage| {
-        let reduced_messages: Vec<_> = messages.iter().cloned().map(remove_field).collect();
-        match messages.iter().zip(&reduced_messages).position(|(message, reduced)| message != reduced) {
-            Some(index) if tokenizer.encode_chat(&reduced_messages).is_ok_and(|tokens| tokens == prompt) => {
-                Err(describe_unsupported_field(index, field, "would be ignored by the model's chat template"))
-            }
-            _ => Ok(()),
-        }
-    };
-    check_field_is_rendered("tool_calls", |message| ChatMessage { tool_calls: Vec::new(), ..message })?;
-    // The name of a `tool` message only repeats that of its call.
-    check_field_is_rendered("name", |message| ChatMessage {
-        name: message.name.filter(|_| message.role == "tool"),
-        ..message
-    })?;
+    check_rendered_fields(tokenizer, &messages, true).map_err(convert_message_error)?;
     Ok(prompt)
 }
 
-fn convert_message((index, message): (usize, Message)) -> Result<ChatMessage, ApiError> {
-    let Message { role, content, name, tool_calls, tool_call_id, other_fields } = message;
-    let role = match role.as_str() {
-        "developer" => "system".to_owned(),
-        "system" | "user" | "assistant" | "tool" => role,
-        role => {
-            let name = format!("messages[{index}].role");
-            let message = format!("{name} is \"{role:.40}\", expected system, developer, user, assistant or tool");
-            return Err(ApiError::for_invalid_value(&name, message));
-        }
-    };
-    if let Some((field, _)) = other_fields.iter().find(|(_, value)| !is_empty_value(value)) {
-        return Err(describe_unsupported_field(index, field, "is not supported"));
+fn convert_message_error(MessageError { index, field, reason, is_unsupported }: MessageError) -> ApiError {
+    let name = format!("messages[{index}].{field}");
+    let message = format!("{name} {reason}");
+    if is_unsupported {
+        ApiError::for_parameter("unsupported_parameter", &name, message)
+    } else {
+        ApiError::for_invalid_value(&name, message)
     }
-    let tool_calls = tool_calls.unwrap_or_default();
-    let content = match content {
-        Some(Content::Text(text)) => Some(text),
-        Some(Content::Parts(parts)) => {
-            Some(parts.into_iter().map(|ContentPart::Text { text }| text).collect::<Vec<_>>().join("\n"))
-        }
-        // Templates expect absent content only beside tool calls.
-        None => tool_calls.is_empty().then(String::new),
-    };
-    Ok(ChatMessage { role, content, name, tool_calls, tool_call_id })
-}
-
-/// Clients send back an answer's message with fields such as `refusal: null` and `annotations: []`.
-fn is_empty_value(value: &Value) -> bool {
-    match value {
-        Value::Array(values) => values.is_empty(),
-        Value::Object(fields) => fields.values().all(is_empty_value),
-        _ => value.is_null() || value == "",
-    }
-}
-
-fn describe_unsupported_field(index: usize, field: &str, reason: &str) -> ApiError {
-    let name = format!("messages[{index}].{field:.80}");
-    ApiError::for_parameter("unsupported_parameter", &name, format!("{name} {reason}; omit it"))
 }
 
 #[cfg(test)]
@@ -102,6 +33,16 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn keep_key_order_and_digits_of_tool_arguments() {
+        let body = r#"{"messages": [{"role": "assistant", "tool_calls": [
+            {"function": {"name": "f", "arguments": {"b": 12345678901234567890123, "a": {"d": 1e-7, "c": null}}}}]}]}"#;
+        let tokenizer = Tokenizer::for_bytes();
+        let prompt = take_messages(&mut Parameters::parse_body(body.as_bytes()).unwrap(), &tokenizer).unwrap();
+        let expected = "Assistant: f({'b': 12345678901234567890123, 'a': {'d': 1e-07, 'c': None}})\nAssistant:";
+        assert_eq!(tokenizer.decode(&prompt).unwrap(), expected);
+    }
 
     #[test]
     fn refuse_fields_that_template_ignores() {

@@ -1,10 +1,12 @@
 //! Takes typed parameters from a JSON body, so that each error names its parameter.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use crate::error::ApiError;
@@ -14,7 +16,11 @@ const IGNORED_NAMES: [&str; 7] =
     ["model", "user", "metadata", "safety_identifier", "prompt_cache_key", "service_tier", "parallel_tool_calls"];
 
 /// The parameters that have not been taken yet. A null parameter counts as absent.
-pub(crate) struct Parameters(Map<String, Value>);
+pub(crate) struct Parameters {
+    values: Map<String, Value>,
+    /// The text of `messages`, because a [`Value`] sorts keys and rounds large integers.
+    messages_json: String,
+}
 
 impl Parameters {
     pub(crate) fn parse_body(body: &[u8]) -> Result<Self, ApiError> {
@@ -23,12 +29,14 @@ impl Parameters {
         })?;
         parameters.retain(|name, value| !value.is_null() && !IGNORED_NAMES.contains(&name.as_str()));
         parameters.sort_keys();
-        Ok(Self(parameters))
+        let raw_values: BTreeMap<String, &RawValue> = serde_json::from_slice(body).unwrap_or_default();
+        let messages_json = raw_values.get("messages").map_or("null", |json| json.get()).to_owned();
+        Ok(Self { values: parameters, messages_json })
     }
 
     /// Hashes the parameters that determine the answer, regardless of their order and spacing.
     pub(crate) fn compute_digest(&self) -> [u8; 32] {
-        let entries: Vec<_> = self.0.iter().filter(|(name, _)| !name.starts_with("stream")).collect();
+        let entries: Vec<_> = self.values.iter().filter(|(name, _)| !name.starts_with("stream")).collect();
         blake3::derive_key("shapeshift request body", json!(entries).to_string().as_bytes())
     }
 
@@ -38,7 +46,7 @@ impl Parameters {
         name: &str,
         expected: &str,
     ) -> Result<Option<T>, ApiError> {
-        let Some(value) = self.0.remove(name) else { return Ok(None) };
+        let Some(value) = self.values.remove(name) else { return Ok(None) };
         T::deserialize(&value).map(Some).map_err(|_| describe_invalid_value(name, &value, expected))
     }
 
@@ -50,6 +58,12 @@ impl Parameters {
                 format!("{name} is missing, expected {expected}"),
             )
         })
+    }
+
+    /// Takes the required parameter `messages` from its original text.
+    pub(crate) fn take_messages<T: DeserializeOwned>(&mut self, expected: &str) -> Result<T, ApiError> {
+        let value: Value = self.take_required("messages", expected)?;
+        serde_json::from_str(&self.messages_json).map_err(|_| describe_invalid_value("messages", &value, expected))
     }
 
     pub(crate) fn take_flag(&mut self, name: &str) -> Result<bool, ApiError> {
@@ -69,7 +83,7 @@ impl Parameters {
 
     /// Refuses every remaining parameter, unless its value turns the unsupported feature off.
     pub(crate) fn refuse_remaining(self) -> Result<(), ApiError> {
-        for (name, value) in self.0 {
+        for (name, value) in self.values {
             let neutral_value = match name.as_str() {
                 "best_of" => json!(1),
                 "top_logprobs" => json!(0),

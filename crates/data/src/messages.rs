@@ -1,0 +1,117 @@
+//! Validates the messages of the chat API and of a corpus. Every field either reaches the template or is refused.
+
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::chat::ChatMessage;
+use crate::tokenizer::Tokenizer;
+use crate::tool_call::ToolCall;
+
+/// A message in the OpenAI format. Deserialize it from JSON text, because a [`Value`] sorts the keys of tool calls.
+#[derive(Deserialize)]
+pub struct MessageFields {
+    role: String,
+    content: Option<Content>,
+    name: Option<String>,
+    tool_calls: Option<Vec<ToolCall>>,
+    tool_call_id: Option<String>,
+    #[serde(flatten)]
+    pub(crate) other_fields: Map<String, Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "content must be a string or a list of text parts")]
+enum Content {
+    Text(String),
+    Parts(Vec<ContentPart>),
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+enum ContentPart {
+    Text { text: String },
+}
+
+/// A field of a message that is refused.
+#[derive(Debug)]
+pub struct MessageError {
+    /// The index of the message.
+    pub index: usize,
+    /// The name of the field.
+    pub field: String,
+    /// The predicate of a sentence whose subject is the field.
+    pub reason: String,
+    /// Whether the field itself is refused, rather than its value.
+    pub is_unsupported: bool,
+}
+
+impl MessageError {
+    fn for_unsupported_field(index: usize, field: &str, reason: &str) -> Self {
+        Self { index, field: format!("{field:.80}"), reason: format!("{reason}; omit it"), is_unsupported: true }
+    }
+}
+
+impl MessageFields {
+    /// Returns whether the message has neither content nor tool calls.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.content.is_none() && self.tool_calls.as_ref().is_none_or(Vec::is_empty)
+    }
+
+    /// Validates the message at `index` of a conversation.
+    pub fn into_message(self, index: usize) -> Result<ChatMessage, MessageError> {
+        let Self { role, content, name, tool_calls, tool_call_id, other_fields } = self;
+        let role = match role.as_str() {
+            "developer" => "system".to_owned(),
+            "system" | "user" | "assistant" | "tool" => role,
+            role => {
+                let reason = format!("is \"{role:.40}\", expected system, developer, user, assistant or tool");
+                return Err(MessageError { index, field: "role".to_owned(), reason, is_unsupported: false });
+            }
+        };
+        if let Some((field, _)) = other_fields.iter().find(|(_, value)| !is_empty_value(value)) {
+            return Err(MessageError::for_unsupported_field(index, field, "is not supported"));
+        }
+        let tool_calls = tool_calls.unwrap_or_default();
+        let content = match content {
+            Some(Content::Text(text)) => Some(text),
+            Some(Content::Parts(parts)) => {
+                Some(parts.into_iter().map(|ContentPart::Text { text }| text).collect::<Vec<_>>().join("\n"))
+            }
+            // Templates expect absent content only beside tool calls.
+            None => tool_calls.is_empty().then(String::new),
+        };
+        Ok(ChatMessage { role, content, name, tool_calls, tool_call_id })
+    }
+}
+
+/// Refuses `tool_calls` and `name` if the chat template renders `messages` alike without them.
+pub fn check_rendered_fields(
+    tokenizer: &Tokenizer,
+    messages: &[ChatMessage],
+    add_generation_prompt: bool,
+) -> Result<(), MessageError> {
+    let render_messages = |messages: &[ChatMessage]| tokenizer.render_chat(messages, add_generation_prompt).ok();
+    let check_field = |field: &str, remove_field: fn(ChatMessage) -> ChatMessage| {
+        let reduced_messages: Vec<_> = messages.iter().cloned().map(remove_field).collect();
+        match messages.iter().zip(&reduced_messages).position(|(message, reduced)| message != reduced) {
+            Some(index)
+                if render_messages(&reduced_messages).is_some_and(|text| Some(text) == render_messages(messages)) =>
+            {
+                Err(MessageError::for_unsupported_field(index, field, "would be ignored by the model's chat template"))
+            }
+            _ => Ok(()),
+        }
+    };
+    check_field("tool_calls", |message| ChatMessage { tool_calls: Vec::new(), ..message })?;
+    // The name of a `tool` message only repeats that of its call.
+    check_field("name", |message| ChatMessage { name: message.name.filter(|_| message.role == "tool"), ..message })
+}
+
+/// Clients send back an answer's message with fields such as `refusal: null` and `annotations: []`.
+pub(crate) fn is_empty_value(value: &Value) -> bool {
+    match value {
+        Value::Array(values) => values.is_empty(),
+        Value::Object(fields) => fields.values().all(is_empty_value),
+        _ => value.is_null() || value == "",
+    }
+}

@@ -1,0 +1,42 @@
+//! A dataset that release 0.3.0 has prepared is recognized, repaired and sampled as before.
+
+use std::fs;
+use std::path::Path;
+
+use shapeshift_data::{Dataset, DatasetManifest, PrepareOptions, Tokenizer, is_prepared_from, prepare_dataset};
+use shapeshift_kernels::IGNORED_TARGET;
+
+/// The fixture's `manifest.json` is the output of `prepare --corpus chat.jsonl chat.jsonl --tokenizer model`. Its inputs
+/// have unknown fields, unsorted arguments, an ASCII separator, and a tokenizer whose class follows from `model_type`.
+#[test]
+fn dataset_of_conversations_keeps_its_tokens_and_batches() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/v33/conversations");
+    let (directory, new_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let directory = directory.path();
+    fs::copy(fixture.join(DatasetManifest::FILE_NAME), directory.join(DatasetManifest::FILE_NAME)).unwrap();
+    let corpus = vec![fixture.join("chat.jsonl"); 2];
+    let options = PrepareOptions { corpus, tokenizer: Some(fixture.join("model")), ..Default::default() };
+    assert!(prepare_dataset(&options, new_directory.path()).is_err());
+    assert!(is_prepared_from(directory, &options, &|_| {}).unwrap());
+    let stored = DatasetManifest::read(&fixture).unwrap();
+    assert_eq!(prepare_dataset(&options, directory).unwrap(), stored);
+
+    // A sequence that starts with a conversation has all of its targets, also those of the preceding sequence.
+    let sequences = Dataset::open(directory).unwrap().read_training_sequences(&[1; 32], 0..200, 40).unwrap();
+    let mut reply_count = 0;
+    for (inputs, targets) in sequences.inputs.chunks(40).zip(sequences.targets.chunks(40)) {
+        if inputs.starts_with(&b"u:1;a:".map(u32::from)) {
+            assert_ne!(targets[5], IGNORED_TARGET);
+            reply_count += 1;
+        }
+    }
+    assert!(reply_count > 20, "reply_count={reply_count}");
+
+    // The dataset gives its tokenizer to another one, although its original files now give other settings.
+    let stored_tokenizer = stored.tokenizer.unwrap();
+    assert_ne!(*Tokenizer::load(&fixture.join("model")).unwrap().get_config(), stored_tokenizer.config);
+    let options =
+        PrepareOptions { corpus: vec![fixture.join("model/config.json")], format: "text".parse().ok(), ..options };
+    let options = PrepareOptions { tokenizer: Some(directory.into()), ..options };
+    assert_eq!(prepare_dataset(&options, new_directory.path()).unwrap().tokenizer, Some(stored_tokenizer));
+}
