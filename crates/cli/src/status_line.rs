@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use shapeshift_node::NodeHandle;
+use shapeshift_protocol::Input;
 use shapeshift_protocol::status::{DownloadProgress, Status};
 use shapeshift_testbed::units::ByteCount;
 
@@ -12,6 +13,8 @@ use crate::progress::{create_terminal_bar, print_line};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Without a terminal, a line whose numbers alone have changed is printed this rarely.
 const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(10);
+/// Each confirmation costs a message to every replica of the stage.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Redraws the line on a terminal, and otherwise prints it when it changes.
 pub async fn show_status_line(handle: &NodeHandle) -> Infallible {
@@ -19,8 +22,14 @@ pub async fn show_status_line(handle: &NodeHandle) -> Infallible {
         create_terminal_bar("{spinner} {wide_msg}").map(|bar| bar.with_finish(indicatif::ProgressFinish::AndClear));
     let (mut last_line, mut last_time) = (String::new(), Instant::now());
     let remove_digits = |line: &str| line.replace(|character: char| character.is_ascii_digit(), "");
+    let mut confirmation_time = Instant::now();
     loop {
         if let Ok(reply) = handle.get_status().await {
+            if reply.status.is_registered && reply.status.has_unconfirmed_step() && Instant::now() >= confirmation_time
+            {
+                handle.send_input(Input::ConfirmLedger);
+                confirmation_time = Instant::now() + CONFIRMATION_INTERVAL;
+            }
             let line = format_status_line(&reply.status);
             if let Some(bar) = &bar {
                 bar.set_message(line);
@@ -42,7 +51,10 @@ pub fn format_status_line(status: &Status) -> String {
     parts.push(status.activity.clone());
     parts.extend(status.download.as_ref().map(format_download));
     if status.is_initialized {
-        parts.push(format!("saved step {}", status.saved_step));
+        parts.push(match status.confirmed_step {
+            Some(step) => format!("saved step {}", step.min(status.saved_step)),
+            None => format!("unconfirmed step {}", status.saved_step),
+        });
     }
     parts.extend(status.training_loss.map(|loss| format!("loss {loss:.3}")));
     if status.wait_reasons.first().is_some_and(|reason| !status.activity.contains(reason)) {
@@ -70,6 +82,13 @@ mod tests {
         let status = Status { activity: "waiting: no coordinator".into(), wait_reasons, ..Status::default() };
         assert_eq!(format_status_line(&status), "waiting: no coordinator");
         assert_eq!(format_status_line(&Status { activity: "idle".into(), ..status }), "idle | no coordinator");
+    }
+
+    #[test]
+    fn calls_only_a_confirmed_step_saved() {
+        let status = Status { activity: "idle".into(), is_initialized: true, saved_step: 9, ..Status::default() };
+        assert_eq!(format_status_line(&status), "idle | unconfirmed step 9");
+        assert_eq!(format_status_line(&Status { confirmed_step: Some(7), ..status }), "idle | saved step 7");
     }
 
     #[test]

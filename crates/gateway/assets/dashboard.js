@@ -62,7 +62,8 @@ function describeStepProgress({ stages }) {
 function renderTiles(overview) {
   const { saved_step: step, total_steps: totalSteps, saved_tokens: tokens, validation, history } = overview;
   const totals = `of ${formatInteger(totalSteps)}; ${formatCompact(tokens)} tokens`;
-  renderTile("saved-step", formatInteger(step), totals + describeStepProgress(overview));
+  const caveat = overview.is_saved_step_unconfirmed ? "; not confirmed yet" : "";
+  renderTile("saved-step", formatInteger(step), totals + caveat + describeStepProgress(overview));
   const validationText = validation
     ? `validation ${validation.loss.toFixed(3)} at step ${formatInteger(validation.step)}, ` +
       `on ${formatCompact(validation.token_count)} tokens`

@@ -105,9 +105,7 @@ fn create_labeled_gauges(overview: &Overview) -> prometheus::Result<[GaugeVec; 7
 fn list_values(overview: &Overview, history: &History) -> Vec<(&'static str, &'static str, f64)> {
     let node = overview.node;
     let mut values = vec![
-        ("saved_step", "The last saved step.", overview.saved_step as f64),
         ("total_steps", "The step at which training ends.", overview.total_steps as f64),
-        ("saved_tokens_total", "Tokens of saved steps.", overview.saved_tokens as f64),
         ("saved_tokens_per_second", "Recent training throughput.", history.tokens_per_second),
         ("paused", "1 if training is paused.", overview.is_paused.into()),
         ("wait_reasons", "Reasons for which the run is not making progress.", overview.wait_reasons.len() as f64),
@@ -123,6 +121,10 @@ fn list_values(overview: &Overview, history: &History) -> Vec<(&'static str, &'s
         ("rejected_messages_total", "Messages that this node rejected.", node.rejected_message_count as f64),
         ("peak_memory_bytes", "This node's largest resident set size.", node.peak_memory_bytes as f64),
     ];
+    if !overview.is_saved_step_unconfirmed {
+        values.push(("saved_step", "The last saved step that is confirmed.", overview.saved_step as f64));
+        values.push(("saved_tokens_total", "Tokens of saved steps.", overview.saved_tokens as f64));
+    }
     values.extend(
         overview.training_loss.map(|loss| ("training_loss", "Nats per token in the last saved step.", loss.into())),
     );

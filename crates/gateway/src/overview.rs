@@ -19,8 +19,10 @@ pub struct Overview {
     pub warnings: Vec<String>,
     /// Whether the run has formed and saved its initial weights.
     pub is_initialized: bool,
-    /// The last saved step.
+    /// The last saved step that this node has confirmed, so that no restart can lose it.
     pub saved_step: u64,
+    /// Whether the node has confirmed no step since its start or a rollback, so that `saved_step` is only committed.
+    pub is_saved_step_unconfirmed: bool,
     /// The tokens of all saved steps.
     pub saved_tokens: u64,
     /// The step at which training ends.

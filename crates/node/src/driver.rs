@@ -176,6 +176,9 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
+        if std::mem::take(&mut self.state.overview.needs_confirmation) {
+            self.handle_input(Input::ConfirmLedger);
+        }
         let timeout_margin = self.node.set_timeout_margin(self.transport.network.get_timeout_margin());
         self.state.tick_delay = timeout_margin / MARGIN_PER_TICK_DELAY;
         self.state.stage_zero.iter().for_each(|stage_zero| stage_zero.consensus.set_timeout_margin(timeout_margin));

@@ -7,6 +7,7 @@ mod backend;
 mod breakpoint;
 mod capacity;
 mod compute;
+mod confirmed_progress;
 mod consensus;
 pub mod control;
 mod dataset;

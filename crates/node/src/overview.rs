@@ -12,6 +12,7 @@ use shapeshift_protocol::ledger::admission::AdmissionStatus;
 use shapeshift_protocol::ledger::{Ledger, StageLoad};
 use shapeshift_protocol::status::{MemberStatus, StageStatus, Status};
 
+use crate::confirmed_progress::ConfirmedProgress;
 use crate::handle::NodeStatus;
 use crate::history::get_unix_seconds;
 
@@ -30,6 +31,9 @@ pub(crate) struct OverviewState {
     training_deadline: Option<Instant>,
     /// The number of received bytes, and when it last changed.
     last_receipt: Option<(u64, Instant)>,
+    progress: ConfirmedProgress,
+    /// The last overview had an unconfirmed step. The driver resets this when it requests a confirmation.
+    pub needs_confirmation: bool,
 }
 
 impl OverviewState {
@@ -38,7 +42,11 @@ impl OverviewState {
     }
 
     pub fn create_overview(&mut self, status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
+        self.needs_confirmation = status.status.has_unconfirmed_step();
+        let (progress, is_confirmed) = self.progress.record_status(&status.status);
         let (mut overview, now) = (describe_run(status, ledger), Instant::now());
+        (overview.saved_step, overview.saved_tokens) = (progress.step, progress.token_count);
+        (overview.training_loss, overview.is_saved_step_unconfirmed) = (progress.training_loss, !is_confirmed);
         overview.time_limit_seconds = self.training_deadline.map(|deadline| (deadline - now).as_secs_f64());
         self.last_receipt.take_if(|(byte_count, _)| *byte_count != overview.node.downlink_bytes);
         let (_, receipt_time) = *self.last_receipt.get_or_insert((overview.node.downlink_bytes, now));
@@ -85,6 +93,7 @@ fn describe_run(NodeStatus { identity, status, metrics, .. }: NodeStatus, ledger
         is_availability_unknown: status.is_availability_unknown,
         is_initialized: status.is_initialized,
         saved_step: status.saved_step,
+        is_saved_step_unconfirmed: false,
         saved_tokens: status.saved_tokens,
         total_steps: status.total_steps,
         is_paused: status.is_paused,

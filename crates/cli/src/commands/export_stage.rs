@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use shapeshift_node::control::ControlClient;
 use shapeshift_node::{NodeDirectory, NodeError, StoppedNode};
+use shapeshift_protocol::version::Position;
 
 use crate::data_directory::lock_directory;
-use crate::founder::read_key;
+use crate::founder::{confirm_ledger, read_key};
 use crate::progress::print_line;
 use crate::report::write_output_file;
 use crate::runtime::block_on;
@@ -39,17 +40,31 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "--output {} exists and is not an exported stage",
         output.display()
     );
-    let (position, bytes) = match block_on(async { Ok(ControlClient::export_stage(&directory.0).await) })? {
+    let ((position, bytes), is_confirmed) = match block_on(async {
+        Ok(ControlClient::export_stage(&directory.0).await)
+    })? {
         Err(NodeError::NotRunning { .. }) => {
             let _lock = lock_directory(&directory.0)?;
             let node = StoppedNode::read(&directory)?.ok_or_else(|| NodeError::NoSavedStage(directory.0.clone()))?;
-            node.export_stage(&read_key(&directory.get_key_path())?.get_public_key())?
+            (node.export_stage(&read_key(&directory.get_key_path())?.get_public_key())?, false)
         }
-        result => result?,
+        result => {
+            let (position, bytes) = result?;
+            ((position, bytes), block_on(confirm_position(&directory.0, position)).unwrap_or(false))
+        }
     };
     write_output_file(&arguments.output, &bytes)?;
     print_line(&format!("Wrote step {} of epoch {} to {}", position.step, position.epoch, arguments.output.display()));
+    if !is_confirmed {
+        eprintln!("No quorum has confirmed step {} to this command, so a restart may still lose it.", position.step);
+    }
     Ok(())
+}
+
+/// Returns whether the node confirms a ledger that has saved `position`.
+async fn confirm_position(directory: &Path, position: Position) -> anyhow::Result<bool> {
+    let ledger = ControlClient::get_ledger(directory).await?;
+    Ok(ledger.get_saved_position() >= Some(position) && confirm_ledger(directory, &ledger).await?.0)
 }
 
 /// Returns whether `path` is a safetensors file whose metadata has a step and an epoch.

@@ -43,7 +43,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             raise_to_stored_progress(&mut status, directory)?;
         }
     }
-    if reply.is_some() && status.is_initialized && status.confirmed_step < Some(status.saved_step) {
+    if reply.is_some() && status.has_unconfirmed_step() {
         let step = status.saved_step;
         status.warnings.push(format!("too few replicas have confirmed to this node that step {step} is saved"));
     }
@@ -67,8 +67,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 async fn confirm_saved_step(node_directory: &Path, status: &mut Status) {
     let timeout = if status.wait_reasons.is_empty() { CONFIRMATION_TIMEOUT } else { OUTAGE_CONFIRMATION_TIMEOUT };
     if status.is_registered
-        && status.is_initialized
-        && status.confirmed_step < Some(status.saved_step)
+        && status.has_unconfirmed_step()
         && let Ok(later) = ControlClient::wait_for_confirmation(node_directory, status.ledger_index, timeout).await
     {
         status.confirmed_ledger_index = later.confirmed_ledger_index.min(status.ledger_index);
@@ -83,7 +82,8 @@ fn read_stopped_status(directory: &Path) -> anyhow::Result<Status> {
         let stage_index = node.get_stage_index(&read_key(&node_directory.get_key_path())?.get_public_key());
         newest = Status { stage_index, ..Status::from_ledger(&node.ledger) };
     }
-    let reason = format!("no node answers in {}; this is the last stored state", directory.display());
+    let reason =
+        format!("no node answers in {}; this is the last stored state, which may be unconfirmed", directory.display());
     Ok(Status { activity: "not running".into(), wait_reasons: vec![reason], is_availability_unknown: true, ..newest })
 }
 

@@ -44,7 +44,7 @@ pub async fn wait_for_accounting(directory: &Path) -> anyhow::Result<Ledger> {
 }
 
 /// Waits until the node has confirmed `ledger`, which was read from it. Returns whether it has, and its last status.
-pub(super) async fn confirm_ledger(node_directory: &Path, ledger: &Ledger) -> anyhow::Result<(bool, Status)> {
+pub async fn confirm_ledger(node_directory: &Path, ledger: &Ledger) -> anyhow::Result<(bool, Status)> {
     let status = ControlClient::wait_for_confirmation(node_directory, ledger.index, CONFIRMATION_TIMEOUT).await?;
     if status.confirmed_ledger_index < ledger.index {
         return Ok((false, status));
