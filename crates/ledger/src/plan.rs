@@ -92,6 +92,12 @@ impl StagePlan {
         owners
     }
 
+    /// The owner of each microbatch before any failure.
+    pub(crate) fn get_planned_owners(&self) -> Vec<MemberId> {
+        let repeat_owner = |share: &Share| std::iter::repeat_n(share.member_id, share.microbatch_count as usize);
+        self.shares.iter().flat_map(repeat_owner).collect()
+    }
+
     /// The active members with their weights in the rendezvous hashing.
     fn list_substitutes(&self) -> BTreeSet<(MemberId, u32)> {
         let members: BTreeSet<_> = self.shares.iter().map(|share| share.member_id).collect();

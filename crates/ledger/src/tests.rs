@@ -216,6 +216,45 @@ fn move_only_the_microbatches_of_failed_replicas() {
     }
 }
 
+fn list_credits(ledger: &Ledger, member_ids: impl IntoIterator<Item = u32>) -> Vec<(u64, f64)> {
+    let volunteers = ledger.metering.create_report().volunteers;
+    let find_credit = |id| {
+        let identity = create_key(MemberId(id)).get_public_key().to_string();
+        let volunteer = volunteers.iter().find(|volunteer| volunteer.identity == identity);
+        volunteer.map_or((0, 0.0), |volunteer| (volunteer.training_tokens, volunteer.share))
+    };
+    member_ids.into_iter().map(find_credit).collect()
+}
+
+#[test]
+fn credit_a_saved_step_to_a_stage_that_has_become_unavailable() {
+    let mut ledger = create_ledger();
+    let microbatch_count = ledger.get_config().get_microbatch_count();
+    let create_stage = |id| {
+        let share = Share { member_id: MemberId(id), microbatch_count, shard_weight: 1, is_active: true };
+        StagePlan { shares: vec![share], ..StagePlan::default() }
+    };
+    ledger.plans = vec![Plan { first_step: 1, stages: vec![create_stage(0), create_stage(3)] }];
+    ledger.set_availability(MemberId(3), false);
+    save_next_position(&mut ledger).unwrap();
+    let token_counts = Vec::from_iter(list_credits(&ledger, [0, 3]).into_iter().map(|(token_count, _)| token_count));
+    assert_eq!(token_counts, [ledger.count_saved_tokens(); 2]);
+}
+
+#[test]
+fn cancel_the_work_of_a_hundred_steps_after_a_verdict() {
+    let mut ledger = create_ledger();
+    let batch_tokens = ledger.get_config().training.batch_tokens as u64;
+    for (id, step_count) in [(3, 400), (4, 100), (5, 60)] {
+        let identity = create_key(MemberId(id)).get_public_key();
+        ledger.metering.add_training_tokens(identity, 1, step_count * batch_tokens);
+    }
+    [3, 5].into_iter().for_each(|id| ledger.cancel_work(MemberId(id)));
+    for ((_, share), expected) in list_credits(&ledger, 3..6).into_iter().zip([0.75, 0.25, 0.0]) {
+        assert!((share - expected).abs() < 1e-6, "share = {share}, expected {expected}");
+    }
+}
+
 /// Returns `ledger` after one entry for each of `index_increments`. An increment above 1 follows an election.
 fn extend_ledger(ledger: &Ledger, index_increments: &[u64]) -> Ledger {
     let mut ledger = ledger.clone();

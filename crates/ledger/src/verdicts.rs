@@ -13,8 +13,10 @@ use crate::identity::{PublicKey, Signature, Signer};
 use crate::{Ledger, MemberId, QuarantineCause, Refusal};
 
 const VOTE_DOMAIN: &str = "shapeshift verdict vote v1";
-/// An operator with this many verdicts can add no machines.
+/// An operator with this many verdicts can add no machines, and loses the share of all its past work.
 const MAX_OPERATOR_VERDICT_COUNT: usize = 3;
+/// An earlier verdict costs the whole stage's work in this many steps, twice as many as a persistent error lasts.
+const CANCELLED_STEP_COUNT: u64 = 100;
 
 /// What a member has done wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,8 +105,23 @@ impl Ledger {
         let quarantine = self.is_live(member_id).then_some(QuarantineCause::Verdict);
         self.set_availability(member_id, false);
         self.members.entry(member_id).and_modify(|member| member.quarantine = quarantine);
-        self.get_operator(member_id).into_iter().for_each(|operator| self.metering.cancel_work(operator));
+        self.cancel_work(member_id);
         if self.is_active(Feature::WithheldWork) { self.penalize_lead(member_id) } else { Ok(()) }
+    }
+
+    /// Follows a verdict on `member_id`, which may be a hardware fault rather than a sign that all its work was wrong.
+    pub(super) fn cancel_work(&mut self, member_id: MemberId) {
+        let (Some(operator), Some(stage_index)) = (self.get_operator(member_id), self.get_member_stage(member_id))
+        else {
+            return;
+        };
+        let token_count = CANCELLED_STEP_COUNT.saturating_mul(self.get_config().training.batch_tokens as u64);
+        let max_work = if self.is_active(Feature::SafetyRules) && !self.has_reached_verdict_limit(operator) {
+            self.metering.compute_training_work(stage_index, token_count)
+        } else {
+            u64::MAX
+        };
+        self.metering.cancel_work(operator, max_work);
     }
 
     /// Follows every save. Removes each member with a verdict whose stage has saved on a quorum of others.

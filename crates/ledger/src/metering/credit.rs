@@ -8,9 +8,10 @@ use shapeshift_model::ModelConfig;
 use super::revenue::{RevenueOffset, RevenuePool};
 use super::stage_costs::StageCosts;
 use super::{Metering, MeteringError};
+use crate::Plan;
+use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::view::RunView;
-use crate::{Plan, StagePlan};
 
 /// A trained token costs a forward and a backward pass, about three times the work of a served token.
 const TRAINING_TOKEN_WEIGHT: u64 = 3;
@@ -80,11 +81,16 @@ impl Metering {
         }
     }
 
-    /// Ends the share of `operator` in later revenue, as far as its past work has earned it. Its token counts stay.
-    pub(crate) fn cancel_work(&mut self, operator: PublicKey) {
+    /// Returns the work of training on `token_count` tokens in `stage_index`.
+    pub(crate) fn compute_training_work(&self, stage_index: usize, token_count: u64) -> u64 {
+        self.stage_costs.convert_tokens(stage_index, token_count.saturating_mul(TRAINING_TOKEN_WEIGHT))
+    }
+
+    /// Ends the share in later revenue of at most `max_work` of the past work of `operator`. Its token counts stay.
+    pub(crate) fn cancel_work(&mut self, operator: PublicKey, max_work: u64) {
         let Some(credit) = self.credits.0.get_mut(&operator) else { return };
-        let work = credit.get_work();
-        credit.weighted_work = Some(0);
+        let work = credit.get_work().min(max_work);
+        credit.weighted_work = Some(credit.get_work() - work);
         self.revenue_pool.iter_mut().for_each(|pool| pool.remove_work(&mut credit.revenue_offset, work));
     }
 
@@ -129,7 +135,12 @@ impl Metering {
     /// majority of each stage has signed the digest of an update that needs every one of them.
     pub(crate) fn credit_training_step(&mut self, run: RunView, plan: &Plan, step: u64) {
         let config = &run.genesis.config;
-        for (stage_index, owners) in plan.stages.iter().map(StagePlan::get_microbatch_owners).enumerate() {
+        for (stage_index, stage) in plan.stages.iter().enumerate() {
+            let mut owners = stage.get_microbatch_owners();
+            // A stage can finish a step and become unavailable before the other stages let it be saved.
+            if owners.is_empty() && run.is_active(Feature::SafetyRules) {
+                owners = stage.get_planned_owners();
+            }
             let mut first_index = 0;
             for owners in owners.chunk_by(|a, b| a == b) {
                 let last_index = first_index + owners.len() as u32 - 1;
