@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId, Save, StageSave, Transition};
 use crate::message::VersionCertificate;
 use crate::version::{Version, VersionRecord};
@@ -31,11 +32,34 @@ pub(super) struct CertificatePool {
     /// The last step whose stages used different versions, and the attempt that repeats it. That attempt runs it on saved
     /// versions only, so its checksums are ignored, and a member that forges them cannot stop the run.
     repeated_step: Option<(u64, u64)>,
+    /// The attempt and the index of the ledger that was last seen.
+    observed_state: Option<(u64, u64)>,
+    /// An attempt that began under this coordinator, and a ledger index before its start.
+    attempt_start: Option<(u64, u64)>,
 }
 
 impl CertificatePool {
+    fn observe_attempt(&mut self, ledger: &Ledger) {
+        if let Some((attempt, index)) = self.observed_state.replace((ledger.attempt, ledger.index))
+            && attempt != ledger.attempt
+        {
+            self.attempt_start = Some((ledger.attempt, index));
+        }
+    }
+
+    /// Without checksums nothing shows a replaced version. Only a new revision of a plan replaces one, so the attempt
+    /// is suspect unless it is known to be newer than every revision.
+    fn may_have_replaced_version(&self, ledger: &Ledger) -> bool {
+        let mut revisions = ledger.plans.iter().flat_map(|plan| &plan.stages).map(|stage| stage.revision);
+        let start = self.attempt_start.filter(|(attempt, _)| *attempt == ledger.attempt);
+        !ledger.is_active(Feature::VersionChecksums)
+            && ledger.is_training()
+            && revisions.any(|revision| start.is_none_or(|(_, index)| revision > index))
+    }
+
     /// Keeps the valid signatures of `certificate`, so that a lead cannot invent an acknowledgement.
     pub fn add_certificate(&mut self, ledger: &Ledger, stage_index: usize, certificate: VersionCertificate) {
+        self.observe_attempt(ledger);
         let VersionCertificate { record, signatures } = certificate;
         let is_pending = |record: &VersionRecord| {
             record.attempt == ledger.attempt && Some(record.version.position) > ledger.get_saved_position()
@@ -65,21 +89,23 @@ impl CertificatePool {
     /// The commit records of the consecutive positions for which every stage has a quorum. One entry carries them all,
     /// so the round trip of a commit does not bound the step rate.
     pub fn build_saves(&self, ledger: &Ledger) -> impl Iterator<Item = Save> {
-        std::iter::successors(self.build_save(ledger, None), |save| {
+        let first_save = self.build_save(ledger, None).filter(|_| !self.may_have_replaced_version(ledger));
+        std::iter::successors(first_save, |save| {
             ledger.saved.as_ref().and_then(|_| self.build_save(ledger, Some(save)))
         })
     }
 
-    /// Returns whether the attempt must be aborted, because a pass of the next step ran on a version that a repair has
-    /// replaced.
+    /// Returns whether the attempt must be aborted, because a pass of the next step may have run on a version that a
+    /// repair has replaced.
     pub fn detect_replaced_version(&mut self, ledger: &Ledger) -> bool {
+        self.observe_attempt(ledger);
         let step = ledger.get_saved_step() + 1;
         let quorums = (0..ledger.get_stage_count()).filter_map(|index| self.find_successor(ledger, None, index));
         let has_conflict = self.has_checksum_conflict(ledger, step, quorums.map(|(record, _)| record));
         if has_conflict {
             self.repeated_step = Some((step, ledger.attempt + 1));
         }
-        has_conflict
+        has_conflict || self.may_have_replaced_version(ledger)
     }
 
     fn has_checksum_conflict<'a>(

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shapeshift_model::CodecConfig;
 use shapeshift_protocol::Message;
+use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::message::{StepBody, StepMessage};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
@@ -26,18 +27,42 @@ struct Observations {
     saved_steps: BTreeSet<StepKey>,
 }
 
-fn form_cluster(overlaps_steps: bool) -> TestCluster {
+fn form_cluster(overlaps_steps: bool, protocol_version: u32) -> TestCluster {
     let mut config = create_config(2, 4);
     config.codec.reduction_bits = CodecConfig::default().reduction_bits;
     (config.training.overlap_steps, config.training.stale_stage_fraction) = (overlaps_steps, 0.5);
     (config.training.max_unsaved_steps, config.training.microbatch_sequences) = (4, 1);
-    TestCluster::form(config)
+    let mut cluster = TestCluster::start_with_version(config, protocol_version);
+    cluster.complete_formation();
+    cluster
 }
 
 #[test]
 fn repeat_the_steps_that_used_a_replaced_version() {
+    assert_eq!(replace_versions(PROTOCOL_VERSION), [Outcome { is_replaced: true, attempts: (0, 1) }; 4]);
+}
+
+#[test]
+fn repeat_the_steps_after_a_repair_in_a_run_without_checksums() {
+    // The abort may come before the repair has replaced anything.
+    for Outcome { attempts, .. } in replace_versions(Feature::VersionChecksums.get_protocol_version() - 1) {
+        assert!((1..=4).contains(&(attempts.1 - attempts.0)), "attempts = {attempts:?}");
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Outcome {
+    /// Whether a microbatch had two different tensors in one attempt.
+    is_replaced: bool,
+    /// The attempts at the failure and at the end.
+    attempts: (u64, u64),
+}
+
+/// Fails the only holder of a version in each stage, with and without overlap.
+fn replace_versions(protocol_version: u32) -> Vec<Outcome> {
+    let mut outcomes = Vec::new();
     for (stage_index, overlaps_steps) in [(0, false), (1, false), (0, true), (1, true)] {
-        let mut cluster = form_cluster(overlaps_steps);
+        let mut cluster = form_cluster(overlaps_steps, protocol_version);
         let (replicas, failure_step) = (cluster.list_replicas(stage_index), cluster.ledger.get_saved_step() + 8);
         let observations = Rc::new(RefCell::new(Observations::default()));
         let (message_observations, entry_observations) = (observations.clone(), observations.clone());
@@ -74,20 +99,22 @@ fn repeat_the_steps_that_used_a_replaced_version() {
         cluster.wait_until(|_| observations.borrow().failing_index.is_some());
         cluster.run_for(Duration::from_millis(500));
         let failing_index = observations.borrow().failing_index.unwrap();
+        let first_attempt = cluster.ledger.attempt;
         cluster.stop_node(failing_index);
         cluster.wait_until(|cluster| cluster.ledger.get_saved_step() > failure_step + 4);
 
         let Observations { conflicting_steps, saved_steps, .. } = &*observations.borrow();
         let description = format!("stage_index = {stage_index}, overlaps_steps = {overlaps_steps}");
-        assert!(!conflicting_steps.is_empty(), "{description}: no version was replaced");
         assert!(conflicting_steps.is_disjoint(saved_steps), "{description}: {conflicting_steps:?} in {saved_steps:?}");
-        assert_eq!(cluster.ledger.attempt, 1, "{description}");
+        let attempts = (first_attempt, cluster.ledger.attempt);
+        outcomes.push(Outcome { is_replaced: !conflicting_steps.is_empty(), attempts });
     }
+    outcomes
 }
 
 #[test]
 fn save_steps_although_a_replica_forges_checksums() {
-    let mut cluster = form_cluster(true);
+    let mut cluster = form_cluster(true, PROTOCOL_VERSION);
     let byzantine_index = cluster.list_replicas(1)[1];
     cluster.interceptor = Box::new(move |sender, _, message| {
         if let Message::Step(StepMessage { body: StepBody::Tensor { checksums, .. }, .. }) = message {
