@@ -23,11 +23,12 @@ pub(super) struct LeadMonitor {
 }
 
 impl LeadMonitor {
-    /// `lead` is the followed member with its demotion count, or `None` if this node follows nobody.
+    /// `lead` is the followed member with its last heartbeat's demotion count and `is_established_lead`, or `None` if
+    /// this node follows nobody. A higher count excuses only a lead without a coordinator: a learner knows no successor.
     pub fn observe_lead(
         &mut self,
         now: Instant,
-        lead: Option<(MemberId, u32)>,
+        lead: Option<(MemberId, u32, bool)>,
         announcement: Option<&CoordinatorAnnouncement>,
         ledger_index: u64,
     ) {
@@ -38,14 +39,15 @@ impl LeadMonitor {
         let has_progress =
             version.is_some_and(|version| std::mem::replace(&mut self.confirmed_version, version) != version);
         match (self.lead, lead) {
-            (Some((previous_id, previous_count, deadline)), Some((lead_id, demotion_count)))
-                if previous_id == lead_id && demotion_count <= previous_count && !has_progress =>
+            (Some((previous_id, previous_count, deadline)), Some((lead_id, demotion_count, is_established)))
+                if previous_id == lead_id && (is_established || demotion_count <= previous_count) && !has_progress =>
             {
+                self.lead = Some((lead_id, previous_count.max(demotion_count), deadline));
                 if now >= deadline + 2 * self.timeout_margin {
                     self.suspicion_deadlines.insert(lead_id, now + SUSPICION_DURATION);
                 }
             }
-            _ => self.lead = lead.map(|(lead_id, count)| (lead_id, count, now + WITHHOLDING_TIMEOUT)),
+            _ => self.lead = lead.map(|(lead_id, count, _)| (lead_id, count, now + WITHHOLDING_TIMEOUT)),
         }
     }
 

@@ -226,7 +226,10 @@ impl StageGroup {
         if self.lead.as_mut().is_some_and(|lead| lead.take_demotion(context.now, is_stage_split)) {
             self.demotion_count = self.demotion_count.saturating_add(1);
         }
-        let followed = self.lead_id.and_then(|id| Some((id, self.peers.get(&id)?.heartbeat.demotion_count)));
+        let followed = self.lead_id.and_then(|id| {
+            let heartbeat = &self.peers.get(&id)?.heartbeat;
+            Some((id, heartbeat.demotion_count, heartbeat.is_established_lead))
+        });
         self.lead_monitor.observe_lead(
             context.now,
             followed,

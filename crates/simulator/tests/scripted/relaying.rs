@@ -146,6 +146,27 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
 }
 
 #[test]
+fn learner_leaves_a_withholding_lead_that_keeps_raising_its_demotion_count() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let leads = [0, 1].map(|stage_index| find_lead(&cluster, stage_index));
+    let (learner, mut demotion_count) = (cluster.invite_node(true), 0);
+    cluster.interceptor = Box::new(move |sender, recipient, message| match message {
+        _ if recipient != learner || !leads.contains(&sender) => true,
+        Message::Control(ControlMessage::Heartbeat(heartbeat)) => {
+            demotion_count += 1;
+            heartbeat.demotion_count = demotion_count;
+            true
+        }
+        // The lead of stage 0 may be the coordinator, which has to feed a learner that reports to it.
+        Message::Feed(_) => sender == leads[0],
+        _ => true,
+    });
+    cluster.wait_until(|cluster| cluster.get_status(learner).stage_index.is_some());
+    assert_eq!(cluster.get_status(learner).stage_index, Some(1));
+    cluster.wait_until(|cluster| cluster.get_status(learner).is_registered);
+}
+
+#[test]
 fn voter_witnesses_a_true_index_and_term_but_not_a_claim() {
     let mut cluster = TestCluster::form(create_config(3, 3));
     let (voter, byzantine_member) = (2, cluster.list_replicas(2)[1]);
