@@ -148,22 +148,27 @@ fn stage_replaces_a_lead_that_withholds_entries_or_reports() {
 #[test]
 fn learner_leaves_a_withholding_lead_that_keeps_raising_its_demotion_count() {
     let mut cluster = TestCluster::form(create_config(2, 3));
-    let leads = [0, 1].map(|stage_index| find_lead(&cluster, stage_index));
-    let (learner, mut demotion_count) = (cluster.invite_node(true), 0);
+    let (lead, mut demotion_count) = (find_lead(&cluster, 1), 0);
+    let invite_learner = |_| {
+        let index = cluster.invite_node(true);
+        cluster.wait_until(|cluster| cluster.nodes[index].stage_index.is_some());
+        let is_candidate = cluster.nodes[index].stage_index == Some(1);
+        cluster.stop_node(index);
+        is_candidate.then_some(index)
+    };
+    let learner = (0..10).find_map(invite_learner).expect("nobody has drawn stage 1");
     cluster.interceptor = Box::new(move |sender, recipient, message| match message {
-        _ if recipient != learner || !leads.contains(&sender) => true,
+        _ if (sender, recipient) != (lead, learner) => true,
         Message::Control(ControlMessage::Heartbeat(heartbeat)) => {
             demotion_count += 1;
             heartbeat.demotion_count = demotion_count;
             true
         }
-        // The lead of stage 0 may be the coordinator, which has to feed a learner that reports to it.
-        Message::Feed(_) => sender == leads[0],
-        _ => true,
+        _ => !matches!(message, Message::Feed(_)),
     });
-    cluster.wait_until(|cluster| cluster.get_status(learner).stage_index.is_some());
-    assert_eq!(cluster.get_status(learner).stage_index, Some(1));
+    cluster.restart_node(learner);
     cluster.wait_until(|cluster| cluster.get_status(learner).is_registered);
+    assert!(cluster.get_status(learner).is_lead);
 }
 
 #[test]
