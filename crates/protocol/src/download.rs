@@ -67,12 +67,14 @@ pub struct Downloader<Peer, Id> {
     sources: BTreeMap<Peer, Source<Id>>,
     timed_out_sources: BTreeSet<Peer>,
     source_timeout: Duration,
+    /// The number of holders of the last removed blob. They are expected to offer the next ones too.
+    expected_holder_count: usize,
 }
 
 impl<Peer, Id> Default for Downloader<Peer, Id> {
     fn default() -> Self {
         let (blobs, sources, timed_out_sources) = Default::default();
-        Self { blobs, sources, timed_out_sources, source_timeout: MIN_SOURCE_TIMEOUT }
+        Self { blobs, sources, timed_out_sources, source_timeout: MIN_SOURCE_TIMEOUT, expected_holder_count: 0 }
     }
 }
 
@@ -104,6 +106,7 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
     pub fn remove_blob(&mut self, id: Id) -> Vec<Bytes> {
         self.sources.values_mut().for_each(|source| source.requests.retain(|request| request.id != id));
         let removed = self.blobs.extract_if(.., |blob| blob.id == id);
+        let removed = removed.inspect(|blob| self.expected_holder_count = blob.holders.len());
         removed.flat_map(|blob| blob.chunks.into_values().flatten()).collect()
     }
 
@@ -162,9 +165,16 @@ impl<Peer: Copy + Ord, Id: Copy + Ord> Downloader<Peer, Id> {
             if blob_index >= MIN_PREFETCH_COUNT && byte_count > MAX_PREFETCH_BYTES {
                 break;
             }
+            // The first source to offer a small blob must leave chunks for the others, or one uplink carries all of it.
+            let max_request_count = match self.expected_holder_count {
+                count if blob.holders.len() < count => (blob.byte_count / CHUNK_SIZE / count).max(1),
+                _ => usize::MAX,
+            };
             while !blob.unrequested_chunks.is_empty() {
-                let holders =
-                    self.sources.iter_mut().filter(|(peer, it)| blob.holders.contains(peer) && it.has_capacity());
+                let holders = self.sources.iter_mut().filter(|(peer, source)| {
+                    let request_count = source.requests.iter().filter(|request| request.id == blob.id).count();
+                    blob.holders.contains(peer) && source.has_capacity() && request_count < max_request_count
+                });
                 let Some((peer, source)) = holders.min_by_key(|(_, source)| source.count_requested_bytes()) else {
                     break;
                 };
@@ -284,6 +294,18 @@ mod tests {
     fn request_many_small_blobs_at_once() {
         let now = Instant::now();
         assert_eq!(create_downloader(&[1000; 100], &['a'], now).schedule_requests(now).len(), 100);
+    }
+
+    #[test]
+    fn leave_chunks_for_the_holders_of_the_previous_blob() {
+        let now = Instant::now();
+        let mut downloader = create_downloader(&[1], &['a', 'b', 'c'], now);
+        downloader.remove_blob(0);
+        downloader.add_blob(1, 3 * CHUNK_SIZE);
+        for (chunk_index, peer) in ['b', 'c', 'a'].into_iter().enumerate() {
+            downloader.add_source(1, peer, now);
+            assert_eq!(downloader.schedule_requests(now), [(peer, 1, chunk_index)]);
+        }
     }
 
     #[test]
