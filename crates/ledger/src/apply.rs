@@ -34,6 +34,7 @@ impl Ledger {
         self.expire_provisional_members();
         self.cancel_impossible_rollback();
         self.release_waiting_members();
+        self.update_witness_sets();
         Ok(results)
     }
 
@@ -72,6 +73,7 @@ impl Ledger {
             Command::Lease(command) => self.serving.apply_command(borrow_run_view!(self), &mut self.metering, command),
             Command::Checkpoint(command) => self.apply_checkpoint_command(command),
             Command::PenalizeLead(member_id) => self.penalize_lead(*member_id),
+            Command::RetireWitnessSets { confirmed_index } => self.retire_witness_sets(*confirmed_index),
             Command::Verdict(verdict) => self.record_verdict(verdict),
             Command::Save(save) => self.save_version(save).map(|()| self.execute_verdicts()),
             Command::Abort { attempt } => self.check_attempt(*attempt).map(|()| self.abort_attempt()),
@@ -103,6 +105,7 @@ impl Ledger {
         self.attempt += 1;
         (self.rotation, self.queued_rotations) = Default::default();
         self.restart_pipeline();
+        self.begin_generation_rotation();
     }
 
     /// A member that becomes unavailable loses its share of every plan. It gets work again only from a new plan.

@@ -73,6 +73,10 @@ pub enum Command {
     Verdict(super::Verdict),
     /// Ranks a member lower in the choice of its stage's lead.
     PenalizeLead(MemberId),
+    /// The coordinator has confirmed `confirmed_index`, so no restart consults the sets that were replaced by then.
+    RetireWitnessSets {
+        confirmed_index: u64,
+    },
 }
 
 impl Command {

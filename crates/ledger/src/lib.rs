@@ -27,6 +27,7 @@ pub mod size_limits;
 mod tests;
 mod verdicts;
 mod view;
+mod witness_sets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub use self::plan::{Plan, Share, StageLoad, StagePlan};
 pub use self::quarantine::QuarantineCause;
 pub use self::quorum::get_quorum_size;
 pub use self::verdicts::{Offense, Verdict};
+pub use self::witness_sets::{ConfirmationQuorum, SetSelection, WitnessSets};
 use crate::admission::AdmissionState;
 use crate::amendments::Amendments;
 use crate::checkpoints::CheckpointState;
@@ -146,6 +148,8 @@ pub struct Ledger {
     next_member_id: u32,
     /// Each stage's replica set. Stage 0's voting machines are the consensus membership.
     pub replicas: Vec<BTreeSet<MemberId>>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    witness_sets: WitnessSets,
     pub saved: Option<SavedVersion>,
     /// Rises with every abort, which invalidates all unsaved work.
     pub attempt: u64,
@@ -156,6 +160,9 @@ pub struct Ledger {
     depth_change: Option<overlap::DepthChange>,
     /// The epoch that the next rotation takes. An aborted number is never reused.
     pub next_epoch: u64,
+    /// The first epoch of this generation. An earlier generation may have saved other updates in any lower one.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    generation_epoch: u64,
     /// The oldest unsaved rotation.
     pub rotation: Option<Rotation>,
     /// The rotations after it, each after a later step.
@@ -202,11 +209,13 @@ impl Ledger {
             member_ids: BTreeMap::new(),
             next_member_id: 0,
             replicas: vec![BTreeSet::new(); config.model.stage_count],
+            witness_sets: WitnessSets::default(),
             saved: None,
             attempt: 0,
             restart_step: 0,
             depth_change: None,
             next_epoch: 0,
+            generation_epoch: 0,
             rotation: None,
             queued_rotations: Vec::new(),
             rotation_count: 0,
@@ -231,6 +240,7 @@ impl Ledger {
         if ledger.is_active(feature::Feature::OperationCredit) {
             ledger.metering.weight_credit_by_operations(&genesis.config.model);
         }
+        ledger.update_witness_sets();
         ledger
     }
 
@@ -262,6 +272,7 @@ impl Ledger {
             && self.next_member_id < u32::MAX / 2
             && self.get_config().training.batch_tokens.checked_mul(2 * step as usize).is_some()
             && self.replicas.len() == stage_count
+            && self.get_recorded_witness_sets().is_none_or(|sets| sets.is_well_formed(stage_count))
             && self.checkpoints.is_well_formed(stage_count)
             && self.members.values().all(|member| member.stage_index < stage_count)
             && self.replicas.iter().flatten().all(|member_id| self.members.contains_key(member_id))

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Ledger, MemberId};
+use super::{Entry, Ledger};
 use crate::entry::extend_history;
 use crate::feature::Feature;
 use crate::version::Digest;
@@ -24,11 +24,15 @@ impl Lineage {
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let get_last_index = |lineage: &Self| lineage.0.last().map(|(.., last_index)| *last_index);
         let (older, newer) = if get_last_index(self) <= get_last_index(other) { (self, other) } else { (other, self) };
-        let Some(&(first_index, digest, last_index)) = older.0.last() else { return false };
+        newer.contains_history(older) == Some(false)
+    }
+
+    /// Whether this history has the last entry of `other`. `None` if that precedes the oldest range.
+    pub fn contains_history(&self, other: &Self) -> Option<bool> {
+        let &(first_index, digest, last_index) = other.0.last()?;
         let contains_entry =
             |&(first, prefix, last): &EntryRange| (first, prefix) == (first_index, digest) && last >= last_index;
-        newer.0.first().is_some_and(|(oldest_index, ..)| *oldest_index <= first_index)
-            && !newer.0.iter().any(contains_entry)
+        (self.0.first()?.0 <= first_index).then(|| self.0.iter().any(contains_entry))
     }
 
     /// Returns the lineage of the entries up to `index`.
@@ -70,7 +74,7 @@ impl DeliveredHistory {
 
 impl Ledger {
     /// Records the entry that was just applied.
-    pub(super) fn extend_lineage(&mut self) {
+    pub(crate) fn extend_lineage(&mut self) {
         if !self.is_active(Feature::Lineage) {
             return;
         }
@@ -97,20 +101,6 @@ impl Ledger {
 
     pub fn get_lineage(&self) -> &Lineage {
         &self.lineage
-    }
-
-    /// Whether the replicas that satisfy `is_holder`, with `old_disk_count` others in each stage, suffice to confirm an
-    /// entry: one replica more than half of some stage rounded up, or a majority of every stage but the first.
-    pub fn has_confirmation_quorum(&self, is_holder: impl Fn(MemberId) -> bool, old_disk_count: usize) -> bool {
-        let has_quorum = |stage_index: usize, get_size: fn(usize) -> usize| {
-            let replicas = &self.replicas[stage_index];
-            let replica_count = self.count_quorum_members(replicas);
-            let holder_count = self.count_quorum_members(replicas.iter().filter(|id| is_holder(**id)));
-            replica_count > 0 && holder_count + old_disk_count >= get_size(replica_count).min(replica_count)
-        };
-        (0..self.get_stage_count()).any(|stage_index| has_quorum(stage_index, |count| count.div_ceil(2) + 1))
-            || (1..self.get_stage_count())
-                .all(|stage_index| has_quorum(stage_index, crate::admission::get_majority_size))
     }
 
     /// Also covers a ledger that is older than this one's lineage.

@@ -121,7 +121,11 @@ pub(crate) fn log_event(event: &Event) {
         }
         Event::WrongResult { member } => tracing::warn!(replica = %member, "replica computed a wrong inference result"),
         Event::HistorySetAside { saved, other_saved } => {
-            tracing::warn!(?saved, ?other_saved, "set unconfirmed ledger entries aside in superseded-ledger.log")
+            tracing::warn!(
+                ?saved,
+                ?other_saved,
+                "set ledger entries that the run has given up aside in superseded-ledger.log"
+            )
         }
         Event::BecameCoordinator { term } => tracing::info!(term, "became coordinator"),
         Event::CorruptionDetected { reason } => tracing::warn!(reason, "a local file is corrupt"),

@@ -149,7 +149,7 @@ pub enum Event {
         saved: Option<Position>,
         other_saved: Option<Position>,
     },
-    /// This node has replaced its ledger, whose entries after the fork were not confirmed, with the confirmed one.
+    /// This node has replaced its ledger with one that lacks its last entries, after a fork or a recovery.
     HistorySetAside {
         saved: Option<Position>,
         other_saved: Option<Position>,

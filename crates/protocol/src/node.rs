@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use shapeshift_model::compute::StateId;
 
 use crate::admission::{
-    Applicant, read_stored_certificate, read_stored_invitation, read_stored_pledges, store_invitation,
+    Applicant, read_stored_certificate, read_stored_invitation, read_stored_pledges, read_stored_promise,
+    store_invitation,
 };
 use crate::context::Environment;
 use crate::control::read_stored_announcement;
@@ -49,6 +50,7 @@ fn check_stored_records(contents: &StoredContents) -> Result<(), RecordError> {
     read_stored_fork(contents)?;
     read_stored_certificate(contents)?;
     read_stored_pledges(contents)?;
+    read_stored_promise(contents)?;
     check_download_records(contents)?;
     check_update_records(contents)
 }

@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use shapeshift_model::compute::StateId;
 
-use self::fork::Fork;
 pub(crate) use self::fork::read_stored_fork;
+use self::fork::{Fork, SupersededHistory};
 use self::fork_survey::ForkSurvey;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
@@ -25,7 +25,7 @@ use crate::control::{
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
-use crate::io::{ExitReason, Input, StoredContents};
+use crate::io::{ConsensusRequest, ExitReason, Input, StoredContents};
 use crate::ledger::admission::Redemption;
 use crate::ledger::{DeliveredHistory, Ledger, MemberId, Registration};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
@@ -86,6 +86,8 @@ pub(crate) struct Participant {
     fork_survey: Option<ForkSurvey>,
     /// A vetted member has found that both histories of a fork may be confirmed.
     has_fork_notice: bool,
+    /// What this process has set aside when it last replaced its history.
+    superseded_history: Option<SupersededHistory>,
     /// When this process started or last reached the coordinator.
     contact_time: Instant,
     /// The number of committed rotations, and when this process saw it change.
@@ -119,6 +121,7 @@ impl Participant {
             fork: Fork::load_unresolved(&contents, process.feed.get_ledger()),
             fork_survey: None,
             has_fork_notice: false,
+            superseded_history: None,
             replica: Replica::new(contents),
             process,
             group,
@@ -145,6 +148,9 @@ impl Participant {
             leave_deadline: None,
             has_exited: false,
         };
+        if participant.fork.is_some() {
+            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(false));
+        }
         participant.handle_ledger_change(environment);
         Some(participant)
     }
@@ -250,7 +256,8 @@ impl Participant {
         if !self.has_exited {
             let context = &mut self.process.get_context(environment);
             self.confirmer.send_requests(context);
-            let is_sync_requested = self.confirmer.answer_requests(context, &self.process.feed);
+            let is_sync_requested = !self.admission.is_generation_suspended(context.ledger, context.now)
+                && self.confirmer.answer_requests(context, &self.process.feed);
             self.process.feed.flush_log(environment, is_sync_requested);
         }
     }
@@ -291,11 +298,15 @@ impl Participant {
             Some(AdmissionOutcome::InstallSnapshot(peer, snapshot)) => {
                 self.install_snapshot(environment, peer, *snapshot)
             }
-            Some(AdmissionOutcome::RetainVersion(requester, version)) => {
+            Some(AdmissionOutcome::RetainVersion { requester, version, promised_index }) => {
                 let context = &mut self.process.get_context(environment);
                 let retained_version = version.filter(|version| self.replica.retain_for_recovery(context, *version));
                 let lineage = context.ledger.get_lineage().clone();
-                context.send(requester, AdmissionMessage::RetentionReply { retained_version, lineage }.into());
+                let reply = AdmissionMessage::RetentionReply { retained_version, lineage, promised_index };
+                context.send(requester, reply.into());
+            }
+            Some(AdmissionOutcome::RequestLedger(peer, index)) => {
+                self.process.feed.observe_peer_index(environment, peer, index)
             }
             Some(AdmissionOutcome::SendSnapshot(recipient)) => {
                 if let Some(snapshot) = self.process.feed.create_snapshot(environment) {
@@ -314,7 +325,12 @@ impl Participant {
         let context = &mut self.process.get_context(environment);
         let is_replica = context.ledger.is_replica(context.member_id);
         let is_promotable = self.replica.is_current() && context.ledger.admission.is_active(context.member_id);
-        let may_exit = |deadline: Instant| match (is_replica, is_promotable) {
+        // The entry that has replaced a set is confirmed only with that set's members.
+        let is_witness = || {
+            let sets = context.ledger.get_recorded_witness_sets();
+            sets.is_some_and(|sets| sets.list_members(context.stage_index).contains(&context.member_id))
+        };
+        let may_exit = |deadline: Instant| match (is_replica || is_witness(), is_promotable) {
             (true, _) => context.now >= deadline,
             (false, true) => context.now + LEAVE_TIMEOUT >= deadline + PROMOTION_TIMEOUT,
             (false, false) => true,

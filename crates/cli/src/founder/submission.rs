@@ -1,5 +1,6 @@
 //! Submits proposals through a running node. The outcome is committed, refused or unknown.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -159,6 +160,7 @@ fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str
 async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Result<Ledger> {
     let deadline = Instant::now() + SUBMISSION_TIMEOUT;
     let mut poll_interval = MIN_POLL_INTERVAL;
+    let mut printed_warnings = BTreeSet::new();
     loop {
         let node_directory = find_node(directory).await?;
         let ledger = ControlClient::get_ledger(&node_directory).await?;
@@ -187,6 +189,12 @@ async fn wait_for_commit(directory: &Path, proposal: &Proposal) -> anyhow::Resul
             if let Some(notice) = status.expiry_notice.filter(|notice| notice.proposal_id == proposal.terms.id) {
                 let result = ledger.check_proposal(proposal, notice.unix_time);
                 result.context("the coordinator's clock is ahead of this machine's")?;
+            }
+            // A recovery warns before it stops the run for good, and continues only while it is submitted.
+            for warning in status.warnings.iter().filter(|_| proposal.get_recovery_voters().is_some()) {
+                if printed_warnings.insert(warning.clone()) {
+                    eprintln!("Warning: {warning}.");
+                }
             }
             if Instant::now() >= deadline {
                 let timeout = format!("no commit was seen within {SUBMISSION_TIMEOUT:?}");

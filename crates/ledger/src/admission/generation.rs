@@ -1,5 +1,6 @@
 //! Generations: the consensus groups of a run, of which each recovery begins a new one.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use super::command::AdmissionRefusal;
@@ -7,14 +8,17 @@ use super::draw::Draw;
 use super::proposal::{FounderAction, Proposal};
 use super::state::AdmissionStatus;
 use super::voter_chain::{ChangeAuthority, VoterSetChange};
+use crate::feature::Feature;
 use crate::identity::PublicKey;
-use crate::{Ledger, MemberId};
+use crate::{Ledger, MemberId, extend_history};
 
 /// A generation's first ledger index and consensus term are its number times this.
 const GENERATION_SPAN: u64 = 1 << 40;
 /// The lost voters may have committed entries that no witness saw. Skipping this many epochs and attempts ensures
 /// that no number has two meanings.
 const SKIPPED_NUMBER_COUNT: u64 = 100;
+/// Replaces that for epochs under [`Feature::SafetyRules`], because a partitioned majority may keep rotating.
+const SKIPPED_EPOCH_COUNT: u64 = 1_000_000;
 
 /// The consensus group that orders a ledger's entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +35,11 @@ impl Ledger {
     /// Returns the number of recoveries that precede this ledger.
     pub fn get_generation_number(&self) -> u64 {
         self.index / GENERATION_SPAN
+    }
+
+    /// Compares this ledger's generation with that of the entry at `index`.
+    pub fn compare_generation(&self, index: u64) -> Ordering {
+        self.get_generation_number().cmp(&(index / GENERATION_SPAN))
     }
 
     /// Returns the generation that this ledger belongs to.
@@ -80,7 +89,12 @@ impl Ledger {
         };
 
         self.index = generation.saturating_mul(GENERATION_SPAN);
-        self.next_epoch += SKIPPED_NUMBER_COUNT;
+        if self.is_active(Feature::SafetyRules) {
+            self.next_epoch += SKIPPED_EPOCH_COUNT;
+            self.generation_epoch = self.next_epoch;
+        } else {
+            self.next_epoch += SKIPPED_NUMBER_COUNT;
+        }
         self.attempt += SKIPPED_NUMBER_COUNT;
         self.abort_attempt();
         if let Some(saved) = &mut self.saved {
@@ -100,6 +114,23 @@ impl Ledger {
         (admission.pending_change, admission.proposed_voters) = Default::default();
         admission.draw = Draw::new(admission.draw.round + SKIPPED_NUMBER_COUNT);
         Ok(())
+    }
+
+    /// Completes a generation's first ledger. Its digest covers the whole state, so that two recoveries from one ledger
+    /// conflict.
+    pub fn seal_generation(&mut self) {
+        if self.is_active(Feature::SafetyRules) {
+            self.reset_witness_sets();
+            self.history_digest = extend_history(self.history_digest, self.index, &self.to_bytes());
+            self.extend_lineage();
+        }
+    }
+
+    /// Follows every abort, so that a generation's first save is a fold into an epoch of its own.
+    pub(crate) fn begin_generation_rotation(&mut self) {
+        if let Some(saved) = self.get_saved_position().filter(|saved| saved.epoch < self.generation_epoch) {
+            self.begin_rotation(self.next_epoch, saved.step).expect("an abort leaves no unsaved rotation");
+        }
     }
 }
 

@@ -16,9 +16,11 @@ mod pledge_records;
 mod recovery;
 mod role;
 mod signer;
+mod suspension;
 
 pub use self::applicant::read_stored_invitation;
 pub(crate) use self::applicant::{Applicant, store_invitation};
 pub(crate) use self::expiry::send_expiry_notice;
 pub(crate) use self::pledge_records::read_stored_pledges;
 pub(crate) use self::role::{AdmissionOutcome, AdmissionRole, read_stored_certificate};
+pub(crate) use self::suspension::read_stored_promise;

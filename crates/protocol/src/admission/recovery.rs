@@ -4,8 +4,9 @@
 //! adopts the newest ledger. It then starts a new generation from that ledger. The new generation's index exceeds all
 //! earlier ones, so the ordinary ledger feed carries it to every node.
 //!
-//! The members stop the old generation while they are asked, and the new one starts only once a replica of every stage
-//! has archived the saved version.
+//! The members stop the old generation while they are asked. Once a replica of every stage has archived the saved
+//! version, they promise to confirm nothing more in it, and the new generation starts from a ledger that has every index
+//! which they have promised.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +16,9 @@ use rand::seq::IteratorRandom;
 
 use super::role::take_timeout;
 use crate::context::Context;
+use crate::feature::Feature;
 use crate::ledger::admission::{Proposal, get_majority_size};
-use crate::ledger::{Ledger, Lineage, MemberId};
+use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
 use crate::message::{AdmissionMessage, FeedMessage, Message};
 use crate::version::Version;
 
@@ -30,44 +32,24 @@ const MINORITY_SURVEY_DURATION: Duration = Duration::from_secs(12);
 const SAVED_VERSION_TIMEOUT: Duration = Duration::from_secs(40);
 /// A survey that cannot finish is dropped. `submit` starts it again.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(60);
-/// A witness that does not supply the ledger that it claims within this time counts as not having answered.
+/// A recovery that may give up confirmed entries continues only if it is still submitted this long after its warning.
+const WARNING_DURATION: Duration = Duration::from_secs(7);
+/// A witness that does not supply the ledger that it claims within this time counts as not having answered. The survey
+/// keeps waiting for a vetted one that still answers, unless the other answers rule out a later confirmed entry.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The number of further witnesses that are asked for their ledger in each interval.
 const LEDGER_REQUEST_COUNT: usize = 8;
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A member resumes the old generation this long after the last request of a survey.
-const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(4);
+const PROMISE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// The number of members of each stage that the first voter tells about the new generation. They relay it.
+const NOTIFIED_MEMBER_COUNT: usize = 3;
 
 /// Whether `proposal` is a valid recovery that `member_id` has to carry out.
-fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {
+pub(super) fn is_responsible_for_recovery(context: &Context, member_id: MemberId, proposal: &Proposal) -> bool {
     let first_voter = proposal.get_recovery_voters().and_then(<[_]>::first);
     first_voter.and_then(|voter| context.ledger.find_member_id(voter)) == Some(member_id)
         && proposal.verify_signatures(&context.ledger.genesis).is_ok()
         && context.ledger.check_proposal(proposal, context.environment.get_unix_time().as_secs()).is_ok()
-}
-
-/// The recovery for which this member has stopped the old generation.
-pub(super) struct Suspension {
-    generation_number: u64,
-    /// Of two concurrent recoveries, only the one with the later expiry continues.
-    rank: (u64, [u8; 16]),
-    deadline: Instant,
-}
-
-impl Suspension {
-    /// Returns `None` if `proposal` is not a valid recovery of `sender`, or if `present` outranks it.
-    pub fn start(context: &Context, sender: MemberId, proposal: &Proposal, present: Option<&Self>) -> Option<Self> {
-        let (ledger, now, rank) = (context.ledger, context.now, (proposal.terms.expires_at, proposal.terms.id));
-        let is_outranked = present.is_some_and(|present| present.is_active(ledger, now) && present.rank > rank);
-        let suspension =
-            Self { generation_number: ledger.get_generation_number(), rank, deadline: now + SUSPENSION_TIMEOUT };
-        (!is_outranked && is_responsible_for_recovery(context, sender, proposal)).then_some(suspension)
-    }
-
-    pub fn is_active(&self, ledger: &Ledger, now: Instant) -> bool {
-        self.generation_number == ledger.get_generation_number() && now < self.deadline
-    }
 }
 
 /// A recovery that this node has passed to its first voter.
@@ -85,36 +67,57 @@ impl SubmittedRecovery {
     }
 }
 
+/// A member's latest claim.
+struct Answer {
+    ledger_index: u64,
+    time: Instant,
+}
+
+/// The second round of a survey, in which only the members that have promised count.
+struct PromiseRound {
+    start_time: Instant,
+    /// The members that have answered the first round.
+    expected_members: BTreeSet<MemberId>,
+    promised_members: BTreeSet<MemberId>,
+}
+
 /// The search for the newest surviving ledger.
 pub(super) struct Survey {
     proposal: Proposal,
     /// The generation that `proposal` ends.
     generation_number: u64,
     start_time: Instant,
+    submission_time: Instant,
     request_time: Option<Instant>,
-    ledger_indices: BTreeMap<MemberId, u64>,
+    answers: BTreeMap<MemberId, Answer>,
     /// When each witness was first asked for its ledger.
     ledger_request_times: BTreeMap<MemberId, Instant>,
     retained_versions: BTreeMap<MemberId, Option<Version>>,
     /// The members on the other side of a fork.
     conflicting_members: BTreeSet<MemberId>,
+    /// This node has examined the fork, and its history may continue.
+    is_fork_accepted: bool,
+    /// Since when the members without an answer have been enough to confirm an entry.
+    warning_time: Option<Instant>,
+    promise_round: Option<PromiseRound>,
 }
 
 impl Survey {
     /// Returns `None` unless `proposal` is a valid recovery that this node has to carry out.
     pub fn start(context: &Context, proposal: Proposal) -> Option<Self> {
-        let is_valid = is_responsible_for_recovery(context, context.member_id, &proposal);
-        let ledger_indices = [(context.member_id, context.ledger.index)].into();
-        let ledger_request_times = BTreeMap::new();
-        is_valid.then_some(Self {
+        is_responsible_for_recovery(context, context.member_id, &proposal).then(|| Self {
             proposal,
             generation_number: context.ledger.get_generation_number(),
             start_time: context.now,
+            submission_time: context.now,
             request_time: None,
-            ledger_indices,
-            ledger_request_times,
+            answers: BTreeMap::new(),
+            ledger_request_times: BTreeMap::new(),
             retained_versions: BTreeMap::new(),
             conflicting_members: BTreeSet::new(),
+            is_fork_accepted: false,
+            warning_time: None,
+            promise_round: None,
         })
     }
 
@@ -123,105 +126,182 @@ impl Survey {
         let (terms, present_terms) = (&proposal.terms, &self.proposal.terms);
         if terms.id != present_terms.id
             && terms.expires_at >= present_terms.expires_at
-            && let Some(survey) = Self::start(context, proposal)
+            && is_responsible_for_recovery(context, context.member_id, &proposal)
         {
-            self.proposal = survey.proposal;
+            (self.proposal, self.submission_time) = (proposal, context.now);
+        } else if terms.id == present_terms.id {
+            self.submission_time = context.now;
         }
     }
 
     /// After another recovery, this one's requests would keep the members from fetching the new generation.
     pub fn is_expired(&self, ledger: &Ledger, now: Instant) -> bool {
-        now - self.start_time > SURVEY_TIMEOUT || ledger.get_generation_number() != self.generation_number
+        let start_time = self.promise_round.as_ref().map_or(self.start_time, |round| round.start_time);
+        now - start_time > SURVEY_TIMEOUT || ledger.get_generation_number() != self.generation_number
     }
 
-    pub fn record_index(&mut self, member_id: MemberId, ledger_index: u64) {
-        self.ledger_indices.insert(member_id, ledger_index);
+    pub fn record_index(&mut self, now: Instant, member_id: MemberId, ledger_index: u64) {
+        self.answers.insert(member_id, Answer { ledger_index, time: now });
     }
 
     pub fn record_retention(
         &mut self,
-        ledger: &Ledger,
+        context: &Context,
         member_id: MemberId,
         version: Option<Version>,
         lineage: &Lineage,
+        promised_index: Option<u64>,
     ) {
-        self.retained_versions.insert(member_id, version);
-        if lineage.conflicts_with(ledger.get_lineage()) {
+        if lineage.conflicts_with(context.ledger.get_lineage()) {
             self.record_conflict(member_id);
         }
+        match (&mut self.promise_round, promised_index) {
+            (None, _) => {}
+            (Some(_), None) => return,
+            (Some(round), Some(ledger_index)) => {
+                round.promised_members.insert(member_id);
+                self.record_index(context.now, member_id, ledger_index);
+            }
+        }
+        self.retained_versions.insert(member_id, version);
     }
 
     pub fn record_conflict(&mut self, member_id: MemberId) {
         self.conflicting_members.insert(member_id);
     }
 
+    pub fn accept_fork(&mut self) {
+        self.is_fork_accepted = true;
+    }
+
     /// Whether `member_id` has reported a ledger that is newer than this node's.
     pub fn is_newer_witness(&self, ledger: &Ledger, member_id: MemberId) -> bool {
-        self.ledger_indices.get(&member_id).is_some_and(|index| *index > ledger.index)
+        self.answers.get(&member_id).is_some_and(|answer| answer.ledger_index > ledger.index)
             && !self.conflicting_members.contains(&member_id)
+    }
+
+    /// Whether `member_id` claims a newer ledger, or a conflicting one that this node has not examined.
+    fn has_pending_ledger(&self, ledger: &Ledger, member_id: MemberId) -> bool {
+        let is_unexamined = !self.is_fork_accepted && self.conflicting_members.contains(&member_id);
+        self.is_newer_witness(ledger, member_id) || (is_unexamined && ledger.is_quorum_member(member_id))
+    }
+
+    fn has_answered(&self, ledger: &Ledger, member_id: MemberId) -> bool {
+        self.answers.contains_key(&member_id)
+            && !self.has_pending_ledger(ledger, member_id)
+            && self.promise_round.as_ref().is_none_or(|round| round.promised_members.contains(&member_id))
+    }
+
+    fn list_answered_members<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a MemberId> {
+        self.answers.keys().filter(|member_id| self.has_answered(ledger, **member_id))
+    }
+
+    /// Whether the other members could have confirmed an entry that `ledger` lacks, or could still do so.
+    fn may_lose_entries(&self, ledger: &Ledger) -> bool {
+        let is_possible_holder = |id| !self.has_answered(ledger, id) || self.conflicting_members.contains(&id);
+        ledger.has_confirmation_quorum(SetSelection::Present, is_possible_holder, 0)
     }
 
     /// Returns the new generation's first ledger once this node's ledger is the newest that survives.
     pub fn poll_recovered_ledger(&mut self, context: &mut Context) -> Option<Ledger> {
         let (ledger, now) = (context.ledger, context.now);
-        self.record_index(context.member_id, ledger.index);
-        let is_overdue =
-            |id: &MemberId| self.ledger_request_times.get(id).is_some_and(|time| now - *time > DELIVERY_TIMEOUT);
-        self.ledger_indices.retain(|member_id, index| {
-            *index <= ledger.index || !is_overdue(member_id) || self.conflicting_members.contains(member_id)
-        });
-        let mut newer_witnesses: Vec<_> =
-            self.ledger_indices.keys().copied().filter(|member_id| self.is_newer_witness(ledger, *member_id)).collect();
-        if take_timeout(&mut self.request_time, now, REQUEST_INTERVAL) {
-            // An evicted member may have its stage's last copy. It connects to the voters when it returns.
-            let is_returning = |id: MemberId| ledger.is_quorum_member(id) && context.get_link(id).is_some();
-            let is_asked =
-                |id: &MemberId| ledger.is_replica(*id) || ledger.admission.is_active(*id) || is_returning(*id);
-            for member_id in Vec::from_iter(ledger.members.keys().copied().filter(is_asked)) {
-                context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
-                let (proposal, version) =
-                    (Box::new(self.proposal.clone()), ledger.get_saved_version(ledger.members[&member_id].stage_index));
-                context.send(member_id, AdmissionMessage::RetentionRequest { proposal, version }.into());
-            }
-            // The other ledger makes this node find out which history is confirmed.
-            if let Some(member_id) = self.conflicting_members.iter().choose(&mut context.environment.rng) {
-                context.send(*member_id, Message::Feed(FeedMessage::SnapshotRequest));
-            }
-            newer_witnesses
-                .sort_by_key(|id| (self.ledger_request_times.contains_key(id), Reverse(self.ledger_indices[id])));
-            let unasked_count = newer_witnesses.iter().filter(|id| !self.ledger_request_times.contains_key(id)).count();
-            let (unasked, asked) = newer_witnesses.split_at(unasked_count);
-            for witness in unasked.iter().take(LEDGER_REQUEST_COUNT).chain(asked) {
-                self.ledger_request_times.entry(*witness).or_insert(now);
-                context.send(*witness, AdmissionMessage::LedgerRequest.into());
-            }
+        self.record_index(now, context.member_id, ledger.index);
+        if now - self.start_time >= SURVEY_DURATION && !self.awaits_promises(now) {
+            self.warning_time = self.may_lose_entries(ledger).then(|| self.warning_time.unwrap_or(now));
         }
-        if !newer_witnesses.is_empty() || self.describe_wait(ledger, now).is_some() {
+        let interval = if self.awaits_promises(now) { PROMISE_REQUEST_INTERVAL } else { REQUEST_INTERVAL };
+        if take_timeout(&mut self.request_time, now, interval) {
+            self.send_requests(context);
+            self.request_ledgers(context);
+        }
+        if self.describe_wait(ledger, now).is_some() {
             return None;
         }
         let mut recovered = ledger.clone();
         recovered.execute_proposal(&self.proposal, context.environment.get_unix_time().as_secs()).ok()?;
-        self.deactivate_lost_replicas(&mut recovered);
+        if self.promise_round.is_none() && ledger.is_active(Feature::SafetyRules) {
+            let expected_members = self.list_answered_members(ledger).copied().collect();
+            let round = PromiseRound { start_time: now, expected_members, promised_members: BTreeSet::new() };
+            (self.promise_round, self.request_time) = (Some(round), None);
+            self.retained_versions.clear();
+            return None;
+        }
+        self.deactivate_lost_replicas(ledger, &mut recovered);
+        recovered.seal_generation();
+        self.announce_generation(context, &recovered);
         Some(recovered)
+    }
+
+    fn send_requests(&self, context: &mut Context) {
+        let (ledger, voters) = (context.ledger, self.proposal.get_recovery_voters().unwrap_or_default());
+        // An evicted member may have its stage's last copy. It connects to the voters when it returns.
+        let is_returning = |id: MemberId| ledger.is_quorum_member(id) && context.get_link(id).is_some();
+        let is_asked = |id: &MemberId| {
+            ledger.is_replica(*id)
+                || ledger.admission.is_active(*id)
+                || is_returning(*id)
+                || voters.contains(&ledger.members[id].public_key)
+        };
+        for member_id in Vec::from_iter(ledger.members.keys().copied().filter(is_asked)) {
+            context.send(member_id, AdmissionMessage::LedgerIndexRequest.into());
+            let request = AdmissionMessage::RetentionRequest {
+                proposal: Box::new(self.proposal.clone()),
+                version: ledger.get_saved_version(ledger.members[&member_id].stage_index),
+                requires_promise: self.promise_round.is_some(),
+                may_lose_entries: self.warning_time.is_some(),
+            };
+            context.send(member_id, request.into());
+        }
+    }
+
+    fn request_ledgers(&mut self, context: &mut Context) {
+        let (ledger, now) = (context.ledger, context.now);
+        // The other ledger makes this node find out which history is confirmed.
+        if let Some(member_id) = self.conflicting_members.iter().choose(&mut context.environment.rng) {
+            context.send(*member_id, Message::Feed(FeedMessage::SnapshotRequest));
+        }
+        self.conflicting_members
+            .iter()
+            .for_each(|member_id| _ = self.ledger_request_times.entry(*member_id).or_insert(now));
+        let mut newer_witnesses =
+            Vec::from_iter(self.answers.keys().copied().filter(|id| self.is_newer_witness(ledger, *id)));
+        newer_witnesses
+            .sort_by_key(|id| (self.ledger_request_times.contains_key(id), Reverse(self.answers[id].ledger_index)));
+        let unasked_count = newer_witnesses.iter().filter(|id| !self.ledger_request_times.contains_key(id)).count();
+        let (unasked, asked) = newer_witnesses.split_at(unasked_count);
+        for witness in unasked.iter().take(LEDGER_REQUEST_COUNT).chain(asked) {
+            self.ledger_request_times.entry(*witness).or_insert(now);
+            context.send(*witness, AdmissionMessage::LedgerRequest.into());
+        }
+    }
+
+    /// Makes the new voters and some members of every other stage request `recovered`.
+    fn announce_generation(&self, context: &mut Context, recovered: &Ledger) {
+        let ledger = context.ledger;
+        let list_members = |stage_index| {
+            let members = self.list_answered_members(ledger).copied();
+            members.filter(move |id| ledger.get_member_stage(*id) == Some(stage_index)).take(NOTIFIED_MEMBER_COUNT)
+        };
+        for member_id in (1..ledger.get_stage_count()).flat_map(list_members).chain(recovered.get_voter_ids()) {
+            context.send(member_id, AdmissionMessage::LedgerIndex(recovered.index).into());
+        }
     }
 
     /// Counts the quorum replicas that have answered, or the vetted learners if `ledger` names no replica yet.
     fn count_answers(&self, ledger: &Ledger, stage_index: usize) -> usize {
         let replicas = &ledger.replicas[stage_index];
-        let members = self.ledger_indices.keys().filter(|id| ledger.get_member_stage(**id) == Some(stage_index));
+        let members =
+            self.list_answered_members(ledger).filter(|id| ledger.get_member_stage(**id) == Some(stage_index));
         ledger.count_quorum_members(members.filter(|member_id| replicas.is_empty() || replicas.contains(member_id)))
     }
 
     /// Spares each stage without a quorum the eviction timeout. Its silent replicas stay in the replica set until the
     /// coordinator sees that the others hold the saved version, and they can return.
-    fn deactivate_lost_replicas(&self, ledger: &mut Ledger) {
+    fn deactivate_lost_replicas(&self, ledger: &Ledger, recovered: &mut Ledger) {
         let stages = (1..ledger.get_stage_count())
             .filter(|stage_index| self.count_answers(ledger, *stage_index) < ledger.get_quorum_size(*stage_index));
         let replicas = stages.flat_map(|stage_index| ledger.get_quorum_replicas(stage_index));
-        let lost: Vec<_> = replicas.filter(|member_id| !self.ledger_indices.contains_key(member_id)).collect();
-        for member_id in lost {
-            ledger.deactivate_lost_replica(member_id);
-        }
+        replicas.filter(|id| !self.has_answered(ledger, *id)).for_each(|id| recovered.deactivate_lost_replica(id));
     }
 
     /// Says why the recovery cannot be carried out yet.
@@ -229,7 +309,37 @@ impl Survey {
         if now - self.start_time < MIN_SURVEY_DURATION {
             return Some("the recovery asks the members for their ledgers".to_owned());
         }
-        self.describe_missing_answer(ledger, now).or_else(|| self.describe_missing_version(ledger, now))
+        if self.awaits_promises(now) {
+            return Some("the recovery waits for the members to end the previous generation".to_owned());
+        }
+        (self.describe_missing_ledger(ledger, now))
+            .or_else(|| self.describe_missing_answer(ledger, now))
+            .or_else(|| self.describe_missing_version(ledger, now))
+            .or_else(|| self.describe_missing_submission(ledger))
+    }
+
+    fn awaits_promises(&self, now: Instant) -> bool {
+        self.promise_round.as_ref().is_some_and(|round| {
+            now - round.start_time < SURVEY_DURATION && !round.expected_members.is_subset(&round.promised_members)
+        })
+    }
+
+    fn describe_missing_ledger(&self, ledger: &Ledger, now: Instant) -> Option<String> {
+        let is_recent = |time: &Instant| now - *time <= DELIVERY_TIMEOUT;
+        let is_awaited = |(id, answer): &(&MemberId, &Answer)| {
+            self.has_pending_ledger(ledger, **id)
+                && (self.ledger_request_times.get(id).is_none_or(is_recent)
+                    || (ledger.is_quorum_member(**id) && is_recent(&answer.time) && self.may_lose_entries(ledger)))
+        };
+        let (member_id, _) = self.answers.iter().find(is_awaited)?;
+        Some(format!("the recovery waits for the ledger of {}", ledger.members.get(member_id)?.public_key))
+    }
+
+    fn describe_missing_submission(&self, ledger: &Ledger) -> Option<String> {
+        let is_accepted = self.warning_time.is_some_and(|time| self.submission_time >= time + WARNING_DURATION);
+        (!is_accepted && self.may_lose_entries(ledger)).then(|| {
+            format!("the recovery continues without the silent nodes if it is submitted {WARNING_DURATION:?} after its warning")
+        })
     }
 
     fn describe_missing_version(&self, ledger: &Ledger, now: Instant) -> Option<String> {
@@ -263,7 +373,7 @@ impl Survey {
     }
 
     fn describe_missing_answer(&self, ledger: &Ledger, now: Instant) -> Option<String> {
-        let has_answered = |member_id: &MemberId| self.ledger_indices.contains_key(member_id);
+        let has_answered = |member_id: &MemberId| self.has_answered(ledger, *member_id);
         let mut voters = self.proposal.get_recovery_voters()?.iter();
         if let Some(voter) = voters.find(|voter| !ledger.find_member_id(voter).is_some_and(|id| has_answered(&id))) {
             return Some(format!("the recovery waits for its voter {voter}"));
@@ -280,7 +390,7 @@ impl Survey {
             let is_witness =
                 |id: &MemberId| ledger.get_member_stage(*id) == Some(stage_index) && ledger.is_quorum_member(*id);
             let has_last_witness =
-                now - self.start_time >= MINORITY_SURVEY_DURATION && self.ledger_indices.keys().any(is_witness);
+                now - self.start_time >= MINORITY_SURVEY_DURATION && self.list_answered_members(ledger).any(is_witness);
             let answer_count = self.count_answers(ledger, stage_index).max(usize::from(has_last_witness));
             (answer_count < required_count).then(|| {
                 format!(

@@ -1,5 +1,6 @@
 //! Admission's role in an admitted node: its own certificate and status, and at stage 0 the voter's duties.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -12,8 +13,9 @@ use super::intake::Intake;
 use super::issuer::Issuer;
 use super::ledger_requests::LedgerRequests;
 use super::pledge_records::PledgeRecords;
-use super::recovery::{SubmittedRecovery, Survey, Suspension};
+use super::recovery::{SubmittedRecovery, Survey, is_responsible_for_recovery};
 use super::signer::BatchSigner;
+use super::suspension::Suspension;
 use crate::context::Context;
 use crate::genesis::Contact;
 use crate::identity::PublicKey;
@@ -56,7 +58,9 @@ pub(crate) enum AdmissionOutcome {
     /// An applicant or a recovery asks for the ledger.
     SendSnapshot(MemberId),
     /// The first voter of a recovery asks the replica to keep a version.
-    RetainVersion(MemberId, Option<Version>),
+    RetainVersion { requester: MemberId, version: Option<Version>, promised_index: Option<u64> },
+    /// A peer claims a ledger of a later generation, with this index.
+    RequestLedger(PublicKey, u64),
 }
 
 pub(crate) struct AdmissionRole {
@@ -78,7 +82,7 @@ pub(crate) struct AdmissionRole {
     witness_records: Option<PledgeRecords>,
     survey: Option<Survey>,
     submitted_recovery: Option<SubmittedRecovery>,
-    suspension: Option<Suspension>,
+    suspension: Suspension,
 }
 
 /// Sends `message` to every other voter of the voter chain's last set.
@@ -125,7 +129,7 @@ impl AdmissionRole {
             voter,
             survey: None,
             submitted_recovery: None,
-            suspension: None,
+            suspension: Suspension::new(contents),
         };
         role.verify_stored_certificate(context);
         role
@@ -211,15 +215,33 @@ impl AdmissionRole {
                 context.send(sender, AdmissionMessage::LedgerIndex(context.ledger.index).into());
             }
             (AdmissionMessage::LedgerIndex(index), Some(sender)) => {
-                self.survey.iter_mut().for_each(|survey| survey.record_index(sender, index));
+                self.survey.iter_mut().for_each(|survey| survey.record_index(context.now, sender, index));
+                let sender_stage = context.ledger.members[&sender].stage_index;
+                let is_source = sender_stage == 0 || [0, sender_stage].contains(&context.stage_index);
+                match context.ledger.compare_generation(index) {
+                    Ordering::Less if is_source => return Some(AdmissionOutcome::RequestLedger(peer, index)),
+                    Ordering::Greater => {
+                        context.send(sender, AdmissionMessage::LedgerIndex(context.ledger.index).into())
+                    }
+                    _ => {}
+                }
             }
-            (AdmissionMessage::RetentionRequest { proposal, version }, Some(sender)) => {
-                self.suspension = Some(Suspension::start(context, sender, &proposal, self.suspension.as_ref())?);
+            (
+                AdmissionMessage::RetentionRequest { proposal, version, requires_promise, may_lose_entries },
+                Some(sender),
+            ) if is_responsible_for_recovery(context, sender, &proposal)
+                && self.suspension.renew_lease(context, &proposal, may_lose_entries) =>
+            {
                 self.survey.take_if(|_| sender != context.member_id);
-                return Some(AdmissionOutcome::RetainVersion(sender, version));
+                if requires_promise {
+                    self.suspension.store_promise(context);
+                }
+                let promised_index =
+                    self.suspension.has_durable_promise(context.ledger).then_some(context.ledger.index);
+                return Some(AdmissionOutcome::RetainVersion { requester: sender, version, promised_index });
             }
-            (AdmissionMessage::RetentionReply { retained_version, lineage }, Some(sender)) => {
-                self.survey.as_mut()?.record_retention(context.ledger, sender, retained_version, &lineage);
+            (AdmissionMessage::RetentionReply { retained_version, lineage, promised_index }, Some(sender)) => {
+                self.survey.as_mut()?.record_retention(context, sender, retained_version, &lineage, promised_index);
             }
             (AdmissionMessage::Ledger(snapshot), Some(sender)) => {
                 let is_requested =
@@ -239,13 +261,18 @@ impl AdmissionRole {
         }
     }
 
+    /// Lets a recovery continue this node's history, although members hold a conflicting one.
+    pub fn accept_fork(&mut self) {
+        self.survey.iter_mut().for_each(Survey::accept_fork);
+    }
+
     pub fn cancel_recovery(&mut self) {
         self.survey = None;
     }
 
     /// Whether a recovery has stopped this node, so that the ledger that it adopts stays the newest.
     pub fn is_generation_suspended(&self, ledger: &Ledger, now: Instant) -> bool {
-        self.suspension.as_ref().is_some_and(|suspension| suspension.is_active(ledger, now))
+        self.suspension.is_active(ledger, now)
     }
 
     /// Passes a proposal on toward the ledger. It may be lost, so the submitter repeats it until it has taken effect.
@@ -340,6 +367,7 @@ impl AdmissionRole {
         if let Some(recipient) = self.ledger_requests.take_recipient(context) {
             return Some(AdmissionOutcome::SendSnapshot(recipient));
         }
+        self.suspension.poll_generation(context);
         self.survey.take_if(|survey| survey.is_expired(context.ledger, now));
         let recovered = self.survey.as_mut()?.poll_recovered_ledger(context)?;
         self.survey = None;
@@ -370,6 +398,7 @@ impl AdmissionRole {
     }
 
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, is_durable: bool) {
+        self.suspension.handle_storage_result(request_id, is_durable);
         self.voter.iter_mut().for_each(|voter| voter.signer.handle_storage_result(context, request_id, is_durable));
         self.witness_records
             .iter_mut()
@@ -380,11 +409,7 @@ impl AdmissionRole {
     pub fn describe_activity(&self, ledger: &Ledger, member_id: MemberId, now: Instant, status: &mut Status) {
         status.wait_reasons.extend(self.survey.as_ref().and_then(|survey| survey.describe_wait(ledger, now)));
         status.wait_reasons.extend(self.voter.as_ref().and_then(|voter| voter.signer.describe_wait(now)));
-        if self.survey.is_none() && self.is_generation_suspended(ledger, now) {
-            status
-                .wait_reasons
-                .push("a founders' recovery has stopped the run; its first voter's status says more".to_owned());
-        }
+        self.suspension.describe_wait(ledger, now, self.survey.is_some(), status);
         let submitted_recovery = self.submitted_recovery.as_ref().filter(|_| self.survey.is_none());
         status.wait_reasons.extend(submitted_recovery.and_then(|recovery| recovery.describe_wait(ledger, now)));
         let queue = &ledger.admission.queue;

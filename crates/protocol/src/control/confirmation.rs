@@ -1,21 +1,21 @@
 //! Confirms, on demand, that no restart can lose the present ledger, so that it may be reported to a user.
 //!
 //! A committed entry may be on a bare majority of voters only, of which one gets an old disk while the others are
-//! absent. Such a restart consults a majority of every stage, so the entry is safe once either of these has synced it:
-//!
-//! - a *strict quorum* of one stage, which shares two replicas with every majority;
-//! - a majority of every stage but the first, which the quorum of witnesses intersects.
+//! absent. Such a restart, like a recovery, consults a majority of every stage, so the entry is safe once a
+//! [`ConfirmationQuorum`] has synced it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::context::{Confirmation, Context};
+use crate::feature::Feature;
 use crate::feed::LedgerFeed;
-use crate::ledger::admission::get_majority_size;
-use crate::ledger::{Ledger, MemberId};
+use crate::ledger::{Command, ConfirmationQuorum, Ledger, MemberId, SetSelection, WitnessSets};
 use crate::message::{FeedMessage, LedgerStateId, Message};
 use crate::version::Position;
 
+/// The status names the absent members of a replaced set once that has been unretired for this long.
+const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this long the requests are repeated, and twice as many stages are asked.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many attempts, the next round starts from the newest ledger, which even a restarted peer recognizes.
@@ -30,34 +30,14 @@ struct Round {
     next_attempt_time: Instant,
 }
 
-/// The replica sets of one stage that a restarted voter may consult.
-#[derive(Default)]
-struct ReplicaSets {
-    present: Vec<MemberId>,
-    /// Empty once the entry that has replaced it is confirmed.
-    previous: Vec<MemberId>,
-    change_index: u64,
-}
-
-impl ReplicaSets {
-    fn has_quorum(&self, is_counted: impl Fn(MemberId) -> bool, get_size: fn(usize) -> usize) -> bool {
-        let has_quorum = |set: &[MemberId]| {
-            set.iter().filter(|member_id| is_counted(**member_id)).count() >= get_size(set.len()).min(set.len())
-        };
-        !self.present.is_empty() && has_quorum(&self.present) && has_quorum(&self.previous)
-    }
-
-    /// A sole voter, which only a recovery leaves, consults nobody when it restarts.
-    fn has_strict_quorum(&self, stage_index: usize, is_counted: impl Fn(MemberId) -> bool) -> bool {
-        (stage_index == 0 || self.present.len() > 1) && self.has_quorum(is_counted, |count| count.div_ceil(2) + 1)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct LedgerConfirmer {
     round: Option<Round>,
     generation_number: u64,
-    stages: Vec<ReplicaSets>,
+    /// Without `Feature::SafetyRules`, the sets that this process has seen.
+    observed_sets: WitnessSets,
+    /// The lowest index whose confirmation retires a set, and when this process first saw it.
+    retirement: Option<(u64, Instant)>,
     /// Each member's unanswered request.
     requests: BTreeMap<MemberId, LedgerStateId>,
 }
@@ -69,19 +49,37 @@ impl LedgerConfirmer {
             *self = Self { generation_number, ..Self::default() };
             context.environment.confirmation = Confirmation::default();
         }
-        self.stages.resize_with(ledger.get_stage_count(), ReplicaSets::default);
-        for (stage_index, sets) in self.stages.iter_mut().enumerate() {
-            let replicas = ledger.get_quorum_replicas(stage_index);
-            if !replicas.clone().eq(sets.present.iter().copied()) {
-                let previous = std::mem::take(&mut sets.present);
-                *sets = ReplicaSets { present: replicas.collect(), previous, change_index: ledger.index };
-            }
+        if !ledger.is_active(Feature::SafetyRules) {
+            self.observed_sets.update_sets(ledger);
+            // Only a confirmation retires a set, and it needs that set's quorum. Stage 0 reports to users, so it confirms
+            // a change at once, before that quorum can leave.
+            context.environment.confirmation.is_requested |=
+                self.observed_sets.find_retirement_index().is_some() && context.stage_index == 0;
         }
-        // Only a confirmation retires a previous set, and it needs that set's majority. Stage 0 reports to users, so it
-        // confirms a change at once, before that majority can leave.
-        let has_previous_set = self.stages.iter().any(|sets| !sets.previous.is_empty());
-        context.environment.confirmation.is_requested |=
-            has_previous_set && context.stage_index == 0 && ledger.saved.is_some();
+        let retirement_index = self.get_sets(ledger).find_retirement_index();
+        if retirement_index != self.retirement.map(|(index, _)| index) {
+            self.retirement = retirement_index.map(|index| (index, context.now));
+        }
+    }
+
+    fn get_sets<'a>(&'a self, ledger: &'a Ledger) -> &'a WitnessSets {
+        ledger.get_recorded_witness_sets().unwrap_or(&self.observed_sets)
+    }
+
+    /// Names the former replicas without which the live ones cannot confirm.
+    pub fn describe_wait(&self, ledger: &Ledger, now: Instant) -> Option<String> {
+        self.retirement.filter(|(_, time)| now - *time >= RETIREMENT_TIMEOUT)?;
+        let sets = self.get_sets(ledger);
+        let has_live_quorum = |selection| sets.get_quorum(selection).is_reached(|id| ledger.is_live(id));
+        (has_live_quorum(SetSelection::Present) && !has_live_quorum(SetSelection::All)).then(|| {
+            let members = (0..ledger.get_stage_count()).flat_map(|stage_index| sets.list_members(stage_index));
+            let absent = members.filter(|id| !ledger.is_live(*id)).filter_map(|id| ledger.members.get(&id));
+            format!(
+                "answers and proposals are not confirmed, because the absent replicas {} could restart the run without \
+                 them; start some, or use `shapeshift propose remove` on those that will never run again",
+                Vec::from_iter(absent.map(|member| member.public_key.to_string())).join(", ")
+            )
+        })
     }
 
     pub fn record_request(&mut self, sender: MemberId, state: LedgerStateId) {
@@ -89,17 +87,14 @@ impl LedgerConfirmer {
     }
 
     pub fn record_holder(&mut self, context: &mut Context, sender: MemberId, state: LedgerStateId) {
-        let Some(round) = self.round.as_mut().filter(|round| round.state == state) else { return };
+        let Some(mut round) = self.round.take_if(|round| round.state == state) else { return };
         round.holders.insert(sender);
-        let is_holder = |member_id| round.holders.contains(&member_id);
-        if self.stages.iter().enumerate().any(|(stage_index, sets)| sets.has_strict_quorum(stage_index, is_holder))
-            || self.stages[1..].iter().all(|sets| sets.has_quorum(is_holder, get_majority_size))
-        {
+        if self.get_sets(context.ledger).get_quorum(SetSelection::All).is_reached(|id| round.holders.contains(&id)) {
             let confirmation = &mut context.environment.confirmation;
             (confirmation.ledger_index, confirmation.saved_position) = (state.index, round.saved_position);
-            let confirmed_stages = self.stages.iter_mut().filter(|sets| sets.change_index <= state.index);
-            confirmed_stages.for_each(|sets| sets.previous.clear());
-            self.round = None;
+            self.observed_sets.retire_sets(state.index);
+        } else {
+            self.round = Some(round);
         }
     }
 
@@ -130,22 +125,34 @@ impl LedgerConfirmer {
             let holders = BTreeSet::new();
             self.round = Some(Round { state, saved_position, holders, attempt_count: 0, next_attempt_time: now });
         }
-        let Some(round) = self.round.as_mut().filter(|round| now >= round.next_attempt_time) else { return };
-        for stage_index in select_stages(&self.stages, ledger, context.stage_index, 1 << round.attempt_count) {
-            for replica in self.stages[stage_index].present.iter().filter(|id| !round.holders.contains(id)) {
-                context.send(*replica, Message::Feed(FeedMessage::DurabilityRequest(round.state)));
+        let Some(mut round) = self.round.take_if(|round| now >= round.next_attempt_time) else { return };
+        let sets = self.get_sets(ledger);
+        let quorum = sets.get_quorum(SetSelection::All);
+        for stage_index in select_stages(&quorum, ledger, context.stage_index, 1 << round.attempt_count) {
+            for member_id in sets.list_members(stage_index).difference(&round.holders) {
+                context.send(*member_id, Message::Feed(FeedMessage::DurabilityRequest(round.state)));
             }
         }
         (round.attempt_count, round.next_attempt_time) =
             (round.attempt_count + 1, now + REQUEST_INTERVAL + context.environment.timeout_margin);
+        self.round = Some(round);
     }
 }
 
-/// Returns `stage_count` stages whose available replicas are a strict quorum, starting at `own_index`, to whose replicas
-/// this node is already connected. If there are fewer, returns all stages, unless some lack even an available majority.
-fn select_stages(stages: &[ReplicaSets], ledger: &Ledger, own_index: usize, stage_count: usize) -> Vec<usize> {
-    let indices = (own_index..stages.len()).chain(0..own_index);
-    let is_sufficient = |index: &usize| stages[*index].has_strict_quorum(*index, |id| ledger.is_available(id));
+/// Makes the coordinator confirm each change of a witness set, and returns the command that retires the replaced sets.
+pub(super) fn decide_retirement(context: &mut Context) -> Option<Command> {
+    let retirement_index = context.ledger.get_recorded_witness_sets()?.find_retirement_index()?;
+    let confirmation = &mut context.environment.confirmation;
+    let confirmed_index = confirmation.ledger_index;
+    confirmation.is_requested |= confirmed_index < retirement_index;
+    (confirmed_index >= retirement_index).then_some(Command::RetireWitnessSets { confirmed_index })
+}
+
+/// Returns `stage_count` stages whose available replicas confirm alone, starting at `own_index`, to whose replicas this
+/// node is already connected. If there are fewer, returns all stages, unless some lack even an available majority.
+fn select_stages(quorum: &ConfirmationQuorum, ledger: &Ledger, own_index: usize, stage_count: usize) -> Vec<usize> {
+    let indices = (own_index..ledger.get_stage_count()).chain(0..own_index);
+    let is_sufficient = |index: &usize| quorum.is_reached_by_stage(*index, |id| ledger.is_available(id));
     let selected: Vec<_> = indices.clone().filter(is_sufficient).take(stage_count).collect();
     if selected.len() == stage_count {
         selected

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::certificates::CertificatePool;
+use super::confirmation::decide_retirement;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
 use super::quarantine::{StepTiming, find_blocked_links};
@@ -204,6 +205,7 @@ impl Coordinator {
         entry.extend(self.schedule.decide_epoch_start(context));
         entry.append(&mut commands);
         entry.extend(self.lead_penalties.take_commands());
+        entry.extend(decide_retirement(context));
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));
         entry.extend(registrations.chain(self.queued_commands.drain(..)).filter(reserve_bytes));

@@ -60,7 +60,7 @@ impl WitnessSurvey {
         }
         self.request_time = Some(context.now);
         let ledger = context.ledger;
-        for witness in (1..ledger.get_stage_count()).flat_map(|stage_index| ledger.get_quorum_replicas(stage_index)) {
+        for witness in (1..ledger.get_stage_count()).flat_map(|stage_index| ledger.get_witnesses(stage_index)) {
             if !self.find_confirmation(ledger, witness).is_some_and(|report| report.is_registered) {
                 context.send(witness, Message::Feed(FeedMessage::WitnessRequest { survey_id: self.survey_id }));
             }
@@ -92,7 +92,7 @@ impl WitnessSurvey {
 
     fn count_witnesses(&self, ledger: &Ledger, stage_index: usize) -> StageWitnesses {
         let mut stage = StageWitnesses { replica_count: 0, registered_count: 0, restarted_count: 0 };
-        for witness in ledger.get_quorum_replicas(stage_index) {
+        for witness in ledger.get_witnesses(stage_index) {
             stage.replica_count += 1;
             match self.find_confirmation(ledger, witness) {
                 Some(report) if report.is_registered => stage.registered_count += 1,

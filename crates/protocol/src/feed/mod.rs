@@ -19,8 +19,9 @@ pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use self::writer::LedgerWriter;
 use crate::context::Environment;
+use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;
-use crate::io::ExitReason;
+use crate::io::{ExitReason, StorageRequest};
 use crate::ledger::{Command, Entry, Ledger, MemberId};
 use crate::message::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot};
 
@@ -162,10 +163,11 @@ impl LedgerFeed {
         is_newer
     }
 
-    /// Writes the ledger to the log `name`.
+    /// Appends the ledger to the log `name`.
     pub fn store_copy(&self, environment: &mut Environment, name: &str) {
         let record = stored::StoredRecord::Snapshot(self.ledger.to_bytes().into(), self.endorsement.clone());
-        environment.store_record(name, &record);
+        let (name, record) = (name.to_owned(), encode_versioned(&record).into());
+        environment.store(StorageRequest::AppendLog { name, record, sync: true });
     }
 
     /// See [`LedgerWriter::flush_log`].

@@ -54,6 +54,7 @@ pub enum AdmissionMessage {
     Recover(Box<Proposal>),
     /// Asks a witness how new its ledger is.
     LedgerIndexRequest,
+    /// The answer. It also tells a member of an earlier generation about the sender's.
     LedgerIndex(u64),
     Voter(VoterMessage),
     /// The coordinator's answer to an expired proposal.
@@ -68,11 +69,20 @@ pub enum AdmissionMessage {
     RetentionRequest {
         proposal: Box<Proposal>,
         version: Option<Version>,
+        /// The survey has succeeded, so the recipient stops the present generation permanently.
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        requires_promise: bool,
+        /// The members that have not answered could have confirmed later entries.
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        may_lose_entries: bool,
     },
     /// The sender keeps `retained_version` on its disk until the next generation has saved another version.
     RetentionReply {
         retained_version: Option<Version>,
         lineage: Lineage,
+        /// Present once the sender's promise is durable. It has confirmed no entry after this index, and never will.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        promised_index: Option<u64>,
     },
 }
 

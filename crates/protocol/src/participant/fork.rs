@@ -5,6 +5,7 @@
 //! serving, and shows the proof to its peers, who then stop too. Only a founders' recovery ends that state.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
@@ -23,7 +24,7 @@ use crate::status::Status;
 use crate::stored_records::{CHECKED_AT_START, RecordError};
 
 const FORK_LOG_NAME: &str = "fork.log";
-/// The ledger that this node had when a fork was last resolved, in the format of `ledger.log`.
+/// Each ledger that this node has replaced with one that lacks some of its entries, in the format of `ledger.log`.
 const SUPERSEDED_LEDGER_LOG_NAME: &str = "superseded-ledger.log";
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 const NOTIFIED_VOTER_COUNT: usize = 3;
@@ -102,6 +103,27 @@ impl Fork {
     }
 }
 
+/// A ledger whose last entries the run has given up.
+pub(super) struct SupersededHistory {
+    ledger_index: u64,
+    saved_step: u64,
+    /// A fork resolves itself only if nobody has confirmed those entries, whereas a recovery may not know.
+    is_recovery: bool,
+}
+
+impl fmt::Display for SupersededHistory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { ledger_index, saved_step, is_recovery } = self;
+        let cause =
+            if *is_recovery { "a recovery has given up" } else { "the run has lost, before their confirmation," };
+        write!(
+            formatter,
+            "{cause} the last entries of this node's ledger, which had index {ledger_index} and saved step \
+             {saved_step}; state/{SUPERSEDED_LEDGER_LOG_NAME} has a copy"
+        )
+    }
+}
+
 impl Participant {
     fn has_recorded_fork(&self) -> bool {
         self.fork.as_ref().is_some_and(|fork| fork.record.is_some())
@@ -112,6 +134,7 @@ impl Participant {
         if self.fork.is_none() {
             (self.fork, self.coordinator, self.witness_survey) = (Some(Fork::new(None)), None, None);
             self.group.announcements.set_consensus_leader(&self.process.get_context(environment), None);
+            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(false));
         }
     }
 
@@ -152,18 +175,20 @@ impl Participant {
 
     pub(super) fn advance_fork_survey(&mut self, environment: &mut Environment) {
         self.fork_survey.take_if(|survey| self.fork.is_none() && survey.is_expired(environment.now));
+        if self.has_recorded_fork() {
+            self.admission.accept_fork();
+        }
         let Some(survey) = &mut self.fork_survey else { return };
         let verdict = survey.poll_verdict(&mut self.process.get_context(environment));
-        // A recovery from this node's history would discard confirmed entries.
-        if survey.awaits_first_answers(environment.now)
-            || matches!(verdict, Some(Verdict::OtherConfirmed | Verdict::OnlyOtherConfirmed))
-        {
+        if survey.awaits_first_answers(environment.now) || survey.describe_refusal().is_some() {
             self.admission.cancel_recovery();
+        } else {
+            self.admission.accept_fork();
         }
         // A node's ledger index never decreases, so it waits until the other history is the longer one.
         let is_other_longer = survey.other.ledger.index > self.process.feed.get_ledger().index;
         let resolve_fork = match verdict {
-            None | Some(Verdict::Undecided) => return,
+            None | Some(Verdict::Undecided | Verdict::OtherMayBeConfirmed) => return,
             Some(Verdict::BothConfirmed) => Self::record_fork,
             Some(Verdict::OnlyOtherConfirmed) if is_other_longer => Self::set_history_aside,
             Some(_) => return self.stop_at_fork(environment),
@@ -190,8 +215,6 @@ impl Participant {
         if let Err(error) = environment.check_ledger_version(&other.ledger) {
             return self.request_exit(environment, error.into());
         }
-        let (saved, other_saved) = (self.get_ledger().get_saved_position(), other.ledger.get_saved_position());
-        environment.emit_event(Event::HistorySetAside { saved, other_saved });
         environment.outbox.request_consensus(ConsensusRequest::DiscardLog);
         self.stop_at_fork(environment);
         self.delivered_history = DeliveredHistory::EMPTY;
@@ -200,8 +223,17 @@ impl Participant {
 
     /// Continues with a newer ledger that need not descend from this node's.
     pub(super) fn replace_history(&mut self, environment: &mut Environment, endorsed: EndorsedLedger) {
-        if self.fork.is_some() {
+        let (ledger, other) = (self.process.feed.get_ledger(), &endorsed.ledger);
+        let is_ancestor = other.get_lineage().contains_history(ledger.get_lineage());
+        if is_ancestor != Some(true) || self.fork.is_some() {
             self.process.feed.store_copy(environment, SUPERSEDED_LEDGER_LOG_NAME);
+        }
+        if is_ancestor == Some(false) {
+            let (saved, other_saved) = (ledger.get_saved_position(), other.get_saved_position());
+            environment.emit_event(Event::HistorySetAside { saved, other_saved });
+            let (ledger_index, saved_step) = (ledger.index, ledger.get_saved_step());
+            let is_recovery = ledger.compare_generation(other.index).is_lt();
+            self.superseded_history = Some(SupersededHistory { ledger_index, saved_step, is_recovery });
         }
         if self.process.feed.install_ledger(environment, endorsed) {
             if self.get_ledger().find_member_id(&environment.public_key) != Some(self.process.member_id) {
@@ -209,6 +241,7 @@ impl Participant {
             }
             (self.coordinator, self.witness_survey) = (None, None);
             (self.fork, self.fork_survey, self.has_fork_notice) = (None, None, false);
+            environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(true));
             // The new history may lack this process's registration, although no other has replaced it.
             self.is_registered &= self.process.get_context(environment).is_registered();
             self.announced_members.clear();

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crate::context::Context;
 use crate::feed::EndorsedLedger;
-use crate::ledger::{Ledger, Lineage, MemberId};
+use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
 use crate::message::FeedMessage;
 
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,8 +20,10 @@ const TOLERATED_OLD_DISK_COUNT: usize = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
-    /// The other history is not known to be confirmed.
+    /// The known holders of the other history are too few for a confirmation, even with old disks.
     Undecided,
+    /// With old disks, the known holders of the other history suffice, but not those of this node's.
+    OtherMayBeConfirmed,
     /// The other history is confirmed, but silent replicas may have confirmed this node's too.
     OtherConfirmed,
     OnlyOtherConfirmed,
@@ -35,11 +37,13 @@ pub(super) struct ForkSurvey {
     start_time: Instant,
     receipt_time: Instant,
     request_time: Option<Instant>,
+    verdict: Verdict,
 }
 
 impl ForkSurvey {
     pub fn new(other: EndorsedLedger, now: Instant) -> Self {
-        Self { other, lineages: BTreeMap::new(), start_time: now, receipt_time: now, request_time: None }
+        let verdict = Verdict::Undecided;
+        Self { other, lineages: BTreeMap::new(), start_time: now, receipt_time: now, request_time: None, verdict }
     }
 
     pub fn replace_ledger(&mut self, other: EndorsedLedger, now: Instant) {
@@ -56,6 +60,18 @@ impl ForkSurvey {
         now - self.start_time < MIN_SURVEY_DURATION
     }
 
+    /// Says why a recovery must not continue this node's history, if it could discard confirmed entries.
+    pub fn describe_refusal(&self) -> Option<String> {
+        let is_refused = !matches!(self.verdict, Verdict::Undecided | Verdict::BothConfirmed);
+        is_refused.then(|| {
+            format!(
+                "a recovery cannot name this node first, because a conflicting history with saved step {} may be \
+                 confirmed; name first a voter that holds it",
+                self.other.ledger.get_saved_step()
+            )
+        })
+    }
+
     pub fn is_expired(&self, now: Instant) -> bool {
         now - self.receipt_time > SURVEY_TIMEOUT
     }
@@ -68,29 +84,32 @@ impl ForkSurvey {
         self.request_time = Some(context.now);
         let (own, other) = (context.ledger, &self.other.ledger);
         let (own_holders, other_holders) = (self.find_holders(own, other), self.find_holders(other, own));
-        let replicas = BTreeSet::from_iter(own.replicas.iter().chain(&other.replicas).flatten());
-        for member_id in replicas.into_iter().filter(|id| !own_holders.contains(id) && !other_holders.contains(id)) {
+        let replicas = BTreeSet::from_iter([own, other].into_iter().flat_map(list_possible_holders));
+        for member_id in replicas.iter().filter(|id| !own_holders.contains(id) && !other_holders.contains(id)) {
             let member = other.members.get(member_id).or(own.members.get(member_id))?;
             context.environment.send_public_message(member.public_key, FeedMessage::LineageRequest);
         }
 
         let confirmed_prefix = own.get_lineage().get_prefix(context.environment.confirmation.ledger_index);
         let may_be_confirmed = |ledger: &Ledger, holders: &BTreeSet<_>| {
-            ledger.has_confirmation_quorum(|id| holders.contains(&id), TOLERATED_OLD_DISK_COUNT)
+            ledger.has_confirmation_quorum(SetSelection::Oldest, |id| holders.contains(&id), TOLERATED_OLD_DISK_COUNT)
         };
         // A silent replica that the other history has evicted will never answer.
         let is_silent = |id| !self.lineages.contains_key(&id) && other.is_replica(id);
         let has_confirmed_own = confirmed_prefix.conflicts_with(other.get_lineage());
-        Some(if (has_confirmed_own || may_be_confirmed(own, &own_holders)) && may_be_confirmed(other, &other_holders) {
-            Verdict::BothConfirmed
-        } else if !other.has_confirmation_quorum(|id| other_holders.contains(&id), 0) {
+        let is_own_holder = |id| own_holders.contains(&id) || is_silent(id);
+        self.verdict = if !may_be_confirmed(other, &other_holders) {
             Verdict::Undecided
-        } else if own.has_confirmation_quorum(|id| own_holders.contains(&id) || is_silent(id), TOLERATED_OLD_DISK_COUNT)
-        {
+        } else if has_confirmed_own || may_be_confirmed(own, &own_holders) {
+            Verdict::BothConfirmed
+        } else if !other.has_confirmation_quorum(SetSelection::All, |id| other_holders.contains(&id), 0) {
+            Verdict::OtherMayBeConfirmed
+        } else if own.has_confirmation_quorum(SetSelection::Oldest, is_own_holder, TOLERATED_OLD_DISK_COUNT) {
             Verdict::OtherConfirmed
         } else {
             Verdict::OnlyOtherConfirmed
-        })
+        };
+        Some(self.verdict)
     }
 
     /// Returns the members that hold an entry of `ledger` which `rival` lacks.
@@ -100,4 +119,11 @@ impl ForkSurvey {
         });
         holders.map(|(member_id, _)| *member_id).collect()
     }
+}
+
+/// Returns the replicas of `ledger`, and the former ones that its confirmations still need.
+fn list_possible_holders(ledger: &Ledger) -> Vec<MemberId> {
+    let sets = ledger.get_recorded_witness_sets().into_iter();
+    let witnesses = sets.flat_map(|sets| (0..ledger.get_stage_count()).flat_map(|index| sets.list_members(index)));
+    witnesses.chain(ledger.replicas.iter().flatten().copied()).collect()
 }

@@ -24,6 +24,8 @@ impl Participant {
         match message {
             FeedMessage::Request { index } => self.process.feed.answer_request(environment, peer, Some(index)),
             FeedMessage::SnapshotRequest => self.process.feed.answer_request(environment, peer, None),
+            FeedMessage::WitnessRequest { .. }
+                if self.admission.is_generation_suspended(self.get_ledger(), environment.now) => {}
             FeedMessage::WitnessRequest { survey_id } => {
                 let (ledger_index, announcement) =
                     (self.get_ledger().index, self.group.announcements.get_witnessed_announcement());
@@ -49,6 +51,9 @@ impl Participant {
                 environment.send_public_message(peer, FeedMessage::Lineage(lineage))
             }
             FeedMessage::Lineage(lineage) => self.record_lineage(&peer, lineage),
+            FeedMessage::DurabilityRequest(state) if self.get_ledger().compare_generation(state.index).is_gt() => {
+                environment.send_public_message(peer, AdmissionMessage::LedgerIndex(self.get_ledger().index))
+            }
             FeedMessage::DurabilityRequest(state) => self.confirmer.record_request(sender, state),
             FeedMessage::Durable(state) => {
                 self.confirmer.record_holder(&mut self.process.get_context(environment), sender, state);

@@ -32,6 +32,9 @@ impl Participant {
             status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
             describe_outage(&mut status, environment.now - self.contact_time);
         }
+        status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));
+        status.wait_reasons.extend(self.fork_survey.as_ref().and_then(|survey| survey.describe_refusal()));
+        status.warnings.extend(self.superseded_history.as_ref().map(ToString::to_string));
         let quarantine = ledger.get_quarantine_cause(self.process.member_id).filter(|_| self.is_registered);
         status.wait_reasons.extend(quarantine.map(|cause| describe_quarantine(cause, &environment.addresses)));
         describe_broken_links(&mut status, ledger, self.process.member_id, &self.group.own_report.unreachable_members);

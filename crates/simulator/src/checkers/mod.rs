@@ -158,6 +158,7 @@ impl World {
             Event::HistorySetAside { .. } if self.lost_history.is_some() && !self.holds_lost_entries(index) => {
                 self.statistics.resolved_fork_count += 1
             }
+            Event::HistorySetAside { .. } if self.faults.recovery.is_some() => {}
             Event::ForkDetected { .. } | Event::HistorySetAside { .. } => {
                 self.report_violation(Promise::Durability, format!("machine {index} reports a fork"))
             }

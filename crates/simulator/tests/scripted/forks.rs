@@ -4,11 +4,24 @@ use std::time::Duration;
 
 use shapeshift_protocol::Input;
 use shapeshift_protocol::io::ConsensusEvent;
+use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
+use super::confirmation::confirm_ledger;
+
 fn holds_lost_entry(cluster: &TestCluster, index: usize) -> bool {
     cluster.get_process(index).unwrap().get_ledger().unwrap().conflicts_with(&cluster.ledger)
+}
+
+/// Only voter 2 keeps an entry, behind a partition. The others continue after an election, which takes an index.
+fn split_history(cluster: &mut TestCluster) {
+    let ledger = cluster.ledger.clone();
+    let bytes = ledger.encode_entry(&[Command::Abort { attempt: ledger.attempt }]).into();
+    let lost_entry = Entry { previous_index: ledger.index, index: ledger.index + 1, bytes };
+    cluster.partition.insert(2);
+    cluster.handle_input(2, Input::Consensus(ConsensusEvent::Committed(lost_entry)));
+    cluster.ledger.apply_entry(ledger.index + 2, &ledger.encode_entry(&[])).unwrap();
 }
 
 #[test]
@@ -17,13 +30,7 @@ fn set_aside_lost_entries_that_a_wiped_voter_has_fetched() {
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config);
 
-    // Only voter 2 keeps an entry. The others continue after an election, which takes an index.
-    let ledger = cluster.ledger.clone();
-    let bytes = ledger.encode_entry(&[Command::Abort { attempt: ledger.attempt }]).into();
-    let lost_entry = Entry { previous_index: ledger.index, index: ledger.index + 1, bytes };
-    cluster.partition.insert(2);
-    cluster.handle_input(2, Input::Consensus(ConsensusEvent::Committed(lost_entry)));
-    cluster.ledger.apply_entry(ledger.index + 2, &ledger.encode_entry(&[])).unwrap();
+    split_history(&mut cluster);
     cluster.wait_for_steps(10);
 
     cluster.stop_node(1);
@@ -34,4 +41,34 @@ fn set_aside_lost_entries_that_a_wiped_voter_has_fetched() {
     cluster.partition.clear();
     cluster.wait_until(|cluster| (0..3).all(|index| !holds_lost_entry(cluster, index) && cluster.is_serving(index)));
     cluster.wait_for_steps(5);
+}
+
+#[test]
+fn recovery_is_refused_if_only_the_other_history_may_be_confirmed() {
+    let mut config = create_config(2, 5);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let (voters, witnesses) = (cluster.list_replicas(0), cluster.list_replicas(1));
+    witnesses[3..].iter().for_each(|index| cluster.stop_node(*index));
+    let old_disk = cluster.read_disk(witnesses[2]);
+    split_history(&mut cluster);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
+    assert!(confirm_ledger(&mut cluster, 0));
+
+    // Three of five witnesses have confirmed the entry, and one of them gets an old disk.
+    voters.iter().filter(|index| **index != 2).chain(&witnesses[2..]).for_each(|index| cluster.stop_node(*index));
+    cluster.edit_disk(witnesses[2], |contents| *contents = old_disk);
+    witnesses[2..].iter().for_each(|index| cluster.restart_node(*index));
+    cluster.partition.clear();
+    let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[2].identity] };
+    let proposal = cluster.run.create_proposal(action, 2);
+    for _ in 0..40 {
+        cluster.handle_input(2, Input::SubmitProposal(Box::new(proposal.clone())));
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(cluster.ledger.total_steps, 20_000);
+    let reasons = cluster.get_status(2).wait_reasons.join("; ");
+    assert!(reasons.contains("a recovery cannot name this node first"), "{reasons}");
 }

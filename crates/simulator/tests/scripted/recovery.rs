@@ -8,11 +8,16 @@ use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage
 use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
+use super::confirmation::confirm_ledger;
 use super::ledger_driver::LedgerDriver;
 
 fn holds_saved_version(cluster: &TestCluster, index: usize) -> bool {
     let version = cluster.get_process(index).unwrap().get_saved_state().map(|(version, _)| version);
     version == cluster.ledger.get_saved_version(cluster.nodes[index].stage_index.unwrap())
+}
+
+fn get_generation_number(cluster: &TestCluster, index: usize) -> u64 {
+    cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation_number()
 }
 
 /// Returns a paused run whose voters are all lost, and the index of a learner that holds stage 0.
@@ -222,9 +227,6 @@ fn only_one_of_two_concurrent_recoveries_starts_a_generation() {
 
 #[test]
 fn recovery_that_another_has_overtaken_releases_the_members() {
-    let get_generation_number = |cluster: &TestCluster, index| {
-        cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation_number()
-    };
     let mut cluster = TestCluster::form(create_config(3, 3));
     cluster.is_consensus_stopped = true;
     cluster.run_for(Duration::from_secs(2));
@@ -241,4 +243,153 @@ fn recovery_that_another_has_overtaken_releases_the_members() {
     cluster.run_for(Duration::from_secs(15));
     let generation_numbers = Vec::from_iter((0..9).map(|index| get_generation_number(&cluster, index)));
     assert_eq!(generation_numbers, [1; 9]);
+}
+
+/// Returns a paused run without evictions, in which every replica holds the saved version.
+fn create_paused_cluster(stage_count: usize, replica_count: usize) -> TestCluster {
+    let mut config = create_config(stage_count, replica_count);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    cluster
+}
+
+/// Stops the first of `voters` with the new generation's ledger on its disk, before any peer has received that.
+fn crash_after_recovery(cluster: &mut TestCluster, voters: &[usize]) {
+    submit_recovery(cluster, voters);
+    cluster.wait_until(|cluster| get_generation_number(cluster, voters[0]) == 1);
+    cluster.stop_node(voters[0]);
+}
+
+fn has_superseded_ledger(cluster: &TestCluster, index: usize) -> bool {
+    cluster.read_disk(index).logs.contains_key("superseded-ledger.log")
+        && cluster.get_status(index).warnings.iter().any(|warning| warning.contains("superseded-ledger.log"))
+}
+
+#[test]
+fn previous_generation_confirms_nothing_once_a_recovery_has_finished() {
+    for replica_count in [3, 4] {
+        let mut cluster = create_paused_cluster(2, replica_count);
+        let lost_voters = cluster.list_replicas(0).split_off(1);
+        lost_voters.iter().for_each(|index| cluster.stop_node(*index));
+        crash_after_recovery(&mut cluster, &[0]);
+        let saved_position = cluster.ledger.get_saved_position();
+
+        (1..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
+        cluster.wait_until(|cluster| cluster.get_status(1).is_registered);
+        cluster.execute_action(1, FounderAction::Resume);
+        assert!(!confirm_ledger(&mut cluster, 1), "{replica_count} voters");
+        assert_eq!(cluster.ledger.get_saved_position(), saved_position);
+
+        cluster.restart_node(0);
+        cluster.wait_until(|cluster| (0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
+        assert!(has_superseded_ledger(&cluster, 1) && !has_superseded_ledger(&cluster, 0));
+        assert!(confirm_ledger(&mut cluster, 1));
+    }
+}
+
+#[test]
+fn recovery_is_confirmed_only_once_other_stages_have_its_ledger() {
+    for voters in [&[0][..], &[0, 1]] {
+        let mut cluster = create_paused_cluster(2, 3);
+        (voters.len()..3).for_each(|index| cluster.stop_node(index));
+        cluster.interceptor = Box::new(|_, recipient, message| recipient < 3 || !matches!(message, Message::Feed(_)));
+        submit_recovery(&mut cluster, voters);
+        cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+        assert!(!confirm_ledger(&mut cluster, 0), "{voters:?}");
+        cluster.interceptor = Box::new(|_, _, _| true);
+        assert!(confirm_ledger(&mut cluster, 0), "{voters:?}");
+    }
+}
+
+#[test]
+fn voter_of_an_unconfirmed_recovery_follows_another_of_the_same_generation() {
+    let mut cluster = create_paused_cluster(2, 3);
+    cluster.stop_node(2);
+    cluster.is_consensus_stopped = true;
+    crash_after_recovery(&mut cluster, &[0, 1]);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.is_consensus_stopped = false;
+    recover_run(&mut cluster, 1);
+    cluster.execute_action(1, FounderAction::Resume);
+
+    cluster.restart_node(0);
+    cluster.wait_for_steps(2);
+    assert_eq!(cluster.get_process(0).unwrap().get_ledger().unwrap().get_generation(), cluster.ledger.get_generation());
+    assert!(has_superseded_ledger(&cluster, 0));
+}
+
+#[test]
+fn first_save_of_a_generation_is_a_fold_even_after_an_abort() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let base = cluster.ledger.get_saved_position().unwrap();
+    cluster.stop_node(2);
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Seed(_)));
+    submit_recovery(&mut cluster, &[0, 1]);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_position() != Some(base));
+    assert!(cluster.ledger.get_saved_position().unwrap().epoch > base.epoch + 100);
+    cluster.wait_for_steps(2);
+}
+
+/// Confirms an extension without voter 0 and one replica of stage 1. Returns stage 1's replicas, that one first.
+fn confirm_entry_without_minority(cluster: &mut TestCluster) -> Vec<usize> {
+    let witnesses = cluster.list_replicas(1);
+    cluster.partition = [0, witnesses[0]].into();
+    cluster.execute_action(1, FounderAction::Extend { total_steps: 20_000 });
+    assert!(confirm_ledger(cluster, 1));
+    witnesses
+}
+
+#[test]
+fn recovery_waits_for_the_only_holder_of_a_confirmed_entry() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let witnesses = confirm_entry_without_minority(&mut cluster);
+    [1, 2, witnesses[2]].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.partition.clear();
+    cluster.interceptor = Box::new(|_, _, message| {
+        !matches!(message, Message::Feed(_) | Message::Admission(AdmissionMessage::Ledger(_)))
+    });
+    let action = FounderAction::Recover { generation: 1, voters: vec![cluster.nodes[0].identity] };
+    let proposal = cluster.run.create_proposal(action, 2);
+    for _ in 0..30 {
+        cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal.clone())));
+        cluster.run_for(Duration::from_secs(1));
+    }
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
+    assert_eq!(cluster.ledger.total_steps, 20_000);
+}
+
+#[test]
+fn recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let witnesses = confirm_entry_without_minority(&mut cluster);
+    submit_recovery(&mut cluster, &[0]);
+    let has_warning = |cluster: &TestCluster, index| {
+        cluster.get_status(index).warnings.iter().any(|warning| warning.contains("cannot rule out"))
+    };
+    cluster.wait_until(|cluster| has_warning(cluster, 0) && has_warning(cluster, witnesses[0]));
+    cluster.wait_until(|cluster| !has_warning(cluster, 0));
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.is_serving(0) && cluster.is_serving(witnesses[0]));
+    assert_eq!((cluster.ledger.get_generation_number(), cluster.ledger.total_steps), (0, 20_000));
+}
+
+/// Silent nodes cannot be told from lost ones, so a recovery from minorities gives up what only they have confirmed.
+#[test]
+#[should_panic(expected = "known issue: a recovery from minorities has lost a confirmed entry")]
+fn known_issue_recovery_from_minorities_keeps_confirmed_entries() {
+    let mut cluster = create_paused_cluster(2, 3);
+    let witnesses = confirm_entry_without_minority(&mut cluster);
+    recover_run(&mut cluster, 0);
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| [1, 2, witnesses[1]].iter().all(|index| has_superseded_ledger(cluster, *index)));
+    assert_eq!(
+        cluster.ledger.total_steps, 20_000,
+        "known issue: a recovery from minorities has lost a confirmed entry"
+    );
 }
