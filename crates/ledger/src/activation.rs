@@ -57,7 +57,9 @@ impl Ledger {
             Feature::QueuedRotations | Feature::ScheduledChanges => {}
             // A fold, and the stale weights that follow it, must be of one kind on every replica.
             Feature::BoundaryFolds => self.abort_attempt(),
-            Feature::SafetyRules => {}
+            Feature::SafetyRules => {
+                self.convert_checkpoints();
+            }
         }
     }
 }

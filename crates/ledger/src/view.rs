@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::admission::AdmissionState;
+use crate::checkpoints::CheckpointState;
 use crate::feature::Feature;
 use crate::identity::PublicKey;
 use crate::{Genesis, Member, MemberId, SavedVersion};
@@ -14,6 +15,7 @@ pub(crate) struct RunView<'a> {
     pub admission: &'a AdmissionState,
     /// The version that answers requests: the saved one, unless it has diverged.
     pub saved: Option<&'a SavedVersion>,
+    pub checkpoints: &'a CheckpointState,
     pub protocol_version: u32,
 }
 
@@ -36,6 +38,7 @@ macro_rules! borrow_run_view {
             members: &$ledger.members,
             admission: &$ledger.admission,
             saved: $ledger.checkpoints.get_served_checkpoint().map(|served| &served.saved).or($ledger.saved.as_ref()),
+            checkpoints: &$ledger.checkpoints,
             protocol_version: $ledger.protocol_version,
         }
     };

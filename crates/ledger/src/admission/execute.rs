@@ -54,20 +54,17 @@ impl Ledger {
                 self.release_checkpoint(position.step, Some(position.epoch))?
             }
             FounderAction::RollBack { step, skipped_step_count } => {
-                self.begin_rollback(*step, None, *skipped_step_count)?
+                self.begin_rollback(proposal, *step, None, *skipped_step_count)?
             }
             FounderAction::RollBackTo { position, skipped_step_count } => {
-                self.begin_rollback(position.step, Some(position.epoch), *skipped_step_count)?
+                self.begin_rollback(proposal, position.step, Some(position.epoch), *skipped_step_count)?
             }
             FounderAction::Extend { total_steps } if *total_steps <= self.total_steps => {
                 let requirement = format!("greater than the current total of {}", self.total_steps);
                 return Err(invalid_value("total_steps", total_steps.to_string(), requirement).into());
             }
             FounderAction::Extend { total_steps } => self.set_schedule(*total_steps, self.is_paused),
-            // `Extend` must not continue a diverged run, whose containment is suspended.
-            FounderAction::EndTraining => {
-                self.set_schedule(self.get_saved_step(), self.checkpoints.divergence.is_some())
-            }
+            FounderAction::EndTraining => self.end_training(),
             FounderAction::SetRotationInterval(interval) if interval.is_zero() => {
                 return Err(invalid_value("interval", format!("{interval:?}"), "positive".to_owned()).into());
             }
@@ -84,6 +81,7 @@ impl Ledger {
     }
 
     pub(crate) fn set_schedule(&mut self, total_steps: u64, is_paused: bool) {
+        self.checkpoints.is_paused_after_rollback = false;
         if (self.total_steps, self.is_paused) != (total_steps, is_paused) {
             (self.total_steps, self.is_paused) = (total_steps, is_paused);
             self.abort_attempt();

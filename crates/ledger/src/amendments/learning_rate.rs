@@ -5,6 +5,7 @@ use shapeshift_model::MAX_LEARNING_RATE_SCALE;
 
 use super::AmendmentRefusal;
 use crate::Ledger;
+use crate::checkpoints::Checkpoint;
 
 const MAX_PERIOD_COUNT: usize = 64;
 
@@ -41,6 +42,20 @@ impl Ledger {
         })
     }
 
+    /// Where the warm-up of the factor without a first step begins on the present timeline.
+    pub(crate) fn get_first_warmup_step(&self) -> Option<u64> {
+        let period = self.amendments.learning_rate_periods.first().filter(|period| period.change.first_step.is_none());
+        period.filter(|period| period.change.warmup_step_count > 0).map(|period| period.first_warmup_step)
+    }
+
+    /// Continues that warm-up as on the timeline of `target`, or begins it after a checkpoint that predates it.
+    pub(crate) fn restore_warmup(&mut self, target: &Checkpoint) {
+        if self.get_first_warmup_step().is_some() {
+            self.amendments.learning_rate_periods[0].first_warmup_step =
+                target.first_warmup_step.unwrap_or(target.saved.position.step + 1);
+        }
+    }
+
     pub(crate) fn change_learning_rate(&mut self, change: LearningRateChange) -> Result<(), AmendmentRefusal> {
         let (LearningRateChange { factor, first_step, .. }, next_step) = (change, self.get_saved_step() + 1);
         let periods = &mut self.amendments.learning_rate_periods;
@@ -54,6 +69,9 @@ impl Ledger {
             format!("the schedule has {MAX_PERIOD_COUNT} factors; one without a first step replaces them all")
         } else {
             periods.splice(earlier_count.., [LearningRatePeriod { change, first_warmup_step }]);
+            if first_step.is_none() {
+                self.checkpoints.retained.iter_mut().for_each(|checkpoint| checkpoint.first_warmup_step = None);
+            }
             self.abort_attempt();
             return Ok(());
         };

@@ -7,6 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::AmendmentRefusal;
+use crate::checkpoints::Checkpoint;
 use crate::version::Digest;
 use crate::{Ledger, MAX_COUNTER};
 
@@ -14,6 +15,10 @@ use crate::{Ledger, MAX_COUNTER};
 const MAX_DATASET_COUNT: usize = 16;
 /// Locating a batch takes time in proportion to its distance from the saved step.
 const MAX_STEP_DISTANCE: u64 = 1024;
+/// A rollback skips to no higher position of a dataset, so that training cannot reach `MAX_COUNTER` from there.
+pub(crate) const MAX_SKIPPED_POSITION: u64 = MAX_COUNTER / 2;
+/// Bounds the time of a rollback. Further skipped steps are divided among the datasets at once, with other rounding.
+const MAX_EXACT_SKIP_COUNT: u64 = 1 << 16;
 /// 2^64 over the golden ratio, whose multiples cover the unit interval most evenly.
 const GOLDEN_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -98,7 +103,7 @@ impl Ledger {
     /// The position after `step` in a run without scheduled changes.
     fn derive_data_position(&self, step: u64, skipped_step_count: u64) -> DataPosition {
         let config = self.get_config();
-        let sequence_count = (step + skipped_step_count) * config.get_sequences_per_step() as u64;
+        let sequence_count = (step + skipped_step_count).saturating_mul(config.get_sequences_per_step() as u64);
         DataPosition {
             sequence_counts: self.get_mixture().divide_sequences(sequence_count, step).collect(),
             token_count: step * config.training.batch_tokens as u64,
@@ -120,6 +125,9 @@ impl Ledger {
         for checkpoint in &mut retained {
             checkpoint.data_position =
                 Some(self.derive_data_position(checkpoint.saved.position.step, checkpoint.skipped_step_count));
+            for (position, cursor) in &mut checkpoint.ancestors {
+                cursor.data_position = Some(self.derive_data_position(position.step, cursor.skipped_step_count));
+            }
         }
         self.checkpoints.retained = retained;
     }
@@ -138,6 +146,44 @@ impl Ledger {
         let sequence_count = step_count * self.get_config().get_sequences_per_step() as u64;
         if let Some(position) = &mut self.checkpoints.data_position {
             position.add_sequences(mixture.divide_sequences(sequence_count, next_step));
+        }
+    }
+
+    /// Counts the sequences of the `step_count` batches after `step`, each with its scheduled size and mixture.
+    fn count_scheduled_sequences(&self, step: u64, step_count: u64) -> BTreeMap<Digest, u64> {
+        let mut totals = BTreeMap::<Digest, u64>::new();
+        for (steps, config, mixture) in self.list_schedule_segments(step + 1..step + 1 + step_count) {
+            let exact_end = (step + 1 + MAX_EXACT_SKIP_COUNT).clamp(steps.start, steps.end);
+            let batches = (steps.start..exact_end).map(|step| (step, 1)).chain([(exact_end, steps.end - exact_end)]);
+            for (first_step, batch_count) in batches.filter(|(_, batch_count)| *batch_count > 0) {
+                let sequence_count = batch_count.saturating_mul(config.get_sequences_per_step() as u64);
+                for (digest, count) in mixture.divide_sequences(sequence_count, first_step) {
+                    let total = totals.entry(digest).or_default();
+                    *total = total.saturating_add(count);
+                }
+            }
+        }
+        totals
+    }
+
+    /// Whether the `step_count` batches after `checkpoint` end within `MAX_SKIPPED_POSITION`.
+    pub(crate) fn can_skip_batches(&self, checkpoint: &Checkpoint, step_count: u64) -> bool {
+        let step = checkpoint.saved.position.step;
+        let derive_position = || self.derive_data_position(step, checkpoint.skipped_step_count);
+        let start = checkpoint.data_position.clone().unwrap_or_else(derive_position).sequence_counts;
+        self.count_scheduled_sequences(step, step_count)
+            .iter()
+            .all(|(digest, count)| count.saturating_add(*start.get(digest).unwrap_or(&0)) <= MAX_SKIPPED_POSITION)
+    }
+
+    /// Moves a recorded position past the batches of the `step_count` steps after the saved one.
+    pub(crate) fn skip_scheduled_batches(&mut self, step_count: u64) {
+        let counts = self.count_scheduled_sequences(self.get_saved_step(), step_count);
+        let Some(position) = &mut self.checkpoints.data_position else { return };
+        for (digest, count) in counts {
+            let total = position.sequence_counts.entry(digest).or_default();
+            // The batch size may have risen since `can_skip_batches`.
+            *total += count.min(MAX_SKIPPED_POSITION.saturating_sub(*total));
         }
     }
 

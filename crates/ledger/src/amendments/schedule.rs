@@ -3,15 +3,18 @@
 //! All unsaved steps have the same settings: the first step of a change starts only once its predecessor is saved, and
 //! in a new attempt.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::settings::select_update_changes;
 use super::{AmendmentRefusal, Mixture, SettingChanges};
-use crate::Ledger;
+use crate::feature::Feature;
 use crate::version::Digest;
+use crate::{Ledger, RunConfig};
 
 const MAX_CHANGE_COUNT: usize = 64;
 
@@ -60,9 +63,31 @@ impl Ledger {
 
     /// The datasets of the unsaved steps.
     pub fn get_mixture(&self) -> Mixture {
-        let scheduled = self.list_changes_until(self.get_saved_step() + 1).filter_map(|change| change.mixture.as_ref());
+        self.get_step_mixture(self.get_saved_step() + 1)
+    }
+
+    fn get_step_mixture(&self, step: u64) -> Mixture {
+        let scheduled = self.list_changes_until(step).filter_map(|change| change.mixture.as_ref());
         let digest = self.amendments.dataset_digest.unwrap_or(Digest(self.genesis.dataset_digest));
         scheduled.last().cloned().unwrap_or_else(|| Mixture::from_dataset(digest))
+    }
+
+    /// Divides `steps` at the first step of each change.
+    pub(super) fn list_schedule_segments(&self, steps: Range<u64>) -> Vec<(Range<u64>, RunConfig, Mixture)> {
+        let first_steps = self.amendments.schedule.iter().filter_map(|change| change.first_step);
+        let bounds =
+            BTreeSet::from_iter(first_steps.filter(|step| steps.contains(step)).chain([steps.start, steps.end]));
+        let create_segment =
+            |(&start, &end)| (start..end, self.derive_step_config(start), self.get_step_mixture(start));
+        bounds.iter().zip(bounds.iter().skip(1)).map(create_segment).collect()
+    }
+
+    fn derive_step_config(&self, step: u64) -> RunConfig {
+        if self.amendments.schedule.is_empty() && self.amendments.settings.is_empty() {
+            return self.get_config().clone();
+        }
+        let config = self.genesis.derive_config(&self.collect_setting_changes(step));
+        config.expect("validate_schedule has checked every step")
     }
 
     /// Whether `step` has run or will run with the present settings and datasets.
@@ -98,6 +123,10 @@ impl Ledger {
         }
         amended.validate_schedule()?;
         amended.apply_due_changes(&self.get_mixture());
+        if self.is_active(Feature::SafetyRules) && !amended.is_well_formed() {
+            let reason = format!("with {change}, the run's token count or data position would overflow");
+            return Err(AmendmentRefusal::InvalidValue(reason));
+        }
         amended.abort_attempt();
         *self = amended;
         Ok(())
@@ -139,7 +168,7 @@ impl Ledger {
     }
 
     pub(super) fn refresh_config(&mut self) {
-        let config = self.genesis.derive_config(&self.get_setting_changes());
-        self.genesis = Arc::new(self.genesis.replace_config(config.expect("validate_schedule has checked every step")));
+        let config = self.derive_step_config(self.get_saved_step().saturating_add(1));
+        self.genesis = Arc::new(self.genesis.replace_config(config));
     }
 }

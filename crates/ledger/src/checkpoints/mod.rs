@@ -1,17 +1,22 @@
 //! Checkpoints: saved versions that the vetted members of every stage keep (`journal/checkpoints.md`).
 
+mod ancestry;
 mod divergence;
+mod expiry;
 mod rollback;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use self::ancestry::Ancestors;
 pub use self::divergence::Divergence;
 use self::divergence::LossTrend;
 pub use self::rollback::{Cancellation, Rollback};
 use crate::admission::{FounderAction, Proposal};
-use crate::amendments::DataPosition;
+use crate::amendments::{DataPosition, MAX_SKIPPED_POSITION};
 use crate::feature::Feature;
 use crate::version::{Position, Version};
 use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, SavedVersion};
@@ -45,7 +50,7 @@ pub enum CheckpointKind {
     Periodic,
     /// It stays until the founders release it.
     Pinned,
-    /// The version that the last rollback replaced.
+    /// The version that a rollback replaced, or that the pending one is going to replace.
     Superseded,
 }
 
@@ -62,6 +67,11 @@ pub struct Checkpoint {
     loss_trend: Option<LossTrend>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) data_position: Option<DataPosition>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(crate) ancestors: Ancestors,
+    /// Where the founders' present warm-up began on this version's timeline. `None` if the version predates it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) first_warmup_step: Option<u64>,
 }
 
 impl Checkpoint {
@@ -72,7 +82,7 @@ impl Checkpoint {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckpointState {
-    /// In the order of expiry: those of abandoned timelines, and then the ancestors of the saved version.
+    /// Those of abandoned timelines, and then the ancestors of the saved version.
     pub retained: Vec<Checkpoint>,
     pub rollback: Option<Rollback>,
     /// Set while the last rollback is one that was cancelled.
@@ -88,9 +98,29 @@ pub struct CheckpointState {
     /// That of the saved version. Without scheduled changes it follows from the step and `skipped_step_count`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) data_position: Option<DataPosition>,
+    /// The checkpoint, of any kind, with the version that the last rollback replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replaced_position: Option<Position>,
+    /// By proposal ID. Every other executed proposal of a rollback is pending or has taken effect.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    cancelled_proposals: BTreeMap<[u8; 16], Cancellation>,
+    /// Whether the run was paused when the founders ended it, so that a rollback must not restart training.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(crate) is_paused_after_rollback: bool,
 }
 
 impl CheckpointState {
+    /// Whether `checkpoint` undoes a rollback. A periodic one keeps its kind, so the next rollback does not drop it.
+    pub fn is_superseded(&self, checkpoint: &Checkpoint) -> bool {
+        let is_replaced = checkpoint.is_abandoned && self.replaced_position == Some(checkpoint.saved.position);
+        checkpoint.kind == CheckpointKind::Superseded || (checkpoint.kind == CheckpointKind::Periodic && is_replaced)
+    }
+
+    /// Whether a new request may share the pinned version at `position`, which is not the served one.
+    pub(crate) fn is_shareable(&self, position: Position) -> bool {
+        self.get_served_checkpoint().is_none() && position.epoch >= self.timeline_epoch
+    }
+
     pub fn find_checkpoint(&self, position: Position) -> Option<&Checkpoint> {
         self.retained.iter().find(|checkpoint| checkpoint.saved.position == position)
     }
@@ -101,11 +131,13 @@ impl CheckpointState {
     }
 
     pub(crate) fn is_well_formed(&self, stage_count: usize) -> bool {
-        let is_well_formed = |Checkpoint { saved, skipped_step_count, .. }: &Checkpoint| {
-            saved.stages.len() == stage_count && saved.position.step.max(*skipped_step_count) < MAX_COUNTER
+        let is_well_formed = |checkpoint @ Checkpoint { saved, ancestors, .. }: &Checkpoint| {
+            saved.stages.len() == stage_count
+                && saved.position.step < MAX_COUNTER
+                && checkpoint.get_data_cursor().is_well_formed()
+                && ancestors.iter().all(|(position, cursor)| position.step < MAX_COUNTER && cursor.is_well_formed())
         };
-        let positions = self.retained.iter().map(|checkpoint| &checkpoint.data_position).chain([&self.data_position]);
-        positions.flatten().all(DataPosition::is_well_formed)
+        self.data_position.iter().all(DataPosition::is_well_formed)
             && self.retained.iter().all(is_well_formed)
             && self.skipped_step_count <= rollback::MAX_SKIPPED_STEP_COUNT
     }
@@ -155,6 +187,8 @@ pub enum CheckpointRefusal {
     NoHolder { step: u64, stage_index: usize },
     #[error("the run would skip {0} steps of data, but the limit is {limit}", limit = rollback::MAX_SKIPPED_STEP_COUNT)]
     TooManySkippedSteps(u64),
+    #[error("skipping {0} steps would take a dataset's position beyond {MAX_SKIPPED_POSITION} sequences")]
+    TooManySkippedSequences(u64),
     #[error("no rollback of attempt {0} is prepared in every stage")]
     UnpreparedRollback(u64),
 }
@@ -181,7 +215,10 @@ impl Ledger {
             self.checkpoints.retained.iter().filter(|checkpoint| checkpoint.kind == CheckpointKind::Pinned);
         match proposal.terms.action {
             FounderAction::PinCheckpoint => pinned.next_back().is_some_and(|checkpoint| !checkpoint.is_complete),
-            ref action => action.is_rollback() && self.checkpoints.rollback.is_some(),
+            ref action => {
+                let is_own = |rollback: &Rollback| rollback.proposal_id.is_none_or(|id| id == proposal.terms.id);
+                action.is_rollback() && self.checkpoints.rollback.as_ref().is_some_and(is_own)
+            }
         }
     }
 
@@ -213,30 +250,22 @@ impl Ledger {
         }
     }
 
-    /// Drops a checkpoint only once enough later ones are complete.
-    fn expire_checkpoints(&mut self) {
-        let mut retained = std::mem::take(&mut self.checkpoints.retained);
-        let CheckpointState { rollback, divergence, .. } = &self.checkpoints;
-        let positions_in_use = [
-            rollback.as_ref().map(|rollback| rollback.position),
-            divergence.as_ref().and_then(|divergence| divergence.served_position),
-        ];
-        let mut later_positions = Vec::new();
-        retained.reverse();
-        retained.retain_mut(|checkpoint| {
-            checkpoint.is_complete = checkpoint.is_complete || self.find_min_holder_count(checkpoint).0 >= 2;
-            let position = checkpoint.saved.position;
-            let later_count = match checkpoint.kind {
-                CheckpointKind::Periodic => later_positions.len(),
-                CheckpointKind::Superseded => later_positions.iter().filter(|later| **later > position).count(),
-                CheckpointKind::Pinned => 0,
-            };
-            later_positions
-                .extend((checkpoint.is_complete && checkpoint.kind == CheckpointKind::Periodic).then_some(position));
-            later_count < self.get_config().checkpoints.periodic_count || positions_in_use.contains(&Some(position))
-        });
-        retained.reverse();
-        self.checkpoints.retained = retained;
+    /// Runs after every entry, because holders, settings and the checkpoints in use may have changed.
+    pub(crate) fn cancel_impossible_rollback(&mut self) {
+        self.cancel_sourceless_rollback();
+        if self.is_active(Feature::SafetyRules) {
+            self.expire_checkpoints();
+        }
+    }
+
+    /// Converts the checkpoints of a run that began without [`Feature::SafetyRules`].
+    pub(crate) fn convert_checkpoints(&mut self) {
+        self.checkpoints.infer_ancestors();
+        self.checkpoints.record_skipped_batches(self.get_saved_step());
+        let first_warmup_step = self.get_first_warmup_step();
+        for checkpoint in &mut self.checkpoints.retained {
+            checkpoint.first_warmup_step = first_warmup_step.filter(|step| *step <= checkpoint.saved.position.step);
+        }
     }
 
     /// Runs after the initial weights or an update were saved.
@@ -269,7 +298,10 @@ impl Ledger {
         let Some(mut saved) = self.saved.clone() else { return };
         saved.stages.iter_mut().for_each(|stage| stage.holders.clear());
         let CheckpointState { skipped_step_count, loss_trend, .. } = self.checkpoints;
+        let is_recorded = self.is_active(Feature::SafetyRules);
         self.checkpoints.retained.push(Checkpoint {
+            ancestors: if is_recorded { self.checkpoints.collect_saved_ancestors() } else { Ancestors::new() },
+            first_warmup_step: self.get_first_warmup_step().filter(|step| is_recorded && *step <= saved.position.step),
             saved,
             kind,
             is_complete: false,

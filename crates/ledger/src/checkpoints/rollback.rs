@@ -8,6 +8,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, CheckpointKind, CheckpointRefusal, CheckpointState};
+use crate::admission::{FounderAction, Proposal};
+use crate::feature::Feature;
 use crate::version::Position;
 use crate::{Ledger, MemberId, Refusal};
 
@@ -24,6 +26,9 @@ pub struct Rollback {
     skipped_step_count: u64,
     /// The members that have verified the checkpoint, hold it durably, and have not restarted since.
     pub prepared_members: BTreeSet<MemberId>,
+    /// `None` if the rollback began before [`Feature::SafetyRules`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) proposal_id: Option<[u8; 16]>,
 }
 
 /// A rollback that ended without changing the saved version.
@@ -32,13 +37,45 @@ pub struct Cancellation {
     step: u64,
     /// The stage that has lost the checkpoint. `None` if the founders have cancelled the rollback.
     pub lost_stage_index: Option<usize>,
+    /// The step of the later rollback with which the founders have replaced it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replacement_step: Option<u64>,
 }
 
 impl fmt::Display for Cancellation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "the rollback to step {} was cancelled", self.step)?;
+        if let Some(step) = self.replacement_step {
+            write!(formatter, " by a later rollback to step {step}")?;
+        }
         self.lost_stage_index
             .map_or(Ok(()), |index| write!(formatter, ", because stage {index} has no available intact copy"))
+    }
+}
+
+impl CheckpointState {
+    /// A superseded checkpoint becomes periodic, because the next rollback would drop it.
+    fn retain_rollback_target(&mut self, position: Position) {
+        for Checkpoint { saved, kind, .. } in &mut self.retained {
+            if saved.position == position && *kind == CheckpointKind::Superseded {
+                *kind = CheckpointKind::Periodic;
+            }
+        }
+    }
+
+    /// Keeps the checkpoint of the version at `saved_step`, which a rollback replaces, and returns its position.
+    fn supersede_saved_version(&mut self, saved_step: u64) -> Option<Position> {
+        let current = self.list_ancestors().filter(|checkpoint| checkpoint.saved.position.step == saved_step);
+        let current = Vec::from_iter(current.map(|checkpoint| (checkpoint.saved.position, checkpoint.kind)));
+        let &(position, kind) = current.last()?;
+        if kind == CheckpointKind::Superseded {
+            // A second copy of a checkpoint that has lost holders does not take the place of a trained version.
+            let is_superseded = |checkpoint: &Checkpoint| checkpoint.kind == CheckpointKind::Superseded;
+            let positions = self.retained.iter().filter(|other| is_superseded(other)).map(|other| other.saved.position);
+            let kept_positions = [Some(position), positions.min().filter(|_| current.len() > 1)];
+            self.retained.retain(|other| !is_superseded(other) || kept_positions.contains(&Some(other.saved.position)));
+        }
+        Some(position)
     }
 }
 
@@ -57,14 +94,36 @@ impl Ledger {
         })
     }
 
+    /// Makes the saved step the last. `Extend` then continues even a paused run, but a rollback does not.
+    pub(crate) fn end_training(&mut self) {
+        let was_paused = self.is_paused || self.checkpoints.is_paused_after_rollback;
+        // `Extend` must not continue a diverged run, whose containment is suspended.
+        self.set_schedule(self.get_saved_step(), self.checkpoints.divergence.is_some());
+        self.checkpoints.is_paused_after_rollback = was_paused && self.is_active(Feature::SafetyRules);
+    }
+
+    /// Returns why the executed `proposal` of a rollback has not taken effect, unless it has or is pending.
+    pub fn find_cancellation(&self, proposal: &Proposal) -> Option<Cancellation> {
+        let CheckpointState { cancelled_proposals, cancellation, .. } = &self.checkpoints;
+        let (FounderAction::RollBack { step, .. } | FounderAction::RollBackTo { position: Position { step, .. }, .. }) =
+            proposal.terms.action
+        else {
+            return None;
+        };
+        // Before `Feature::SafetyRules`, the ledger records only the last rollback's outcome, without an ID.
+        let unattributed = cancellation.filter(|last| last.step == step && cancelled_proposals.is_empty());
+        cancelled_proposals.get(&proposal.terms.id).copied().or(unattributed)
+    }
+
     pub(crate) fn begin_rollback(
         &mut self,
+        proposal: &Proposal,
         step: u64,
         epoch: Option<u64>,
         skipped_step_count: u64,
     ) -> Result<(), CheckpointRefusal> {
         let index = self.find_checkpoint_index(step, epoch, |checkpoint| checkpoint.is_complete)?;
-        let checkpoint = &self.checkpoints.retained[index];
+        let (checkpoint, newly_skipped_count) = (&self.checkpoints.retained[index], skipped_step_count);
         if let Some(stage_index) = self.find_stage_without_source(checkpoint) {
             return Err(CheckpointRefusal::NoHolder { step, stage_index });
         }
@@ -73,22 +132,34 @@ impl Ledger {
         if skipped_step_count > MAX_SKIPPED_STEP_COUNT {
             return Err(CheckpointRefusal::TooManySkippedSteps(skipped_step_count));
         }
-        if let kind @ CheckpointKind::Superseded = &mut self.checkpoints.retained[index].kind {
-            *kind = CheckpointKind::Periodic;
+        let has_safety_rules = self.is_active(Feature::SafetyRules);
+        if has_safety_rules {
+            if !self.can_skip_batches(checkpoint, newly_skipped_count) {
+                return Err(CheckpointRefusal::TooManySkippedSequences(newly_skipped_count));
+            }
+            self.end_pending_rollback(None, Some(step));
+        } else {
+            self.checkpoints.retain_rollback_target(position);
         }
         if self.find_current_checkpoint().is_none() {
-            self.checkpoints.retained.retain(|checkpoint| checkpoint.kind != CheckpointKind::Superseded);
+            if has_safety_rules {
+                self.drop_unused_superseded_checkpoint(Some(position));
+            } else {
+                self.checkpoints.retained.retain(|checkpoint| checkpoint.kind != CheckpointKind::Superseded);
+            }
             self.add_checkpoint(CheckpointKind::Superseded);
         }
         self.abort_attempt();
         self.checkpoints.cancellation = None;
         let (attempt, prepared_members) = (self.attempt, BTreeSet::new());
-        self.checkpoints.rollback = Some(Rollback { attempt, position, skipped_step_count, prepared_members });
+        let proposal_id = has_safety_rules.then_some(proposal.terms.id);
+        self.checkpoints.rollback =
+            Some(Rollback { attempt, position, skipped_step_count, prepared_members, proposal_id });
         Ok(())
     }
 
-    /// Runs after every entry, because the last holder of a stage may report a damaged copy or leave.
-    pub(crate) fn cancel_impossible_rollback(&mut self) {
+    /// The last holder of a stage may have reported a damaged copy or left.
+    pub(super) fn cancel_sourceless_rollback(&mut self) {
         let target =
             self.checkpoints.rollback.as_ref().and_then(|rollback| self.checkpoints.find_checkpoint(rollback.position));
         if let Some(stage_index) = target.and_then(|target| self.find_stage_without_source(target)) {
@@ -97,10 +168,34 @@ impl Ledger {
     }
 
     pub(crate) fn cancel_rollback(&mut self, lost_stage_index: Option<usize>) {
-        if let Some(rollback) = self.checkpoints.rollback.take() {
-            self.checkpoints.cancellation = Some(Cancellation { step: rollback.position.step, lost_stage_index });
+        if let Some(cancellation) = self.end_pending_rollback(lost_stage_index, None) {
+            self.checkpoints.cancellation = Some(cancellation);
+            if self.is_active(Feature::SafetyRules) {
+                self.drop_unused_superseded_checkpoint(None);
+            }
             self.abort_attempt();
         }
+    }
+
+    /// Records the outcome of the pending rollback's proposal.
+    fn end_pending_rollback(
+        &mut self,
+        lost_stage_index: Option<usize>,
+        replacement_step: Option<u64>,
+    ) -> Option<Cancellation> {
+        let Rollback { position, proposal_id, .. } = self.checkpoints.rollback.take()?;
+        let cancellation = Cancellation { step: position.step, lost_stage_index, replacement_step };
+        self.checkpoints.cancelled_proposals.extend(proposal_id.map(|id| (id, cancellation)));
+        Some(cancellation)
+    }
+
+    /// Drops the checkpoint of the saved version that an unfinished rollback has added, unless it is at `kept_position`.
+    fn drop_unused_superseded_checkpoint(&mut self, kept_position: Option<Position>) {
+        let saved_step = self.get_saved_step();
+        self.checkpoints.retained.retain(|Checkpoint { saved, kind, is_abandoned, .. }| {
+            let is_unused = *kind == CheckpointKind::Superseded && !is_abandoned && saved.position.step == saved_step;
+            !is_unused || Some(saved.position) == kept_position
+        });
     }
 
     fn list_prepared_members(&self, rollback: &Rollback, stage_index: usize) -> BTreeSet<MemberId> {
@@ -130,20 +225,34 @@ impl Ledger {
         else {
             return Err(CheckpointRefusal::UnpreparedRollback(attempt).into());
         };
-        let previous_mixture = self.get_mixture();
-        let mut retained = std::mem::take(&mut self.checkpoints.retained);
-        let Checkpoint { mut saved, loss_trend, data_position, .. } = retained[index].clone();
-        let newly_skipped_count = rollback.skipped_step_count.saturating_sub(retained[index].skipped_step_count);
-        for (offset, checkpoint) in retained[index..].iter_mut().enumerate() {
-            checkpoint.is_abandoned = offset > 0;
+        let (previous_mixture, target) = (self.get_mixture(), self.checkpoints.retained[index].clone());
+        let newly_skipped_count = rollback.skipped_step_count.saturating_sub(target.skipped_step_count);
+        let newly_skipped_count = newly_skipped_count.min(MAX_SKIPPED_STEP_COUNT);
+        let (has_safety_rules, mut replaced_position) = (self.is_active(Feature::SafetyRules), None);
+        if has_safety_rules {
+            self.checkpoints.retain_rollback_target(rollback.position);
+            replaced_position = self.checkpoints.supersede_saved_version(self.get_saved_step());
+            self.checkpoints.select_timeline(&target);
+            self.restore_warmup(&target);
+        } else {
+            for (offset, checkpoint) in self.checkpoints.retained[index..].iter_mut().enumerate() {
+                checkpoint.is_abandoned = offset > 0;
+            }
+            self.checkpoints.retained.rotate_left(index + 1);
         }
-        retained.rotate_left(index + 1);
+        let Checkpoint { mut saved, loss_trend, data_position, .. } = target;
         for (stage_index, stage) in saved.stages.iter_mut().enumerate() {
             stage.holders = self.list_prepared_members(&rollback, stage_index);
         }
         let (step, skipped_step_count) = (saved.position.step, rollback.skipped_step_count);
+        let CheckpointState { retained, cancelled_proposals, is_paused_after_rollback, .. } =
+            std::mem::take(&mut self.checkpoints);
+        self.is_paused |= is_paused_after_rollback && step < self.total_steps;
         self.checkpoints = CheckpointState {
             retained,
+            replaced_position,
+            cancelled_proposals,
+            is_paused_after_rollback,
             timeline_epoch: self.next_epoch,
             skipped_step_count,
             loss_trend,
@@ -155,7 +264,12 @@ impl Ledger {
         (self.saved, self.total_steps) = (Some(saved), self.total_steps.max(step));
         (self.plans, self.depth_change, self.serving.validation) = Default::default();
         self.apply_due_changes(&previous_mixture);
-        self.skip_batches(newly_skipped_count.min(MAX_SKIPPED_STEP_COUNT));
+        if has_safety_rules {
+            self.skip_scheduled_batches(newly_skipped_count);
+            self.checkpoints.record_skipped_batches(step);
+        } else {
+            self.skip_batches(newly_skipped_count);
+        }
         self.abort_attempt();
         // The checkpoint's boundaries are still in the bases of its own epoch.
         self.begin_rotation(self.next_epoch, step)

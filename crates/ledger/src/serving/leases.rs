@@ -118,10 +118,20 @@ impl ServingLedger {
     }
 }
 
-/// Returns `saved_position` if there is room to pin it, and otherwise the newer of `pinned_positions`.
-fn select_position(saved_position: Position, pinned_positions: &BTreeSet<Position>) -> Position {
-    let has_room = pinned_positions.contains(&saved_position) || pinned_positions.len() < MAX_PINNED_VERSION_COUNT;
-    pinned_positions.last().copied().filter(|_| !has_room).unwrap_or(saved_position)
+/// Whether a new request may get the pinned version at `position`. An abandoned or diverged one only finishes its answers.
+fn is_selectable(run: RunView, position: Position) -> bool {
+    !run.is_active(Feature::SafetyRules)
+        || run.saved.is_some_and(|saved| saved.position == position)
+        || run.checkpoints.is_shareable(position)
+}
+
+/// Returns the served version if there is room to pin it, and otherwise the newer of `pinned_positions` if it is selectable.
+fn select_position(run: RunView, pinned_positions: &BTreeSet<Position>) -> Option<Position> {
+    let saved_position = run.saved?.position;
+    if pinned_positions.contains(&saved_position) || pinned_positions.len() < MAX_PINNED_VERSION_COUNT {
+        return Some(saved_position);
+    }
+    pinned_positions.last().copied().filter(|position| is_selectable(run, *position))
 }
 
 impl ServingLedger {
@@ -131,8 +141,10 @@ impl ServingLedger {
         other_pins: &BTreeSet<(Purpose, Position)>,
     ) -> Option<AvailableVersions> {
         let saved_position = run.saved.filter(|_| run.is_active(Feature::StepBoundReceipts))?.position;
-        let pinned = self.get_positions(Purpose::Generation, other_pins);
-        Some(AvailableVersions { newest: select_position(saved_position, &pinned), pinned })
+        let mut pinned = self.get_positions(Purpose::Generation, other_pins);
+        let newest = select_position(run, &pinned).unwrap_or(saved_position);
+        pinned.retain(|position| is_selectable(run, *position));
+        Some(AvailableVersions { newest, pinned })
     }
 
     pub(crate) fn apply_command(
@@ -185,7 +197,7 @@ impl ServingLedger {
         lease.pins.retain(|pin| !update.released_pins.contains(pin));
         let Some(saved) = run.saved else { return };
         for &purpose in &update.acquired_purposes {
-            let position = select_position(saved.position, &self.get_positions(purpose, &lease.pins));
+            let Some(position) = select_position(run, &self.get_positions(purpose, &lease.pins)) else { continue };
             if position == saved.position {
                 self.versions.insert(position, saved.stages.iter().map(|stage| stage.digest).collect());
             } else if purpose == Purpose::Scoring {
@@ -209,6 +221,10 @@ impl ServingLedger {
                     metering.add_served_tokens(operator, stage_index, token_count);
                 }
             }
+        }
+        if run.saved.is_some() && select_position(run, &self.get_positions(Purpose::Generation, &lease.pins)).is_none()
+        {
+            return;
         }
         let versions = self.get_available_versions(run, &lease.pins);
         for (request_id, request) in &update.reservations {

@@ -24,7 +24,7 @@ impl fmt::Display for CheckpointStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let note = match self.kind {
             _ if self.min_holder_count == 0 => ", a stage has no holder",
-            CheckpointKind::Superseded => ", before the last rollback",
+            CheckpointKind::Superseded => ", before a rollback",
             CheckpointKind::Periodic if self.is_abandoned => ", rolled back",
             CheckpointKind::Pinned if self.is_abandoned => ", pinned, rolled back",
             CheckpointKind::Periodic => "",
@@ -39,7 +39,7 @@ pub(super) fn list_checkpoints(ledger: &Ledger) -> Vec<CheckpointStatus> {
     let mut statuses = Vec::from_iter(complete.map(|checkpoint| CheckpointStatus {
         step: checkpoint.saved.position.step,
         epoch: checkpoint.saved.position.epoch,
-        kind: checkpoint.kind,
+        kind: if ledger.checkpoints.is_superseded(checkpoint) { CheckpointKind::Superseded } else { checkpoint.kind },
         is_abandoned: checkpoint.is_abandoned,
         training_loss: checkpoint.saved.training_loss,
         min_holder_count: ledger.find_min_holder_count(checkpoint).0,

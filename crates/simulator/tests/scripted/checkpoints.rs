@@ -50,7 +50,7 @@ fn rollback_repeats_or_skips_batches_and_can_be_undone() {
     cluster.execute_action(0, FounderAction::Pause);
     let superseded_step = cluster.ledger.get_saved_step();
     roll_back(&mut cluster, 4, 0);
-    assert_eq!(cluster.ledger.locate_microbatch(5, 0)[0].1.start, 4 * 6);
+    assert_eq!(cluster.ledger.locate_microbatch(5, 0)[0].1.start, (4 + 2) * 6);
     cluster.wait_until(|cluster| list_steps(cluster).contains(&superseded_step));
     roll_back(&mut cluster, superseded_step, 0);
     assert_eq!(cluster.ledger.locate_microbatch(20, 0)[0].1.start, 21 * 6);
