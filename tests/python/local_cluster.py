@@ -10,12 +10,13 @@ from typing import Any
 from running_cluster import RunningCluster, allocate_http_address
 
 TIMEOUT_SECONDS = 120
-SMALL_MODEL_CONFIG = """
+SMALL_MODEL_SHAPE = """
 [model]
 width = 32
 ffn_width = 64
 head_count = 2
-
+"""
+SMALL_MODEL_CONFIG = f"""{SMALL_MODEL_SHAPE}
 [serving]
 validation_interval = "2s"
 """
@@ -57,7 +58,9 @@ def run_cluster(
 ) -> Iterator[LocalCluster]:
     """Starts three stages of a small model, and yields once a step is saved and the API key exists."""
     config_file = directory / "config.toml"
-    config_file.write_text(SMALL_MODEL_CONFIG + serving_config)
+    # An imported model has its own shape.
+    config = SMALL_MODEL_CONFIG.removeprefix(SMALL_MODEL_SHAPE if "--import" in options else "")
+    config_file.write_text(config + serving_config)
     arguments = ["--config", config_file, "--stages", 3, "--replicas", 3, "--steps", step_count, "--batch-tokens", 1024]
     arguments += ["--rotation-interval", rotation_interval, "--seed", 1, "--keep-running", *options]
     with ExitStack() as stack:

@@ -167,6 +167,7 @@ def test_chat_answers_equal_those_of_transformers(tmp_path: Path) -> None:
     ("file_name", "settings", "expected_error"),
     [
         ("config.json", {"rope_parameters": {"type": "linear", "factor": 2}}, "rope_parameters.type"),
+        ("config.json", {"is_causal": False}, "is_causal"),
         ("config.json", {"max_position_embeddings": 64}, "max_position_embeddings"),
         ("tokenizer_config.json", {"chat_template": "{{ missing_function() }}"}, "cannot render a test chat"),
     ],

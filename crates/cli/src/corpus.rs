@@ -9,6 +9,7 @@ use shapeshift_data::{
     CorpusSummary, DataError, Dataset, DatasetManifest, Format, PrepareOptions, Progress, SkipReason, is_prepared_from,
     prepare_dataset_with_progress,
 };
+use shapeshift_protocol::Feature;
 use shapeshift_protocol::config::RunConfig;
 
 /// The size of the final validation of `local` and `reference`, if the validation split is that large.
@@ -49,7 +50,15 @@ impl CorpusOptions {
         let Self { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines, drop_blank_lines } =
             self.clone();
         let keep_blank_lines = (keep_blank_lines || drop_blank_lines).then_some(keep_blank_lines);
-        PrepareOptions { corpus, validation_corpus, tokenizer, text_field, format, keep_blank_lines }
+        PrepareOptions {
+            corpus,
+            validation_corpus,
+            tokenizer,
+            text_field,
+            format,
+            keep_blank_lines,
+            uses_released_format: false,
+        }
     }
 
     fn describe_paths(&self) -> String {
@@ -99,7 +108,9 @@ impl CorpusOptions {
                 warning.call_once(|| progress_bar.suspend(print_warning));
             }
         };
-        let result = operation(&self.to_prepare_options(), &report_progress);
+        let uses_released_format =
+            shapeshift_node::get_max_protocol_version()? < Feature::SafetyRules.get_protocol_version();
+        let result = operation(&PrepareOptions { uses_released_format, ..self.to_prepare_options() }, &report_progress);
         progress_bar.finish_and_clear();
         match result {
             Err(error @ DataError::TooFewTokens { .. }) => Err(error).context(self.describe_paths()),

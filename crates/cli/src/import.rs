@@ -5,19 +5,22 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use shapeshift_audit::Pipeline;
 use shapeshift_data::{ChatMessage, TOKENIZER_SETTINGS_FILE_NAMES, Tokenizer};
-use shapeshift_import::ImportedModel;
+use shapeshift_import::{ImportedModel, resolve_model_directory};
 use shapeshift_model::{ModelConfig, Seed, StageState};
 use shapeshift_node::{create_private_directory, get_stage_file_name, write_private_file};
 use shapeshift_protocol::RunConfig;
+use shapeshift_protocol::config::ImportedModelConfig;
 use shapeshift_protocol::version::Digest;
 
 use crate::founder::generate_random_bytes;
-use crate::run_config::RunOptions;
+use crate::run_config::{RunOptions, list_differences};
 
 const DEFAULT_CONTEXT_LENGTH: usize = 512;
 /// The run's configuration in the output directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
 const TOKENIZER_FILE_NAME: &str = "tokenizer.json";
+/// Holds the name or the path from which the model was imported.
+const SOURCE_FILE_NAME: &str = "source.txt";
 
 #[derive(clap::Args)]
 pub struct ImportOptions {
@@ -38,9 +41,9 @@ pub fn import_model(
     mut config: RunConfig,
     output_directory: &Path,
 ) -> anyhow::Result<RunConfig> {
-    let ModelConfig { stage_count, max_haar_width, training_precision, .. } = config.model;
-    let model = ImportedModel::open(source, stage_count).with_context(|| format!("cannot import {source}"))?;
-    check_tokenizer(&model).with_context(|| format!("cannot import {source}"))?;
+    let stage_count = config.model.stage_count;
+    let model = open_model(source, &config.model).with_context(|| format!("cannot import {source}"))?;
+    let tokenizer = load_tokenizer(&model).with_context(|| format!("cannot import {source}"))?;
     let max_length = model.get_max_context_length();
     let file_length = run.has_setting("model", "sequence_length")?.then_some(config.model.sequence_length);
     let sequence_length = options.context_length.or(file_length).unwrap_or(DEFAULT_CONTEXT_LENGTH.min(max_length));
@@ -48,7 +51,13 @@ pub fn import_model(
         sequence_length <= max_length,
         "--context-length is {sequence_length}, but max_position_embeddings of {source} is {max_length}"
     );
-    config.model = ModelConfig { sequence_length, max_haar_width, training_precision, ..model.get_config().clone() };
+    config.model = combine_model_configs(&model, &config.model);
+    let conflicts = list_differences(&config, &run.apply_settings(&config)?)?;
+    let conflicts = Vec::from_iter(conflicts.into_iter().filter(|conflict| conflict.starts_with("model.")));
+    ensure!(conflicts.is_empty(), "--config conflicts with {source}, where {}", conflicts.join("; "));
+    config.model.sequence_length = sequence_length;
+    let vocabulary_digest = tokenizer.and_then(|tokenizer| tokenizer.compute_vocabulary_digest()).map(Digest);
+    config.imported_model = Some(ImportedModelConfig { max_position_embeddings: max_length, vocabulary_digest });
     config.imported_digests.clear();
     run.derive_import_defaults(&mut config)?;
     create_private_directory(output_directory)?;
@@ -68,12 +77,98 @@ pub fn import_model(
             write_private_file(&output_directory.join(name), &contents)?;
         }
     }
+    write_private_file(&output_directory.join(SOURCE_FILE_NAME), source.as_bytes())?;
     write_private_file(&output_directory.join(CONFIG_FILE_NAME), toml::to_string(&config)?.as_bytes())?;
     Ok(config)
 }
 
-/// Refuses a tokenizer with which the run could not answer: one that cannot be loaded or cannot render a chat.
-fn check_tokenizer(model: &ImportedModel) -> anyhow::Result<()> {
+fn open_model(source: &str, requested: &ModelConfig) -> anyhow::Result<ImportedModel> {
+    Ok(ImportedModel::open(source, requested.stage_count)?.with_block_layout(requested.block_layout)?)
+}
+
+/// Returns the shape of `model` with those settings of `requested` that a run may choose.
+fn combine_model_configs(model: &ImportedModel, requested: &ModelConfig) -> ModelConfig {
+    let ModelConfig { sequence_length, max_haar_width, training_precision, .. } = *requested;
+    ModelConfig { sequence_length, max_haar_width, training_precision, ..model.get_config().clone() }
+}
+
+/// Refuses a dataset's `tokenizer` whose vocabulary is not that of the imported model. `import_directory` may have the
+/// model's tokenizer, of which a configuration from release 0.3.0 or earlier has no digest.
+pub fn check_dataset_tokenizer(
+    config: &RunConfig,
+    tokenizer: &Tokenizer,
+    import_directory: Option<&Path>,
+) -> anyhow::Result<()> {
+    let path = import_directory.filter(|directory| directory.join(get_stage_file_name(0)).exists());
+    let path = path.map(|directory| directory.join(TOKENIZER_FILE_NAME)).filter(|path| path.exists());
+    let model_tokenizer = path.as_deref().map(Tokenizer::load).transpose()?;
+    let expected_digest = match &config.imported_model {
+        Some(model) => model.vocabulary_digest.map(|digest| digest.0),
+        None => model_tokenizer.as_ref().and_then(Tokenizer::compute_vocabulary_digest),
+    };
+    ensure!(
+        expected_digest.is_none() || expected_digest == tokenizer.compute_vocabulary_digest(),
+        "the dataset's tokenizer ({}) has another vocabulary than the imported model's; pass the model's tokenizer as \
+         --tokenizer",
+        if tokenizer.is_byte_tokenizer() {
+            "byte tokens".into()
+        } else {
+            format!("{} tokens", tokenizer.get_vocabulary_size())
+        }
+    );
+    if model_tokenizer.is_some_and(|expected| expected.get_config() != tokenizer.get_config()) {
+        eprintln!("warning: the dataset's special tokens or chat template replace those of the imported model");
+    }
+    Ok(())
+}
+
+/// Describes how the model `source` differs from the one that [`import_model`] wrote into `directory` for `stored`.
+pub fn compare_imported_model(source: &str, stored: &RunConfig, directory: &Path) -> anyhow::Result<Option<String>> {
+    let stored_source = std::fs::read_to_string(directory.join(SOURCE_FILE_NAME)).ok();
+    // A run does not need its source, which may have been deleted or be out of reach.
+    let model_directory = match resolve_model_directory(source) {
+        Ok(path) if directory.join(get_stage_file_name(0)).exists() => path,
+        Err(error) if stored_source.is_some_and(|name| name != source) => {
+            return Err(error).context("invalid --import");
+        }
+        result => {
+            let reason = result.err().map_or(format!("{} is missing", directory.display()), |error| error.to_string());
+            eprintln!("warning: the stored model is resumed, and cannot be compared with --import {source}: {reason}");
+            return Ok(None);
+        }
+    };
+    let model = open_model(&model_directory.to_string_lossy(), &stored.model)
+        .with_context(|| format!("cannot import {source}"))?;
+    let describe_difference =
+        |part: &str| Ok(Some(format!("the imported model differs from --import {source} in {part}")));
+    let shape =
+        ModelConfig { boundary_kind: stored.model.boundary_kind, ..combine_model_configs(&model, &stored.model) };
+    if shape != stored.model {
+        return describe_difference("its shape");
+    }
+    // `config.json` has the shape, and release 0.1.0 did not copy every file.
+    for name in
+        TOKENIZER_SETTINGS_FILE_NAMES.into_iter().chain([TOKENIZER_FILE_NAME]).filter(|name| *name != "config.json")
+    {
+        if std::fs::read(directory.join(name))
+            .is_ok_and(|bytes| std::fs::read(model_directory.join(name)).ok() != Some(bytes))
+        {
+            return describe_difference(name);
+        }
+    }
+    for stage_index in 0..stored.model.stage_count {
+        let requested = model.load_stage(stage_index, &Seed::from_bytes([0; 32]))?;
+        if requested.get_weights().as_slice()
+            != read_stage(&stored.model, directory, stage_index)?.get_weights().as_slice()
+        {
+            return describe_difference("its weights");
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the model's tokenizer, if it has one. Refuses one that cannot be loaded or cannot render a chat.
+fn load_tokenizer(model: &ImportedModel) -> anyhow::Result<Option<Tokenizer>> {
     let path = model.get_directory().join(TOKENIZER_FILE_NAME);
     let vocabulary_size = model.get_config().vocabulary_size;
     if !path.exists() {
@@ -83,23 +178,25 @@ fn check_tokenizer(model: &ImportedModel) -> anyhow::Result<()> {
         if !is_byte_model {
             eprintln!("warning: {} is missing, so tokens are bytes unless --tokenizer is given", path.display());
         }
-        return Ok(());
+        return Ok(None);
     }
     let tokenizer = Tokenizer::load(&path)?;
     let messages = ["system", "user"].map(|role| ChatMessage::from_text(role, "Hello"));
     // Some templates require a system message, and others refuse one.
     let result = tokenizer.encode_chat(&messages).or_else(|_| tokenizer.encode_chat(&messages[1..]));
-    result.map(drop).context("the chat template cannot render a test chat")
+    result.context("the chat template cannot render a test chat")?;
+    Ok(Some(tokenizer))
 }
 
 /// Reads the stages that [`import_model`] wrote into `directory`.
 pub fn read_stages(model: &ModelConfig, directory: &Path) -> anyhow::Result<Pipeline> {
-    let read_stage = |stage_index| {
-        let path = directory.join(get_stage_file_name(stage_index));
-        let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(StageState::from_safetensors(model, stage_index, &bytes)?.into())
-    };
-    (0..model.stage_count).map(read_stage).collect()
+    (0..model.stage_count).map(|stage_index| Ok(read_stage(model, directory, stage_index)?.into())).collect()
+}
+
+fn read_stage(model: &ModelConfig, directory: &Path, stage_index: usize) -> anyhow::Result<StageState> {
+    let path = directory.join(get_stage_file_name(stage_index));
+    let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(StageState::from_safetensors(model, stage_index, &bytes)?)
 }
 
 /// Writes one file per stage into `output_directory`, and returns the stages' digests.

@@ -10,6 +10,7 @@ mod corpus;
 mod data_directory;
 mod device;
 mod estimate;
+mod exit_code;
 mod founder;
 mod import;
 mod inference;
@@ -44,7 +45,7 @@ fn main() -> ExitCode {
         Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
         Err(error) => {
             eprintln!("error: {error:#}");
-            error.downcast_ref().map_or(1, shapeshift_node::NodeError::get_exit_code).into()
+            exit_code::get_exit_code(&error).into()
         }
     }
 }

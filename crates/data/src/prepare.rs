@@ -36,6 +36,8 @@ pub struct PrepareOptions {
     pub format: Option<Format>,
     /// Whether the blank lines of text files, such as paragraph breaks, are kept. `None` keeps them.
     pub keep_blank_lines: Option<bool>,
+    /// Whether conversations get the format version that release 0.3.0 reads, in which targets can repeat within a pass.
+    pub uses_released_format: bool,
 }
 
 impl Default for PrepareOptions {
@@ -47,6 +49,7 @@ impl Default for PrepareOptions {
             text_field: "text".to_owned(),
             format: None,
             keep_blank_lines: None,
+            uses_released_format: false,
         }
     }
 }
@@ -142,11 +145,12 @@ struct Preparation<'a> {
     tokenizer_definition: Option<String>,
     unknown_tokenizer_class: Option<String>,
     template_time: TemplateTime,
+    uses_released_format: bool,
     report_progress: &'a (dyn Fn(Progress) + Sync),
 }
 
 impl<'a> Preparation<'a> {
-    /// [`Rules::Version1`] take the tokenizer's settings from `stored_manifest`.
+    /// `stored_manifest` determines the format version and, under [`Rules::Version1`], the tokenizer's settings.
     fn new(
         options: &'a PrepareOptions,
         rules: Rules,
@@ -180,6 +184,9 @@ impl<'a> Preparation<'a> {
             tokenizer_definition,
             unknown_tokenizer_class,
             template_time,
+            uses_released_format: stored_manifest.map_or(options.uses_released_format, |manifest| {
+                manifest.format_version == CONVERSATION_FORMAT_VERSION
+            }),
             report_progress,
         })
     }
@@ -210,7 +217,9 @@ impl<'a> Preparation<'a> {
         let total_byte_count = file_sizes.sum::<Result<u64, DataError>>()?;
         let has_conversations = rules != Rules::Version1 && starts_with_conversation(&files.training, options, rules);
         let (format_version, token_width) = match has_conversations {
-            true if rules == Rules::Current => (DISJOINT_TARGETS_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH),
+            true if rules == Rules::Current && !self.uses_released_format => {
+                (DISJOINT_TARGETS_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH)
+            }
             true => (CONVERSATION_FORMAT_VERSION, shard::FLAGGED_TOKEN_WIDTH),
             false => (FORMAT_VERSION, shard::get_token_width(tokenizer.get_vocabulary_size())),
         };

@@ -8,7 +8,8 @@ use tokenizers::decoders::Decoder;
 use tokenizers::{DecodeOptions, EncodeOptions};
 
 use crate::chat::{self, ChatMessage};
-use crate::error::DataError;
+use crate::error::{DataError, WithPath};
+use crate::manifest::DatasetManifest;
 use crate::reader::starts_with_punctuation;
 use crate::template_environment::RenderOptions;
 use crate::tokenizer_files::{TokenizerFiles, read_tokenizer_files, resolve_tokenizer_path};
@@ -60,6 +61,16 @@ impl Tokenizer {
         let path = resolve_tokenizer_path(path);
         let TokenizerFiles { definition, config, .. } = read_tokenizer_files(&path, Rules::Current)?;
         Self::parse_definition(&path, definition.as_bytes(), config)
+    }
+
+    /// Loads the tokenizer of the dataset in `directory`, and verifies its hash.
+    pub fn load_from_dataset(directory: &Path, manifest: &DatasetManifest) -> Result<Self, DataError> {
+        let Some((file, identity)) = manifest.get_tokenizer_file().zip(manifest.tokenizer.as_ref()) else {
+            return Ok(Self::for_bytes());
+        };
+        file.verify(directory)?;
+        let path = directory.join(file.name);
+        Self::parse_definition(&path, &std::fs::read(&path).with_path(&path)?, identity.config.clone())
     }
 
     /// Parses the contents of a `tokenizer.json`. Errors name `path`.

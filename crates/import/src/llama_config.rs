@@ -68,6 +68,7 @@ pub(crate) fn read_llama_config(directory: &Path) -> Result<LlamaConfig, ImportE
         ("/hidden_act", json!("silu")),
         ("/attention_bias", json!(false)),
         ("/mlp_bias", json!(false)),
+        ("/is_causal", json!(true)),
         ("/rope_interleaved", json!(false)),
         ("/partial_rotary_factor", json!(1.0)),
         ("/rope_parameters/partial_rotary_factor", json!(1.0)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use shapeshift_model::{Layout, MatrixLayout, MatrixRole, ModelConfig, Seed, StageState, StageWeights};
+use shapeshift_model::{BlockLayout, Layout, MatrixLayout, MatrixRole, ModelConfig, Seed, StageState, StageWeights};
 
 use crate::checkpoint::Checkpoint;
 use crate::llama_config::read_llama_config;
@@ -42,6 +42,13 @@ impl ImportedModel {
             Self { directory, config, checkpoint, has_tied_embeddings, max_context_length: llama.max_context_length };
         model.check_tensor_names()?;
         Ok(model)
+    }
+
+    /// Divides the blocks among the stages by `block_layout`.
+    pub fn with_block_layout(mut self, block_layout: BlockLayout) -> Result<Self, ImportError> {
+        self.config.block_layout = block_layout;
+        self.config.validate()?;
+        Ok(self)
     }
 
     /// Returns the directory that holds the weights and the tokenizer.

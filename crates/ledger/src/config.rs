@@ -35,8 +35,22 @@ pub struct RunConfig {
     pub serving: ServingConfig,
     /// The digest of each stage of an imported model. Without them the initial weights are random.
     pub imported_digests: Vec<Digest>,
+    /// Absent in runs that start without [`Feature::SafetyRules`](crate::feature::Feature::SafetyRules).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub imported_model: Option<ImportedModelConfig>,
     pub containment: ContainmentConfig,
     pub checkpoints: CheckpointConfig,
+}
+
+/// What an imported model requires of its run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ImportedModelConfig {
+    /// The limit on `model.sequence_length`.
+    pub max_position_embeddings: usize,
+    /// Identifies the vocabulary of the model's tokenizer, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vocabulary_digest: Option<Digest>,
 }
 
 /// The batch and the length of the run.
@@ -209,6 +223,10 @@ impl RunConfig {
             digest_count,
             &requirement,
         )?;
+        if let Some(ImportedModelConfig { max_position_embeddings: limit, .. }) = self.imported_model {
+            let requirement = format!("at most the imported model's max_position_embeddings ({limit})");
+            require(sequence_length <= limit, "model.sequence_length", sequence_length, &requirement)?;
+        }
         let ServingConfig { cache_bytes, max_request_count, progress_timeout, validation_tokens, .. } = self.serving;
         require(
             (1 << 20..=1 << 44).contains(&cache_bytes),

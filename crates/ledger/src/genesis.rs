@@ -9,7 +9,7 @@ use serde_json::value::{RawValue, Value};
 
 use crate::admission::MINIMUM_VOTER_COUNT;
 use crate::config::RunConfig;
-use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
+use crate::feature::{BASE_PROTOCOL_VERSION, Feature, PROTOCOL_VERSION, check_protocol_version};
 use crate::identity::{PublicKey, compute_digest};
 use crate::migration::{insert_later_settings, normalize_version1_genesis};
 
@@ -94,12 +94,15 @@ impl Genesis {
     }
 
     /// Creates the genesis of a run that starts in `protocol_version`.
-    pub fn with_protocol_version(contents: GenesisContents, protocol_version: u32) -> Self {
+    pub fn with_protocol_version(mut contents: GenesisContents, protocol_version: u32) -> Self {
         #[derive(Serialize)]
         struct GenesisFile<'a> {
             protocol_version: u32,
             #[serde(flatten)]
             contents: &'a GenesisContents,
+        }
+        if protocol_version < Feature::SafetyRules.get_protocol_version() {
+            contents.config.imported_model = None;
         }
         let json = serde_json::to_string_pretty(&GenesisFile { protocol_version, contents: &contents });
         let json = json.and_then(RawValue::from_string).expect("a genesis is serializable");

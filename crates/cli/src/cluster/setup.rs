@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use shapeshift_audit::Pipeline;
 use shapeshift_data::Dataset;
-use shapeshift_model::ModelConfig;
 use shapeshift_network::format_emulated_address;
 use shapeshift_node::write_json;
 use shapeshift_protocol::RunConfig;
@@ -25,7 +24,7 @@ use crate::corpus::CorpusOptions;
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::device::DeviceOption;
 use crate::founder::{Founders, read_genesis};
-use crate::import::{ImportOptions, import_model, write_stages};
+use crate::import::{ImportOptions, check_dataset_tokenizer, compare_imported_model, import_model, write_stages};
 use crate::progress::print_line;
 use crate::run_config::{RunOptions, list_differences, read_toml};
 
@@ -133,7 +132,7 @@ pub fn open_cluster(options: &ClusterOptions) -> anyhow::Result<Cluster> {
     let scenario = scenario.unwrap_or_default().with_link(options.link)?;
     let directory = ClusterDirectory(std::path::absolute(&options.data_dir)?);
     if !directory.get_manifest_path().exists() {
-        options.apply_scenario(options.run.build_config()?, &scenario)?;
+        options.apply_scenario(options.run.build_initial_config(options.import.is_some())?, &scenario)?;
         if !directory.get_lock_path().exists() {
             check_unused_directory(&directory.0, "a local cluster's directory")?;
         }
@@ -176,7 +175,7 @@ fn remove_incomplete_run(directory: &ClusterDirectory) -> std::io::Result<()> {
 
 fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
     remove_incomplete_run(directory).with_context(|| format!("cannot clear {}", directory.0.display()))?;
-    let mut config = options.apply_scenario(options.run.build_config()?, scenario)?;
+    let mut config = options.apply_scenario(options.run.build_initial_config(options.import.is_some())?, scenario)?;
     if let Some((trained_config, stages)) = options.trained_model.as_deref() {
         config = trained_config.clone();
         config.training.steps = 0;
@@ -201,6 +200,7 @@ fn create_run(directory: &ClusterDirectory, options: &ClusterOptions, scenario: 
         );
     }
     let dataset = options.get_corpus(directory).prepare_for_run(&mut config, &directory.get_dataset_path())?;
+    check_dataset_tokenizer(&config, &dataset.get_tokenizer(), None)?;
     if options.trained_model.is_none() {
         options.run.derive_defaults(&mut config)?;
     }
@@ -244,7 +244,13 @@ fn get_digest(dataset: &Dataset) -> anyhow::Result<[u8; 32]> {
 /// rotation interval may differ, because founders can change them.
 fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scenario: &Scenario) -> anyhow::Result<()> {
     let (manifest, genesis) = (directory.read_manifest()?, read_genesis(&directory.get_genesis_path())?);
-    let mut config = options.apply_scenario(options.run.override_config(genesis.config.clone())?, scenario)?;
+    let is_imported = !genesis.config.imported_digests.is_empty();
+    let config = if is_imported {
+        options.run.override_imported_config(&genesis, options.import_options.context_length)?
+    } else {
+        options.run.override_config(genesis.config.clone())?
+    };
+    let mut config = options.apply_scenario(config, scenario)?;
     ensure!(
         !scenario.emulate_gpus,
         "emulate_gpus needs a new --data-dir, because its noise would destroy the stored model"
@@ -254,13 +260,12 @@ fn check_resumption(directory: &ClusterDirectory, options: &ClusterOptions, scen
     if options.corpus.is_specified() && !options.get_corpus(directory).matches_dataset(&directory.get_dataset_path())? {
         differences.push("the tokens differ from those of --corpus and --validation-corpus".to_owned());
     }
-    if !genesis.config.imported_digests.is_empty() {
-        let stored = &genesis.config;
-        let sequence_length = options.import_options.context_length.unwrap_or(stored.model.sequence_length);
-        config.model = ModelConfig { stage_count: config.model.stage_count, sequence_length, ..stored.model.clone() };
-        config.imported_digests.clone_from(&stored.imported_digests);
-    } else if options.import.is_some() {
-        differences.push("the initial weights were random, not those of --import".to_owned());
+    match &options.import {
+        Some(source) if is_imported => {
+            differences.extend(compare_imported_model(source, &genesis.config, &directory.get_import_path())?);
+        }
+        Some(_) => differences.push("the initial weights were random, not those of --import".to_owned()),
+        None => {}
     }
     let vocabulary_size = stored_dataset.get_tokenizer().get_vocabulary_size();
     config.model.vocabulary_size = config.model.vocabulary_size.max(vocabulary_size);

@@ -21,7 +21,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { model, output, import, run } = arguments;
     anyhow::ensure!(!output.exists(), "--output {} exists", output.display());
-    let config = import_model(&model, &import, &run, None, run.build_config()?, &output)?;
+    let config = import_model(&model, &import, &run, None, run.build_initial_config(true)?, &output)?;
     let (stage_count, output) = (config.model.stage_count, output.display());
     println!("Wrote {stage_count} stages to {output}. To start a run from them:");
     println!("  shapeshift prepare --tokenizer {output} ...");

@@ -1,9 +1,9 @@
 //! `shapeshift init`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use shapeshift_data::DatasetManifest;
+use shapeshift_data::{DatasetManifest, Tokenizer};
 use shapeshift_network::is_relay_url;
 use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::identity::PublicKey;
@@ -11,6 +11,7 @@ use shapeshift_protocol::identity::PublicKey;
 use crate::address::parse_relay_url;
 use crate::corpus::{fit_config_to_dataset, print_dataset_use};
 use crate::founder::{create_genesis, parse_contact};
+use crate::import::check_dataset_tokenizer;
 use crate::run_config::RunOptions;
 
 #[derive(clap::Args)]
@@ -46,6 +47,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let mut config = run.build_config()?;
     fit_config_to_dataset(&mut config, &manifest, "--dataset")?;
+    if !config.imported_digests.is_empty() {
+        let tokenizer = Tokenizer::load_from_dataset(&dataset, &manifest)?;
+        check_dataset_tokenizer(&config, &tokenizer, run.config.as_deref().and_then(Path::parent))?;
+    }
     run.derive_defaults(&mut config)?;
     let genesis = create_genesis(config, founders, voters, manifest.get_digest())?;
     shapeshift_node::write_json(&output, &genesis)?;

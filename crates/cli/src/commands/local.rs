@@ -275,10 +275,13 @@ async fn finish_training(
     let directory = supervisor.cluster.directory.0.clone();
     let mut validation_result = Ok(());
     if report.saved_step > 0 {
-        let max_sequence_count = get_validation_sequence_count(&supervisor.cluster.genesis.config);
-        let request = ControlRequest::Validate { max_sequence_count };
+        let validation = async {
+            // A proposal may have changed the sequence length.
+            let max_sequence_count = get_validation_sequence_count(request_ledger(&directory).await?.get_config());
+            request_scores(&directory, &ControlRequest::Validate { max_sequence_count }).await
+        };
         // Training has succeeded, so the report is written even if faults keep a stage away.
-        match supervisor.supervise_during(signals.run_until_signal(request_scores(&directory, &request))).await? {
+        match supervisor.supervise_during(signals.run_until_signal(validation)).await? {
             Some(Ok(scores)) => report.validation_loss = Some(scores.compute_loss()),
             Some(Err(error)) if !arguments.keep_running => validation_result = Err(error),
             Some(Err(error)) => supervisor.display.show_message(&format!("warning: no validation loss: {error:#}")),

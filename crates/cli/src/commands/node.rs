@@ -17,6 +17,7 @@ use shapeshift_testbed::units::{BitRate, ByteCount};
 use crate::address::{check_http_address, parse_listen_address, parse_relay_url};
 use crate::data_directory::{check_unused_directory, lock_directory};
 use crate::device::DeviceOption;
+use crate::exit_code::InvalidOption;
 use crate::founder::{generate_random_bytes, read_genesis, read_key, write_key};
 use crate::progress::print_line;
 use crate::runtime::{StopSignals, block_on, raise_descriptor_limit};
@@ -136,7 +137,12 @@ impl Arguments {
         }
         settings.dataset_url = self.dataset_url.clone().or(settings.dataset_url.take());
         if let Some(url) = &settings.dataset_url {
-            shapeshift_node::HttpSource::new(url, settings.s3_config_path.as_deref())?;
+            let s3_config_path = settings.s3_config_path.as_deref();
+            shapeshift_node::HttpSource::new(url, s3_config_path).map_err(|error| match s3_config_path {
+                // The file may be repaired before a restart.
+                Some(_) if url.starts_with("s3:") => anyhow::Error::new(error),
+                _ => InvalidOption(error.to_string()).into(),
+            })?;
         }
         if let Some(path) = &self.import {
             ensure!(path.is_dir(), "--import {} is not a directory", path.display());
@@ -169,21 +175,37 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     let stored_run_id = stored_genesis.as_ref().map(Genesis::get_run_id).or(stored_invitation.map(|it| it.run_id));
     arguments.override_settings(&mut settings)?;
     let invitation = settings.invitation.as_deref().map(str::parse::<InvitationToken>).transpose();
-    let invitation = invitation.context("invalid --invite")?;
+    let invitation = invitation.map_err(|error| InvalidOption(format!("invalid --invite: {error}")))?;
     let genesis = arguments.genesis.as_deref().map(read_genesis).transpose()?.or(stored_genesis);
     let run_ids = stored_run_id.into_iter().chain(genesis.as_ref().map(Genesis::get_run_id));
     let run_ids: BTreeSet<_> = run_ids.chain(invitation.as_ref().map(|it| it.run_id)).map(hex::encode).collect();
     ensure!(
         run_ids.len() <= 1,
-        "--data-dir {}, --invite and --genesis name different runs: {run_ids:?}",
-        directory.0.display()
+        InvalidOption(format!(
+            "--data-dir {}, --invite and --genesis name different runs: {run_ids:?}",
+            directory.0.display()
+        ))
     );
+    if arguments.import.is_some() && genesis.as_ref().is_some_and(|genesis| genesis.config.imported_digests.is_empty())
+    {
+        let message =
+            "the genesis has no imported_digests, so the run starts from random weights, not those of --import";
+        // A node that has already started with this command must be able to return.
+        ensure!(
+            genesis_path.exists(),
+            InvalidOption(format!("{message}; pass the import's config.toml to `init --config`"))
+        );
+        eprintln!("warning: {message}");
+    }
 
     let stored_key = key_path.exists().then(|| read_key(&key_path)).transpose()?;
     let given_key = arguments.key.as_deref().map(read_key).transpose()?;
     if let Some((stored, given)) = stored_key.as_ref().zip(given_key.as_ref()) {
         let (stored, given) = (stored.get_public_key(), given.get_public_key());
-        ensure!(stored == given, "{} belongs to identity {stored}, but --key is {given}", directory.0.display());
+        ensure!(
+            stored == given,
+            InvalidOption(format!("{} belongs to identity {stored}, but --key is {given}", directory.0.display()))
+        );
     }
     let is_new_key = stored_key.is_none() && given_key.is_none();
     let secret_key = stored_key.or(given_key).unwrap_or(SecretKey::from_bytes(generate_random_bytes()?));
@@ -191,10 +213,12 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     match (&invitation, &genesis) {
         (Some(invitation), _) => {
             let hint = if is_new_key { "; pass its key with --key" } else { "" };
-            invitation.redeem(identity).map_err(|error| anyhow::anyhow!("invalid --invite: {error}{hint}"))?;
+            invitation.redeem(identity).map_err(|error| InvalidOption(format!("invalid --invite: {error}{hint}")))?;
         }
         (None, Some(genesis)) if !genesis.get_voter_keys().contains(&identity) => {
-            bail!("identity {identity} is not a first voter of the genesis; pass a voter's --key, or --invite")
+            bail!(InvalidOption(format!(
+                "identity {identity} is not a first voter of the genesis; pass a voter's --key, or --invite"
+            )))
         }
         _ => {}
     }

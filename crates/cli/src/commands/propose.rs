@@ -363,7 +363,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Dataset { datasets, from_step: first_step, uploaded, first_dataset } => {
             let first_directory = first_dataset.or_else(|| Some(arguments.founder.data_dir.as_ref()?.join("dataset")));
             let first_directory = first_directory.context("pass --first-dataset DIR")?;
-            let mixture = Some(install_mixture(&genesis, &datasets, &first_directory, uploaded)?);
+            let mixture = Some(install_mixture(
+                &genesis,
+                &datasets,
+                &first_directory,
+                uploaded,
+                arguments.founder.data_dir.as_deref(),
+            )?);
             FounderAction::ScheduleChange(ScheduledChange { first_step, mixture, ..Default::default() })
         }
         Action::BillingKey { billing_key, allowance } => FounderAction::SetBillingKey { billing_key, allowance },

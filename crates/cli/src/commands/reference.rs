@@ -13,7 +13,7 @@ use shapeshift_testbed::report::{Report, StepRecord};
 
 use crate::corpus::{CorpusOptions, get_validation_sequence_count};
 use crate::device::DeviceOption;
-use crate::import::{ImportOptions, import_model, read_stages};
+use crate::import::{ImportOptions, check_dataset_tokenizer, import_model, read_stages};
 use crate::progress::{ProgressDisplay, print_line};
 use crate::report::ReportOptions;
 use crate::run_config::RunOptions;
@@ -50,7 +50,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
-    let mut config = arguments.run.build_config()?;
+    let mut config = arguments.run.build_initial_config(arguments.import.is_some())?;
     let parent_directory = std::path::absolute(arguments.data_dir.unwrap_or_else(std::env::temp_dir))?;
     arguments.report.check_path(Some(&parent_directory))?;
     let selection = arguments.device.check_selection()?.unwrap_or_default();
@@ -77,6 +77,7 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     let tokenizer_path = Some(import_directory.join("tokenizer.json")).filter(|path| path.exists());
     let corpus = arguments.corpus.with_default_tokenizer(tokenizer_path);
     let dataset = corpus.prepare_for_run(&mut config, dataset_directory.path())?;
+    check_dataset_tokenizer(&config, &dataset.get_tokenizer(), None)?;
     // A cluster's loss is judged against this run, so it must not share the cluster's default rounding to int8.
     if !arguments.run.has_setting("model", "training_precision")? {
         config.model.training_precision = Default::default();
@@ -97,7 +98,7 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
         let start_time = Instant::now();
         let sequences = (step - 1) * sequence_count..step * sequence_count;
         let batch = dataset.read_training_sequences(&trainer.get_data_seed(), sequences, sequence_length)?;
-        let device = device.clone();
+        let (device, has_targets) = (device.clone(), batch.has_targets());
         let task = tokio::task::spawn_blocking(move || {
             (device.train_step(&mut trainer, &batch.inputs, &batch.targets), trainer)
         });
@@ -106,7 +107,7 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
             result = task => result?,
             signal = signals.wait_for_signal() => anyhow::bail!("interrupted by {signal} during step {step}"),
         };
-        let loss = Some(loss.with_context(|| format!("step {step} failed"))? as f32);
+        let loss = has_targets.then_some(loss.with_context(|| format!("step {step} failed"))? as f32);
         let interval_seconds = start_time.elapsed().as_secs_f64();
         let record = StepRecord { step, epoch: 0, loss, time: get_unix_seconds(), interval_seconds };
         display.show_step(&record);
@@ -115,11 +116,13 @@ async fn train_reference(arguments: Arguments) -> anyhow::Result<()> {
     display.finish_bar();
 
     let validation = dataset.read_validation_sequences(get_validation_sequence_count(&config), sequence_length)?;
+    let validation_loss = compute_mean_loss(trainer.get_stages(), &validation.inputs, &validation.targets);
     let report = Report {
-        validation_loss: Some(compute_mean_loss(trainer.get_stages(), &validation.inputs, &validation.targets)?),
+        validation_loss: validation_loss.as_ref().ok().copied(),
         peak_node_memory_bytes: get_peak_memory_bytes().unwrap_or_default(),
         ..Report::from_steps(&steps, total_steps, total_steps * config.training.batch_tokens as u64)
     };
     print_line(&report.format_summary());
-    arguments.report.write_report(&report)
+    arguments.report.write_report(&report)?;
+    validation_loss.map(drop).context("all steps are done, but the validation has failed")
 }

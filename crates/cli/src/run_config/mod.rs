@@ -3,6 +3,7 @@
 mod defaults;
 mod settings;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -10,8 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use shapeshift_model::BlockLayout;
+use shapeshift_model::{BlockLayout, ModelConfig};
 use shapeshift_protocol::config::RunConfig;
+use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
+use shapeshift_protocol::genesis::Genesis;
 
 use self::defaults::InitialWeights;
 use self::settings::ExplicitSettings;
@@ -54,6 +57,23 @@ impl RunOptions {
         Ok(config)
     }
 
+    /// Like [`Self::build_config`]. If `is_import`, only the stages and their replicas are validated, because the other
+    /// settings depend on the imported model.
+    pub fn build_initial_config(&self, is_import: bool) -> anyhow::Result<RunConfig> {
+        if !is_import {
+            return self.build_config();
+        }
+        let config = self.apply_settings(&RunConfig::default())?;
+        let model = ModelConfig { stage_count: config.model.stage_count, ..ModelConfig::default() };
+        RunConfig { model, placement: config.placement.clone(), ..RunConfig::default() }.validate()?;
+        Ok(config)
+    }
+
+    /// Returns `base` with the file's settings and the flags, without validating it.
+    pub fn apply_settings(&self, base: &RunConfig) -> anyhow::Result<RunConfig> {
+        self.load_settings()?.override_config(base)
+    }
+
     /// Derives the defaults of a new run again, after its model has changed, and validates the result.
     pub fn derive_defaults(&self, config: &mut RunConfig) -> anyhow::Result<()> {
         let is_random = config.imported_digests.is_empty();
@@ -73,7 +93,28 @@ impl RunOptions {
 
     /// Applies the file's settings and the flags to the configuration of an existing run, and validates the result.
     pub fn override_config(&self, base: RunConfig) -> anyhow::Result<RunConfig> {
-        let config = self.load_settings()?.override_config(&base)?;
+        let config = self.apply_settings(&base)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Like [`Self::override_config`], for the genesis of an imported model. Settings that the import has ignored, or that
+    /// `context_length` overrides, do not apply.
+    pub fn override_imported_config(
+        &self,
+        genesis: &Genesis,
+        context_length: Option<usize>,
+    ) -> anyhow::Result<RunConfig> {
+        let settings = self.load_settings()?;
+        let mut config = if genesis.config.imported_model.is_some() {
+            settings.override_config(&genesis.config)?
+        } else {
+            let keys = ["stage_count", "max_haar_width", "training_precision", "sequence_length"];
+            // Release 0.1.0 took the sequence length only from `--context-length`.
+            let key_count = keys.len() - usize::from(genesis.get_protocol_version() == BASE_PROTOCOL_VERSION);
+            settings.select_model_settings(&keys[..key_count]).override_config(&genesis.config)?
+        };
+        config.model.sequence_length = context_length.unwrap_or(config.model.sequence_length);
         config.validate()?;
         Ok(config)
     }
@@ -116,11 +157,12 @@ pub fn list_differences(stored: &RunConfig, requested: &RunConfig) -> anyhow::Re
 }
 
 fn collect_differences(path: &str, stored: &Value, requested: &Value, differences: &mut Vec<String>) {
-    match stored {
-        Value::Object(fields) if requested.is_object() => {
-            for (name, value) in fields {
+    match (stored, requested) {
+        (Value::Object(stored_fields), Value::Object(requested_fields)) => {
+            // An unset parameter may be absent.
+            for name in BTreeSet::from_iter(stored_fields.keys().chain(requested_fields.keys())) {
                 let path = if path.is_empty() { name.clone() } else { format!("{path}.{name}") };
-                collect_differences(&path, value, &requested[name], differences);
+                collect_differences(&path, &stored[name], &requested[name], differences);
             }
         }
         _ if stored != requested => differences.push(format!("{path} is {stored}, not {requested}")),

@@ -38,15 +38,18 @@ impl ExplicitSettings {
         !self.0[section][key].is_null()
     }
 
-    /// Returns `base` with these settings. An imported model keeps its shape.
+    /// Returns `base` with these settings.
     pub fn override_config(&self, base: &RunConfig) -> anyhow::Result<RunConfig> {
+        replace_settings(base, &self.0, &self.0)
+    }
+
+    /// Returns these settings, of which only `keys` remain in the table `model`.
+    pub fn select_model_settings(&self, keys: &[&str]) -> Self {
         let mut settings = self.0.clone();
-        if !base.imported_digests.is_empty()
-            && let Some(Value::Object(model)) = settings.get_mut("model")
-        {
-            model.retain(|key, _| key == "stage_count");
+        if let Some(Value::Object(model)) = settings.get_mut("model") {
+            model.retain(|key, _| keys.contains(&key.as_str()));
         }
-        replace_settings(base, &settings, &settings)
+        Self(settings)
     }
 
     /// Applies `set_defaults` to `config`, except for its changes to the parameters that are set explicitly.

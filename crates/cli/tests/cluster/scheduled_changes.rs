@@ -77,3 +77,23 @@ fn missing_dataset_is_reported_before_its_step_and_conversations_are_validated()
     local.wait_for_success();
     workspace.check_history();
 }
+
+#[test]
+fn final_validation_keeps_its_size_after_a_change_of_the_sequence_length() {
+    let workspace = Workspace::new();
+    workspace.write_file("validation.txt", &"validation\n".repeat(30_000));
+    let start_run = |step_count: u64| {
+        let mut local = workspace
+            .spawn_local(&format!("--stages 2 --steps {step_count} --validation-corpus validation.txt --keep-running"));
+        local.wait_for_output("Rotating and serving");
+        local
+    };
+    let mut local = start_run(1);
+    propose_action(&workspace, "configure model.sequence_length=128");
+    send_signal(local.get_id(), Signal::TERM);
+    local.wait_for_success();
+    let _local = start_run(3);
+    let status =
+        workspace.wait_for_status("cluster", |status| status["serving"]["validation"]["position"]["step"] == 3);
+    assert_eq!(status["serving"]["validation"]["token_count"], 65_536);
+}

@@ -1,0 +1,104 @@
+"""An import applies or refuses each option, and its run keeps the model's tokenizer, weights and context limit."""
+
+import json
+import shutil
+import tomllib
+from pathlib import Path
+
+import pytest
+from imported_models import save_byte_level_tokenizer, save_llama_tokenizer, save_model, update_json
+from local_cluster import run_cluster
+from running_cluster import run_command, try_command
+
+
+@pytest.fixture(autouse=True)
+def create_model(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    save_model(Path("model"), vocab_size=400, max_position_embeddings=100)
+    save_llama_tokenizer(Path("model"))
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_init_refuses_another_tokenizer(has_record: bool) -> None:
+    run_command("import", "model", "--stages=2", "--output=stages")
+    config_path = Path(shutil.copy("stages/config.toml", "run.toml"))
+    if not has_record:
+        # Release 0.3.0 wrote no such table.
+        tables = config_path.read_text().split("\n\n")
+        config_path = Path("stages/config.toml")
+        config_path.write_text("\n\n".join(table for table in tables if not table.startswith("[imported_model]")))
+    save_byte_level_tokenizer(Path("other"))
+    keys = [run_command("keygen", "--output", f"{index}.key").stdout.strip() for index in range(3)]
+    members = [option for key in keys for option in [f"--founder={key}", f"--voter={key}@127.0.0.1:9"]]
+    for index, options in enumerate([[], ["--tokenizer=other"], ["--tokenizer=stages"]]):
+        run_command("prepare", *options, "--corpus=model/tokenizer.json", "--format=text", f"--output=dataset-{index}")
+        result = try_command("init", *members, "--config", config_path, f"--dataset=dataset-{index}")
+        assert ("has another vocabulary" in result.stderr, result.returncode) == (
+            (True, 1) if index < 2 else (False, 0)
+        )
+
+
+@pytest.mark.parametrize("command", ["local", "reference"])
+def test_run_refuses_another_tokenizer(command: str) -> None:
+    save_byte_level_tokenizer(Path("other"))
+    result = try_command(command, "--import=model", "--tokenizer=other", "--stages=2", "--data-dir=data")
+    assert "has another vocabulary" in result.stderr
+
+
+def test_model_settings_are_applied_or_refused() -> None:
+    command = ["import", "model", "--stages=2", "--config=run.toml", "--output=stages"]
+    for setting in ["boundary_width = 8", "embedding_width = 16", "rope_theta = 500.0", "width = 64"]:
+        Path("run.toml").write_text(f"model.{setting}")
+        result = try_command(*command)
+        assert result.returncode == 1
+        assert f"model.{setting.split()[0]} is" in result.stderr
+    Path("run.toml").write_text('model = { block_layout = "even", width = 32 }')
+    run_command(*command, "--context-length=50", "--batch-tokens=150")
+    config = tomllib.loads(Path("stages/config.toml").read_text())
+    assert (config["model"]["block_layout"], config["training"]["batch_tokens"]) == ("even", 150)
+
+
+def test_resumption_refuses_another_model_or_context() -> None:
+    command = ["local", "--data-dir=data", "--stages=2", "--replicas=2", "--time-limit=1s"]
+    run_command(*command, "--import=model")
+    for name in ["copy", "weights", "shape", "template"]:
+        shutil.copytree("model", name)
+    save_model(Path("weights"), vocab_size=400, max_position_embeddings=100, initializer_range=0.1)
+    update_json(Path("shape/config.json"), rms_norm_eps=0.1)
+    update_json(Path("template/tokenizer_config.json"), chat_template="a")
+    Path("run.toml").write_text("model.sequence_length = 50")
+    for option, expected_error in [
+        ("--import=weights", "in its weights"),
+        ("--import=shape", "in its shape"),
+        ("--import=template", "in tokenizer_config.json"),
+        ("--import=missing", "invalid --import"),
+        ("--config=run.toml", "model.sequence_length is 100, not 50"),
+    ]:
+        assert expected_error in try_command(*command, option).stderr
+    run_command(*command, "--import=copy")
+    shutil.rmtree("model")
+    run_command(*command, "--import=model")
+
+
+def test_proposal_cannot_exceed_the_context_limit(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, 0, "--import", "model", "--context-length=32") as cluster:
+        command = ["propose", "configure", "--data-dir", cluster.directory]
+        assert "max_position_embeddings (100)" in try_command(*command, "model.sequence_length=128").stderr
+        run_command(*command, "model.sequence_length=64")
+
+
+def test_genesis_of_an_earlier_protocol_version_has_no_new_setting(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SHAPESHIFT_MAX_PROTOCOL_VERSION", "33")
+    run_command("local", "--data-dir=data", "--stages=2", "--replicas=2", "--time-limit=1s", "--import=model")
+    assert "imported_model" not in json.loads(Path("data/genesis.json").read_text())["config"]
+
+
+def test_node_refuses_an_import_that_its_genesis_lacks() -> None:
+    run_command("import", "model", "--stages=2", "--output=stages")
+    run_command("prepare", "--output=dataset")
+    keys = [run_command("keygen", "--output", f"{index}.key").stdout.strip() for index in range(3)]
+    members = [option for key in keys for option in [f"--founder={key}", f"--voter={key}@127.0.0.1:9"]]
+    run_command("init", *members, "--dataset=dataset")
+    options = ["--data-dir=node", "--key=0.key", "--genesis=genesis.json", "--dataset=dataset", "--import=stages"]
+    result = try_command("node", *options, timeout_seconds=20)
+    assert (result.returncode, "no imported_digests" in result.stderr) == (2, True)
