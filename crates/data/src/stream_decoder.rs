@@ -7,6 +7,8 @@ use crate::tokenizer::Tokenizer;
 
 /// Tokens kept before the undecoded ones, because a decoder may strip the first token's leading space.
 const CONTEXT_TOKEN_COUNT: usize = 4;
+/// Bounds the search for context among the special tokens at the end of a prompt.
+const MAX_CONTEXT_DISTANCE: usize = 256;
 /// An incomplete character has at most this many bytes, and therefore tokens.
 const MAX_INCOMPLETE_TOKEN_COUNT: usize = 3;
 /// Beyond this many pending tokens, the text before the incomplete character is returned.
@@ -26,7 +28,10 @@ pub struct StreamDecoder {
 impl StreamDecoder {
     /// Creates a decoder for the tokens that continue `prompt`. Pass an empty prompt to start a new text.
     pub fn new(tokenizer: Arc<Tokenizer>, prompt: &[u32]) -> Self {
-        let tokens = prompt[prompt.len().saturating_sub(CONTEXT_TOKEN_COUNT)..].to_vec();
+        let is_text = |token: &&u32| matches!(tokenizer.get_special_token_text(**token), Ok(None));
+        let last_tokens = prompt.iter().rev().take(MAX_CONTEXT_DISTANCE).filter(is_text).take(CONTEXT_TOKEN_COUNT);
+        let mut tokens = Vec::from_iter(last_tokens.copied());
+        tokens.reverse();
         let (context_token_count, context_text) = Default::default();
         let mut decoder = Self { tokenizer, includes_special_tokens: false, tokens, context_token_count, context_text };
         decoder.advance_context();

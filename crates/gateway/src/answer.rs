@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use shapeshift_data::{StreamDecoder, Tokenizer};
-use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::backend::{Backend, GeneratedToken, GenerationRequest, Outcome, Refusal};
-use crate::delivery::{Delivery, UnflushedFrames};
+use crate::backend::{GeneratedToken, GenerationEvent, Outcome, TokenSource};
+use crate::delivery::Delivery;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::request::{CompletionRequest, Endpoint};
@@ -19,7 +19,7 @@ use crate::stop::StopMatcher;
 pub(crate) struct Delta {
     pub(crate) choice_index: usize,
     pub(crate) is_first: bool,
-    pub(crate) token: GeneratedToken,
+    pub(crate) token: Arc<GeneratedToken>,
     /// The text to send. It lags the tokens while a character or a possible stop string is incomplete.
     pub(crate) text: String,
     /// The number of characters that earlier tokens produced.
@@ -35,9 +35,9 @@ pub(crate) struct Answer {
     pub(crate) delivery: Delivery,
     choice_index: usize,
     metrics: Arc<Metrics>,
-    tokens: UnboundedReceiver<Result<GeneratedToken, Refusal>>,
+    source: TokenSource,
     token_timeout: Duration,
-    max_token_count: usize,
+    tokenizer: Arc<Tokenizer>,
     stop_tokens: Vec<u32>,
     decoder: StreamDecoder,
     stop_matcher: StopMatcher,
@@ -55,26 +55,25 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
-    pub(crate) fn start_generation(
-        backend: Arc<dyn Backend>,
+    pub(crate) fn new(
+        delivery: Delivery,
+        source: TokenSource,
         metrics: Arc<Metrics>,
-        generation: GenerationRequest,
         (request, choice_index): (&CompletionRequest, usize),
         tokenizer: Arc<Tokenizer>,
         token_timeout: Duration,
-        unflushed_frames: UnflushedFrames,
     ) -> Self {
-        let context =
-            if request.endpoint == Endpoint::Completion { &request.choices[choice_index].prompt[..] } else { &[] };
+        let prompt = &request.choices[choice_index].prompt.tokens;
+        let context = if request.endpoint == Endpoint::Completion { &prompt[..] } else { &[] };
         Self {
-            delivery: Delivery::new(Arc::clone(&backend), generation.generation_id, unflushed_frames),
-            max_token_count: generation.max_token_count,
-            stop_tokens: generation.stop_tokens.clone(),
-            tokens: backend.start_generation(generation),
+            delivery,
+            source,
             choice_index,
             metrics,
             token_timeout,
-            decoder: StreamDecoder::new(tokenizer, context),
+            stop_tokens: tokenizer.get_stop_tokens(),
+            decoder: StreamDecoder::new(Arc::clone(&tokenizer), context),
+            tokenizer,
             stop_matcher: StopMatcher::new(request.stop_strings.clone()),
             version: None,
             token_count: 0,
@@ -99,6 +98,8 @@ impl Answer {
 
     /// Waits for the next token. It must not be called after an error or a delta with a `finish_reason`.
     pub(crate) async fn read_delta(&mut self) -> Result<Delta, ApiError> {
+        // The tokens of a stored answer are always ready, and must not keep other connections waiting.
+        tokio::task::coop::consume_budget().await;
         let result = self.receive_token().await.and_then(|token| self.decode_token(token));
         if result.is_err() {
             self.delivery.record_failure(self.token_count);
@@ -107,17 +108,22 @@ impl Answer {
         result
     }
 
-    async fn receive_token(&mut self) -> Result<GeneratedToken, ApiError> {
+    async fn receive_token(&mut self) -> Result<Arc<GeneratedToken>, ApiError> {
         let (token_timeout, token_count) = (self.token_timeout, self.token_count);
         let start_time = Instant::now();
-        let token = tokio::time::timeout(token_timeout, self.tokens.recv())
-            .await
-            .map_err(|_| {
-                ApiError::from_unavailable(format!("no token arrived within token_timeout {token_timeout:?}"))
-            })?
-            .ok_or_else(|| {
-                ApiError::from_unavailable(format!("generation was interrupted after {token_count} tokens"))
-            })??;
+        let token = loop {
+            let event = tokio::time::timeout(token_timeout, self.source.events.next())
+                .await
+                .map_err(|_| {
+                    ApiError::from_unavailable(format!("no token arrived within token_timeout {token_timeout:?}"))
+                })?
+                .ok_or_else(|| {
+                    ApiError::from_unavailable(format!("generation was interrupted after {token_count} tokens"))
+                })??;
+            if let GenerationEvent::Token(token) = event {
+                break token;
+            }
+        };
         let histogram =
             if token_count == 0 { &self.metrics.first_token_seconds } else { &self.metrics.next_token_seconds };
         histogram.observe(start_time.elapsed().as_secs_f64());
@@ -131,10 +137,10 @@ impl Answer {
         Ok(token)
     }
 
-    fn decode_token(&mut self, token: GeneratedToken) -> Result<Delta, ApiError> {
+    fn decode_token(&mut self, token: Arc<GeneratedToken>) -> Result<Delta, ApiError> {
         self.token_count += 1;
         let is_stop_token = self.stop_tokens.contains(&token.token);
-        let is_last = is_stop_token || self.token_count >= self.max_token_count;
+        let is_last = is_stop_token || self.token_count >= self.source.max_token_count;
         let mut decoded = String::new();
         if !is_stop_token {
             decoded = self.decoder.push_token(token.token).map_err(ApiError::from_internal)?;
@@ -144,7 +150,11 @@ impl Answer {
         }
         let text_offset = self.character_count;
         self.character_count += decoded.chars().count();
-        let (text, has_stop_string) = self.stop_matcher.push_text(&decoded, is_last);
+        let special_text = self.tokenizer.get_special_token_text(token.token).map_err(ApiError::from_internal)?;
+        let (text, has_stop_string) = self.stop_matcher.push_token(&decoded, special_text, is_last);
+        if has_stop_string {
+            self.delivery.stop_generation();
+        }
         let finish_reason = if is_stop_token || has_stop_string { Some("stop") } else { is_last.then_some("length") };
         let outcome = match finish_reason {
             Some(_) => Outcome::Completed { token_count: self.token_count },

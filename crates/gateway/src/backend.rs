@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use futures_util::stream::BoxStream;
 use serde::Serialize;
 use shapeshift_data::Tokenizer;
-use tokio::sync::mpsc::UnboundedReceiver;
 
 /// The pending result of [`Backend::authenticate`].
 pub type Authentication<'a> = BoxFuture<'a, Result<(), Refusal>>;
@@ -24,14 +24,33 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the account of `api_key`. With `synchronizes`, it reflects every change that was committed before the call.
     fn get_account(&self, api_key: &str, synchronizes: bool) -> AccountLookup<'_>;
 
-    /// Starts generating. The channel carries tokens of one version until `max_token_count` tokens or a stop token
-    /// were sent, so it never holds more than `max_token_count` items. An `Err`, or closing the channel early, fails
-    /// the request.
-    fn start_generation(&self, request: GenerationRequest) -> UnboundedReceiver<Result<GeneratedToken, Refusal>>;
+    /// Starts the choices of one HTTP request, which get their slots and funds together or not at all. Returns one
+    /// source for each of `requests`.
+    fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource>;
 
-    /// Ends a generation. It is called exactly once for each call of `start_generation`, after the last write to the
-    /// client. The backend cancels any remaining work and settles the charge.
+    /// Cancels the remaining work of an answer that is complete because a stop string has matched.
+    fn stop_generation(&self, generation_id: u64);
+
+    /// Ends a generation. It is called exactly once for each request of `start_generations`, after its last write to
+    /// the client. The backend cancels any remaining work and settles the charge.
     fn finish_generation(&self, generation_id: u64, outcome: Outcome);
+}
+
+/// The tokens of one answer.
+pub struct TokenSource {
+    /// The request's limit, or that of an earlier attempt whose answer this is.
+    pub max_token_count: usize,
+    /// Carries tokens of one version until `max_token_count` tokens or a stop token were sent. An `Err`, or an earlier
+    /// end, fails the request.
+    pub events: BoxStream<'static, Result<GenerationEvent, Refusal>>,
+}
+
+/// An item of a [`TokenSource`].
+#[derive(Clone)]
+pub enum GenerationEvent {
+    Token(Arc<GeneratedToken>),
+    /// The next token is delayed by prompts that are advancing. It restarts `token_timeout`.
+    Progress,
 }
 
 /// The model behind the API.

@@ -1,34 +1,36 @@
 //! Reads request bodies within a bound on their total memory.
 
-use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use futures_util::StreamExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 
 use crate::error::ApiError;
 use crate::server::GatewayConfig;
 
-/// API keys are hashed to this many budgets, so that one member's stalled uploads delay few other members.
-const BUDGET_COUNT: usize = 16;
-/// The size of one budget, in bodies of `max_request_bytes`.
-const BUDGET_BODY_COUNT: usize = 8;
+/// The budget of one API key, in bodies of `max_request_bytes`.
+const KEY_BODY_COUNT: usize = 8;
+/// The budget of all API keys together.
+const TOTAL_BODY_COUNT: usize = 128;
 /// A body up to this size costs no more than its connection's buffers, and never waits.
 const SMALL_BODY_BYTES: usize = 8 << 10;
 
 pub(crate) struct BodyReader {
     config: GatewayConfig,
     /// One permit is one byte.
-    budgets: [Arc<Semaphore>; BUDGET_COUNT],
-    hasher: RandomState,
+    total_budget: Arc<Semaphore>,
+    /// The budgets of the API keys that have uploads in progress.
+    key_budgets: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
-/// A request body, which holds its part of a budget until it is dropped.
+/// A request body, which holds its part of both budgets until it is dropped.
 pub(crate) struct BufferedBody {
     bytes: Vec<u8>,
-    _permit: Option<OwnedSemaphorePermit>,
+    _permits: Option<[OwnedSemaphorePermit; 2]>,
 }
 
 impl BufferedBody {
@@ -39,16 +41,16 @@ impl BufferedBody {
 
 impl BodyReader {
     pub(crate) fn new(config: GatewayConfig) -> Self {
-        let create_budget = |_| Arc::new(Semaphore::new(BUDGET_BODY_COUNT * config.max_request_bytes));
-        Self { config, budgets: std::array::from_fn(create_budget), hasher: RandomState::new() }
+        let total_budget = Arc::new(Semaphore::new(TOTAL_BODY_COUNT * config.max_request_bytes));
+        Self { config, total_budget, key_budgets: Mutex::default() }
     }
 
-    /// Leaves `body` in its socket until the budget of `api_key` has room for it.
+    /// Leaves `body` in its socket until the budget of `api_key` and the total one have room for it.
     pub(crate) async fn read_body(&self, body: Body, api_key: &str) -> Result<BufferedBody, ApiError> {
         let GatewayConfig { max_request_bytes, client_timeout, .. } = self.config;
         let declared_bytes = body.size_hint().exact().map(|count| usize::try_from(count).unwrap_or(usize::MAX));
         let capacity = self.check_length(declared_bytes.unwrap_or(max_request_bytes))?;
-        let permit = match capacity {
+        let permits = match capacity {
             ..=SMALL_BODY_BYTES => None,
             _ => Some(self.acquire_budget(api_key, capacity).await?),
         };
@@ -59,7 +61,7 @@ impl BodyReader {
                 self.check_length(bytes.len() + frame.len())?;
                 bytes.extend_from_slice(&frame);
             }
-            Ok(BufferedBody { bytes, _permit: permit })
+            Ok(BufferedBody { bytes, _permits: permits })
         };
         tokio::time::timeout(client_timeout, collect_frames).await.map_err(|_| {
             let message = format!("the body did not arrive within client_timeout {client_timeout:?}");
@@ -67,11 +69,24 @@ impl BodyReader {
         })?
     }
 
-    async fn acquire_budget(&self, api_key: &str, byte_count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        let budget = Arc::clone(&self.budgets[self.hasher.hash_one(api_key) as usize % BUDGET_COUNT]);
+    fn get_key_budget(&self, api_key: &str) -> Arc<Semaphore> {
+        let mut budgets = self.key_budgets.lock();
+        budgets.get(api_key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            budgets.retain(|_, budget| budget.strong_count() > 0);
+            let budget = Arc::new(Semaphore::new(KEY_BODY_COUNT * self.config.max_request_bytes));
+            budgets.insert(api_key.to_owned(), Arc::downgrade(&budget));
+            budget
+        })
+    }
+
+    async fn acquire_budget(&self, api_key: &str, byte_count: usize) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
+        let acquire_permits = async {
+            let key_permit = self.get_key_budget(api_key).acquire_many_owned(byte_count as u32).await?;
+            Ok([key_permit, Arc::clone(&self.total_budget).acquire_many_owned(byte_count as u32).await?])
+        };
         let timeout = self.config.client_timeout;
-        match tokio::time::timeout(timeout, budget.acquire_many_owned(byte_count as u32)).await {
-            Ok(permit) => permit.map_err(ApiError::from_internal),
+        match tokio::time::timeout(timeout, acquire_permits).await {
+            Ok(permits) => permits.map_err(|error: AcquireError| ApiError::from_internal(error)),
             Err(_) => Err(ApiError::from_unavailable(format!(
                 "the gateway had no room for a body of {byte_count} bytes within client_timeout {timeout:?}"
             ))),

@@ -1,7 +1,8 @@
 //! Counts the tokens that were written to a client's socket, which are the only ones that may be charged.
 //!
-//! hyper flushes a connection once it has written every frame that it took from a response body. A body therefore
-//! registers its tokens when it yields their frame, and they count as written at the connection's next flush.
+//! A response body registers the tokens of a frame when it yields the frame, after the previous one has been flushed.
+//! hyper copies the frame to the end of its write buffer and passes the whole buffer to each write. A token has
+//! therefore been written once no more bytes remain of that buffer than follow the token in its frame.
 
 use std::io;
 use std::pin::Pin;
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::net::RecvFlags;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 
 use crate::backend::{Backend, Outcome};
 
@@ -22,14 +24,15 @@ pub(crate) struct Delivery {
     unflushed_frames: UnflushedFrames,
 }
 
-/// The frames in one connection's write buffer.
+/// The frame in one connection's write buffer.
 #[derive(Clone, Default)]
-pub(crate) struct UnflushedFrames(Arc<Mutex<Vec<Frame>>>);
+pub(crate) struct UnflushedFrames(watch::Sender<Option<Frame>>);
 
 struct Frame {
     generation: Arc<Generation>,
-    /// The generation's outcome once this frame is written.
-    outcome: Outcome,
+    /// In ascending order, a number of the frame's bytes and the generation's outcome once they are written.
+    outcomes: Vec<(usize, Outcome)>,
+    byte_count: usize,
 }
 
 struct Generation {
@@ -38,7 +41,7 @@ struct Generation {
     outcome: Mutex<Outcome>,
 }
 
-/// A client's socket, which records the outcomes of `unflushed_frames` at each flush.
+/// A client's socket, which records the outcomes of `unflushed_frames` as they are written.
 pub(crate) struct ClientStream {
     pub(crate) socket: TcpStream,
     pub(crate) unflushed_frames: UnflushedFrames,
@@ -50,14 +53,32 @@ impl Delivery {
         Self { generation: Arc::new(Generation { backend, id: generation_id, outcome }), unflushed_frames }
     }
 
-    /// Sets `outcome` once the frame that the response body is about to yield has been written.
-    pub(crate) fn register_frame(&self, outcome: Outcome) {
-        self.unflushed_frames.0.lock().push(Frame { generation: Arc::clone(&self.generation), outcome });
+    /// Waits until the previous frame is written, and registers the one of `byte_count` bytes that the response body
+    /// yields next. Each of `outcomes` takes effect once that many of its bytes have been written.
+    pub(crate) async fn register_frame(&self, byte_count: usize, outcomes: Vec<(usize, Outcome)>) {
+        let frames = &self.unflushed_frames.0;
+        let _ = frames.subscribe().wait_for(Option::is_none).await;
+        frames.send_replace(Some(Frame { generation: Arc::clone(&self.generation), outcomes, byte_count }));
+    }
+
+    /// Ends the computation of an answer that needs no further tokens.
+    pub(crate) fn stop_generation(&self) {
+        self.generation.backend.stop_generation(self.generation.id);
     }
 
     /// Makes the answer free, whatever has been written.
     pub(crate) fn record_failure(&self, token_count: usize) {
         self.generation.set_outcome(Outcome::Failed { token_count });
+    }
+}
+
+impl Frame {
+    /// `unwritten_count` is the number of bytes that remain in the connection's write buffer.
+    fn record_write(&self, unwritten_count: usize) {
+        let written_count = self.byte_count.saturating_sub(unwritten_count);
+        if let Some((_, outcome)) = self.outcomes.iter().rfind(|(end_index, _)| *end_index <= written_count) {
+            self.generation.set_outcome(*outcome);
+        }
     }
 }
 
@@ -87,16 +108,17 @@ impl AsyncWrite for ClientStream {
         // The first write to a connection that the client has closed succeeds, and the runtime may not have reported
         // the end of the input yet, for example after this process was suspended.
         let is_closed = || rustix::net::recv(&self.socket, &mut [0; 1], RecvFlags::PEEK) == Ok((0, 0));
-        if !self.unflushed_frames.0.lock().is_empty() && is_closed() {
+        if self.unflushed_frames.0.borrow().is_some() && is_closed() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let written_count = ready!(Pin::new(&mut self.socket).poll_write(context, bytes))?;
+        self.unflushed_frames.0.borrow().iter().for_each(|frame| frame.record_write(bytes.len() - written_count));
+        Poll::Ready(Ok(written_count))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.socket).poll_flush(context))?;
-        let frames = std::mem::take(&mut *self.unflushed_frames.0.lock());
-        frames.into_iter().for_each(|frame| frame.generation.set_outcome(frame.outcome));
+        self.unflushed_frames.0.send_if_modified(|frame| frame.take().is_some());
         Poll::Ready(Ok(()))
     }
 

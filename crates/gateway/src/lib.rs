@@ -10,6 +10,7 @@ mod cors;
 mod curves;
 mod dashboard;
 mod delivery;
+mod echo;
 mod error;
 mod history;
 mod log_probabilities;
@@ -24,7 +25,8 @@ mod server;
 mod stop;
 
 pub use backend::{
-    AccountLookup, AccountStatus, Authentication, Backend, GeneratedToken, GenerationOptions, GenerationRequest,
-    Outcome, Refusal, ScoredToken, ServedModel,
+    AccountLookup, AccountStatus, Authentication, Backend, GeneratedToken, GenerationEvent, GenerationOptions,
+    GenerationRequest, Outcome, Refusal, ScoredToken, ServedModel, TokenSource,
 };
 pub use server::{GatewayConfig, serve};
+pub use stop::StopMatcher;

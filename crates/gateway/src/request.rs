@@ -1,9 +1,12 @@
 //! Validates and tokenizes a completion request.
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 use shapeshift_data::Tokenizer;
 
 use crate::backend::{GenerationOptions, ServedModel};
+use crate::echo::Echo;
 use crate::error::ApiError;
 use crate::messages::take_messages;
 use crate::parameters::Parameters;
@@ -42,11 +45,20 @@ pub(crate) struct CompletionRequest {
 
 /// One of a request's answers.
 pub(crate) struct Choice {
-    pub(crate) prompt: Vec<u32>,
+    pub(crate) prompt: Arc<EncodedPrompt>,
     pub(crate) max_token_count: usize,
     /// Distinguishes the choices of one prompt.
     pub(crate) seed_offset: u64,
 }
+
+pub(crate) struct EncodedPrompt {
+    pub(crate) tokens: Vec<u32>,
+    /// Present if the request has `echo`.
+    pub(crate) echo: Option<Echo>,
+}
+
+/// A prompt's tokens, and its text if the client sent a string.
+type PromptInput = (Vec<u32>, Option<String>);
 
 #[derive(Deserialize)]
 #[serde(untagged)]
@@ -94,14 +106,14 @@ impl CompletionRequest {
                 if parameters.take_flag("logprobs")? {
                     top_count = parameters.take_number("top_logprobs", 0..=MAX_TOP_COUNT)?.or(Some(0));
                 }
-                ("messages", vec![take_messages(&mut parameters, &model.tokenizer)?], top_count, false)
+                ("messages", vec![(take_messages(&mut parameters, &model.tokenizer)?, None)], top_count, false)
             }
         };
         let stream_options: Option<StreamOptions> = parameters.take_optional("stream_options", "an object")?;
         let request = Self {
             endpoint,
             digest,
-            choices: take_choices(&mut parameters, endpoint, (prompt_name, prompts), model)?,
+            choices: take_choices(&mut parameters, endpoint, (prompt_name, prompts), echoes_prompt, model)?,
             options: GenerationOptions {
                 top_k: parameters.take_number("top_k", -1..=i32::MAX)?.map_or(0, |count| count.max(0).cast_unsigned()),
                 frequency_penalty: parameters.take_number("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
@@ -126,7 +138,7 @@ impl CompletionRequest {
     }
 }
 
-fn take_prompts(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Vec<Vec<u32>>, ApiError> {
+fn take_prompts(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Vec<PromptInput>, ApiError> {
     let check_count = |count: usize| {
         let message = format!("prompt is an array of length {count}, expected 1 to {MAX_CHOICE_COUNT} prompts");
         (1..=MAX_CHOICE_COUNT)
@@ -134,16 +146,23 @@ fn take_prompts(parameters: &mut Parameters, tokenizer: &Tokenizer) -> Result<Ve
             .then_some(())
             .ok_or_else(|| ApiError::for_invalid_value("prompt", message))
     };
-    let encode_text =
-        |text: &String| tokenizer.encode(text).map_err(|error| ApiError::for_invalid_value("prompt", error));
+    let encode_text = |text: String| {
+        let tokens = tokenizer.encode(&text).map_err(|error| ApiError::for_invalid_value("prompt", error))?;
+        Ok((tokens, Some(text)))
+    };
     let prompts = match parameters.take_required("prompt", "a string, an array of token IDs, or an array of either")? {
-        Prompt::Text(text) => vec![encode_text(&text)?],
-        Prompt::Tokens(tokens) => vec![tokens],
-        Prompt::TextBatch(texts) => check_count(texts.len()).and_then(|()| texts.iter().map(encode_text).collect())?,
-        Prompt::TokenBatch(prompts) => check_count(prompts.len()).and(Ok(prompts))?,
+        Prompt::Text(text) => vec![encode_text(text)?],
+        Prompt::Tokens(tokens) => vec![(tokens, None)],
+        Prompt::TextBatch(texts) => {
+            check_count(texts.len()).and_then(|()| texts.into_iter().map(encode_text).collect())?
+        }
+        Prompt::TokenBatch(prompts) => {
+            check_count(prompts.len()).map(|()| prompts.into_iter().map(|tokens| (tokens, None)).collect())?
+        }
     };
     let vocabulary_size = tokenizer.get_vocabulary_size();
-    if let Some(token) = prompts.iter().flatten().find(|&&token| token as usize >= vocabulary_size) {
+    if let Some(token) = prompts.iter().flat_map(|(tokens, _)| tokens).find(|&&token| token as usize >= vocabulary_size)
+    {
         let message = format!("prompt holds token {token}, expected tokens below vocabulary_size {vocabulary_size}");
         return Err(ApiError::for_invalid_value("prompt", message));
     }
@@ -169,7 +188,8 @@ fn take_stop_strings(parameters: &mut Parameters) -> Result<Vec<String>, ApiErro
 fn take_choices(
     parameters: &mut Parameters,
     endpoint: Endpoint,
-    (prompt_name, prompts): (&str, Vec<Vec<u32>>),
+    (prompt_name, prompts): (&str, Vec<PromptInput>),
+    echoes_prompt: bool,
     model: &ServedModel,
 ) -> Result<Vec<Choice>, ApiError> {
     let range = 1..=u32::MAX as usize;
@@ -178,10 +198,15 @@ fn take_choices(
         .or(parameters.take_number("max_tokens", range)?);
     let sample_count = parameters.take_number("n", 1..=(MAX_CHOICE_COUNT / prompts.len()) as u64)?.unwrap_or(1);
     let mut choices = Vec::new();
-    for prompt in prompts {
-        let max_token_count = choose_max_token_count(requested_count, endpoint, (prompt_name, prompt.len()), model)?;
+    for (tokens, text) in prompts {
+        let max_token_count = choose_max_token_count(requested_count, endpoint, (prompt_name, tokens.len()), model)?;
+        let echo = echoes_prompt.then(|| match text {
+            Some(text) => Echo::from_text(text, &tokens, &model.tokenizer),
+            None => Echo::from_tokens(&tokens, &model.tokenizer),
+        });
+        let prompt = Arc::new(EncodedPrompt { tokens, echo: echo.transpose().map_err(ApiError::from_internal)? });
         choices.extend((0..sample_count).map(|seed_offset| Choice {
-            prompt: prompt.clone(),
+            prompt: Arc::clone(&prompt),
             max_token_count,
             seed_offset,
         }));

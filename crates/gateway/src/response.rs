@@ -11,7 +11,6 @@ use axum::response::{IntoResponse, Response};
 use futures_util::future::try_join_all;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http_body_util::BodyExt;
 use serde_json::{Value, json};
 
 use crate::answer::{Answer, Delta};
@@ -30,35 +29,79 @@ pub(crate) struct Responder {
     pub(crate) created: u64,
 }
 
+/// JSON text, and the outcomes of the answer that it conveys.
+#[derive(Default)]
+struct JsonFrame {
+    text: String,
+    /// A length of `text`, and the outcome once that much has been written.
+    outcomes: Vec<(usize, Outcome)>,
+}
+
+impl JsonFrame {
+    /// Appends `object`, which is not empty, without its closing brace, and the start of the further member `name`.
+    fn open_member(&mut self, object: &Value, name: &str) {
+        self.text += &object.to_string();
+        self.text.pop();
+        self.text += &format!(",\"{name}\":");
+    }
+
+    /// Appends `text` to an open string.
+    fn append_escaped_text(&mut self, text: &str) {
+        let literal = json!(text).to_string();
+        self.text += &literal[1..literal.len() - 1];
+    }
+}
+
 impl Responder {
     /// Waits for every choice's first token before it commits to a status, so that a refusal is an HTTP error even for
     /// a stream.
     pub(crate) async fn create_response(self, mut answers: Vec<Answer>) -> Result<Response, ApiError> {
         let deliveries: Vec<_> = answers.iter().map(|answer| answer.delivery.clone()).collect();
         let first_deltas = try_join_all(answers.iter_mut().map(Answer::read_delta)).await?;
-        let mut body = self.format_envelope(&first_deltas[0]);
         let later_deltas =
             stream::select_all(answers.into_iter().zip(&first_deltas).map(|(answer, delta)| answer.into_stream(delta)));
-        let deltas = stream::iter(first_deltas).map(Ok).chain(later_deltas).boxed();
+        let mut deltas = stream::iter(first_deltas).map(Ok).chain(later_deltas).boxed();
         if self.request.is_streaming {
             return Ok(self.create_stream(deliveries, deltas));
         }
-        let mut deltas: Vec<Delta> = deltas.try_collect().await?;
-        deltas.sort_by_key(|delta| delta.choice_index);
-        let choices = deltas.chunk_by(|left, right| left.choice_index == right.choice_index);
-        let token_counts: Vec<_> = choices.clone().map(<[_]>::len).collect();
-        body["choices"] = choices.map(|deltas| self.format_choice(deltas)).collect::<Result<_, _>>()?;
-        body["usage"] = self.format_usage(deltas.len());
-        let text = body.to_string();
-        let headers =
-            [(header::CONTENT_TYPE, "application/json".to_owned()), (header::CONTENT_LENGTH, text.len().to_string())];
-        let body = Body::from(text).map_frame(move |frame| {
-            for (delivery, &token_count) in deliveries.iter().zip(&token_counts) {
-                delivery.register_frame(Outcome::Completed { token_count });
+        let mut choices: Vec<Vec<Delta>> = deliveries.iter().map(|_| Vec::new()).collect();
+        while let Some(delta) = deltas.try_next().await? {
+            choices[delta.choice_index].push(delta);
+        }
+        self.create_object(deliveries, choices).await
+    }
+
+    /// Holds the JSON of one choice at a time. Each is therefore serialized twice, the first time for `Content-Length`.
+    async fn create_object(self, deliveries: Vec<Delivery>, choices: Vec<Vec<Delta>>) -> Result<Response, ApiError> {
+        let mut envelope = self.format_envelope(&choices[0][0]);
+        envelope["usage"] = self.format_usage(choices.iter().map(Vec::len).sum());
+        let format_frame = move |deltas: &[Delta]| {
+            let (mut frame, choice_index) = (JsonFrame::default(), deltas[0].choice_index);
+            if choice_index == 0 {
+                frame.open_member(&envelope, "choices");
+                frame.text += "[";
             }
-            frame
+            self.append_choice(&mut frame, deltas)?;
+            frame.text += if choice_index + 1 < self.request.choices.len() { "," } else { "]}" };
+            Ok::<_, serde_json::Error>(frame)
+        };
+        let mut byte_count = 0;
+        for deltas in &choices {
+            byte_count += format_frame(deltas).map_err(ApiError::from_internal)?.text.len();
+            tokio::task::yield_now().await;
+        }
+        let frames = stream::iter(choices.into_iter().zip(deliveries)).then(move |(deltas, delivery)| {
+            let frame = format_frame(&deltas);
+            async move {
+                let JsonFrame { text, outcomes } = frame?;
+                tokio::task::yield_now().await;
+                delivery.register_frame(text.len(), outcomes).await;
+                Ok::<_, serde_json::Error>(text)
+            }
         });
-        Ok((headers, Body::new(body)).into_response())
+        let headers =
+            [(header::CONTENT_TYPE, "application/json".to_owned()), (header::CONTENT_LENGTH, byte_count.to_string())];
+        Ok((headers, Body::from_stream(frames)).into_response())
     }
 
     /// A complete stream ends with `[DONE]`. A failed one ends with an error event, and its unfinished choices are free.
@@ -68,19 +111,23 @@ impl Responder {
             token_count += 1;
             let result = result.and_then(|delta| {
                 let is_last = delta.finish_reason.is_some() && deliveries.len() == 1;
-                let events = self.format_events(&delta, is_last.then_some(token_count))?;
-                deliveries[&delta.choice_index].register_frame(delta.outcome);
+                let chunk = self.format_chunk(&delta).map_err(ApiError::from_internal)?;
+                let final_events = if is_last { self.format_final_events(&delta, token_count) } else { Vec::new() };
+                let delivery = deliveries[&delta.choice_index].clone();
                 if delta.finish_reason.is_some() {
                     deliveries.remove(&delta.choice_index);
                 }
-                Ok(events)
+                Ok((delivery, chunk, final_events))
             });
             result.inspect_err(|_| deliveries.values().for_each(|delivery| delivery.record_failure(0)))
         });
         let batches = stream::unfold(Some(batches), async |batches| {
             let mut batches = batches?;
             Some(match batches.next().await? {
-                Ok(events) => (events, Some(batches)),
+                Ok((delivery, chunk, final_events)) => {
+                    delivery.register_frame(chunk.text.len(), chunk.outcomes).await;
+                    ([vec![chunk.text], final_events].concat(), Some(batches))
+                }
                 Err(error) => (vec![error.to_json().to_string()], None),
             })
         });
@@ -89,23 +136,28 @@ impl Responder {
         ([("x-accel-buffering", "no")], Sse::new(events).keep_alive(KeepAlive::default())).into_response()
     }
 
-    /// `total_token_count` is present if `delta` ends the stream.
-    fn format_events(&self, delta: &Delta, total_token_count: Option<usize>) -> Result<Vec<String>, ApiError> {
-        let mut chunk = self.format_envelope(delta);
-        chunk["choices"] = json!([self.format_choice(slice::from_ref(delta))?]);
+    /// A token counts as written with the end of its chunk, unless the chunk also holds the scores of a prompt.
+    fn format_chunk(&self, delta: &Delta) -> serde_json::Result<JsonFrame> {
+        let (mut frame, mut envelope) = (JsonFrame::default(), self.format_envelope(delta));
         if self.request.includes_stream_usage {
-            chunk["usage"] = Value::Null;
+            envelope["usage"] = Value::Null;
         }
-        let mut events = vec![chunk.to_string()];
-        if let Some(token_count) = total_token_count {
-            if self.request.includes_stream_usage {
-                chunk["choices"] = json!([]);
-                chunk["usage"] = self.format_usage(token_count);
-                events.push(chunk.to_string());
-            }
-            events.push("[DONE]".to_owned());
+        frame.open_member(&envelope, "choices");
+        frame.text += "[";
+        self.append_choice(&mut frame, slice::from_ref(delta))?;
+        frame.text += "]}";
+        if delta.token.prompt_scores.is_empty() {
+            frame.outcomes = vec![(frame.text.len(), delta.outcome)];
         }
-        Ok(events)
+        Ok(frame)
+    }
+
+    /// Returns the events that follow `last_delta` of a stream of `token_count` tokens.
+    fn format_final_events(&self, last_delta: &Delta, token_count: usize) -> Vec<String> {
+        let mut chunk = self.format_envelope(last_delta);
+        (chunk["choices"], chunk["usage"]) = (json!([]), self.format_usage(token_count));
+        let usage_event = self.request.includes_stream_usage.then(|| chunk.to_string());
+        usage_event.into_iter().chain(["[DONE]".to_owned()]).collect()
     }
 
     fn format_envelope(&self, delta: &Delta) -> Value {
@@ -126,36 +178,40 @@ impl Responder {
         })
     }
 
-    /// `deltas` are consecutive ones of one choice, and at least one.
-    fn format_choice(&self, deltas: &[Delta]) -> Result<Value, ApiError> {
+    /// `deltas` are consecutive ones of one choice, and at least one. The text precedes the log-probabilities, so that no
+    /// token is revealed before its outcome takes effect.
+    fn append_choice(&self, frame: &mut JsonFrame, deltas: &[Delta]) -> serde_json::Result<()> {
         let (request, first_delta) = (&self.request, &deltas[0]);
-        let mut entries = TokenEntries::new(&self.model.tokenizer);
-        let mut text = String::new();
-        if request.echoes_prompt {
-            text = entries.append_prompt(&request.choices[first_delta.choice_index].prompt, first_delta)?;
-        }
-        text.extend(deltas.iter().map(|delta| delta.text.as_str()));
-        entries.append_deltas(deltas);
-        let mut choice = json!({
-            "index": first_delta.choice_index,
-            "logprobs": request.includes_log_probabilities.then(|| entries.format_entries(request)),
-            "finish_reason": deltas.last().and_then(|delta| delta.finish_reason),
-        });
+        let finish_reason = deltas.last().and_then(|delta| delta.finish_reason);
+        let mut choice = json!({"index": first_delta.choice_index, "finish_reason": finish_reason});
         if request.choices.len() > 1 {
             (choice["step"], choice["epoch"]) = (first_delta.token.step.into(), first_delta.token.epoch.into());
         }
-        let (name, value) = match self.request.endpoint {
-            Endpoint::Completion => ("text", json!(text)),
-            Endpoint::Chat if !first_delta.is_first => ("delta", json!({"content": text})),
-            Endpoint::Chat if self.request.is_streaming => ("delta", json!({"role": "assistant", "content": text})),
-            Endpoint::Chat => ("message", json!({"role": "assistant", "content": text, "refusal": null})),
+        let (name, prefix, suffix) = match request.endpoint {
+            Endpoint::Completion => ("text", r#"""#, r#"""#),
+            Endpoint::Chat if !first_delta.is_first => ("delta", r#"{"content":""#, r#""}"#),
+            Endpoint::Chat if request.is_streaming => ("delta", r#"{"role":"assistant","content":""#, r#""}"#),
+            Endpoint::Chat => ("message", r#"{"role":"assistant","refusal":null,"content":""#, r#""}"#),
         };
-        choice[name] = value;
-        Ok(choice)
+        frame.open_member(&choice, name);
+        frame.text += prefix;
+        if let Some(echo) =
+            request.choices[first_delta.choice_index].prompt.echo.as_ref().filter(|_| first_delta.is_first)
+        {
+            frame.append_escaped_text(&echo.text);
+        }
+        for delta in deltas {
+            frame.append_escaped_text(&delta.text);
+            frame.outcomes.push((frame.text.len(), delta.outcome));
+        }
+        let entries =
+            request.includes_log_probabilities.then(|| TokenEntries::new(&self.model.tokenizer, request, deltas));
+        frame.text.extend([suffix, r#","logprobs":"#, &serde_json::to_string(&entries)?, "}"]);
+        Ok(())
     }
 
     fn format_usage(&self, token_count: usize) -> Value {
-        let prompt_length: usize = self.request.choices.iter().map(|choice| choice.prompt.len()).sum();
+        let prompt_length: usize = self.request.choices.iter().map(|choice| choice.prompt.tokens.len()).sum();
         json!({"prompt_tokens": prompt_length, "completion_tokens": token_count, "total_tokens": prompt_length + token_count})
     }
 }

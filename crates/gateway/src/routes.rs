@@ -18,7 +18,7 @@ use crate::answer::Answer;
 use crate::backend::{AccountStatus, Backend, GenerationRequest, ServedModel};
 use crate::body::BodyReader;
 use crate::cors::allow_api_origins;
-use crate::delivery::UnflushedFrames;
+use crate::delivery::{Delivery, UnflushedFrames};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::request::{Choice, CompletionRequest, Endpoint};
@@ -167,34 +167,31 @@ async fn create_completion(
     let idempotent_request_id = derive_request_id(&api_key, &headers);
     let request_id = idempotent_request_id.unwrap_or_else(rand::random);
     let seed = request.seed.unwrap_or_else(|| u64::from_le_bytes(std::array::from_fn(|index| request_id[index])));
-    let start_answer = |(choice_index, choice): (usize, &Choice)| {
-        let generation = GenerationRequest {
-            generation_id: state.next_generation_id.fetch_add(1, Ordering::Relaxed),
-            api_key: api_key.clone(),
-            request_id: derive_choice_id(request_id, choice_index),
-            options: request.options,
-            has_idempotency_key: idempotent_request_id.is_some(),
-            request_digest: request.digest,
-            prompt: choice.prompt.clone(),
-            max_token_count: choice.max_token_count,
-            temperature: request.temperature,
-            top_p: request.top_p,
-            seed: seed.wrapping_add(choice.seed_offset),
-            stop_tokens: model.tokenizer.get_stop_tokens(),
-        };
-        let (backend, metrics, tokenizer) =
-            (Arc::clone(&state.backend), Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
-        Answer::start_generation(
-            backend,
-            metrics,
-            generation,
-            (&request, choice_index),
-            tokenizer,
-            state.config.token_timeout,
-            unflushed_frames.clone(),
-        )
+    let create_generation = |(choice_index, choice): (usize, &Choice)| GenerationRequest {
+        generation_id: state.next_generation_id.fetch_add(1, Ordering::Relaxed),
+        api_key: api_key.clone(),
+        request_id: derive_choice_id(request_id, choice_index),
+        options: request.options,
+        has_idempotency_key: idempotent_request_id.is_some(),
+        request_digest: request.digest,
+        prompt: choice.prompt.tokens.clone(),
+        max_token_count: choice.max_token_count,
+        temperature: request.temperature,
+        top_p: request.top_p,
+        seed: seed.wrapping_add(choice.seed_offset),
+        stop_tokens: model.tokenizer.get_stop_tokens(),
     };
-    let answers = request.choices.iter().enumerate().map(start_answer).collect();
+    let generations: Vec<_> = request.choices.iter().enumerate().map(create_generation).collect();
+    let create_delivery = |generation: &GenerationRequest| {
+        Delivery::new(Arc::clone(&state.backend), generation.generation_id, unflushed_frames.clone())
+    };
+    let deliveries: Vec<_> = generations.iter().map(create_delivery).collect();
+    let create_answer = |(choice_index, (delivery, source))| {
+        let (metrics, tokenizer) = (Arc::clone(&state.metrics), Arc::clone(&model.tokenizer));
+        Answer::new(delivery, source, metrics, (&request, choice_index), tokenizer, state.config.token_timeout)
+    };
+    let sources = state.backend.start_generations(generations);
+    let answers = deliveries.into_iter().zip(sources).enumerate().map(create_answer).collect();
     Responder { request, request_id, model, created: get_unix_time() }.create_response(answers).await
 }
 
@@ -204,7 +201,7 @@ fn derive_request_id(api_key: &str, headers: &HeaderMap) -> Option<[u8; 32]> {
     Some(blake3::keyed_hash(&blake3::derive_key("shapeshift request ID", api_key.as_bytes()), key.as_bytes()).into())
 }
 
-/// Each choice is reserved and charged by itself.
+/// Each choice is charged by itself.
 fn derive_choice_id(request_id: [u8; 32], choice_index: usize) -> [u8; 32] {
     if choice_index == 0 {
         request_id

@@ -28,6 +28,8 @@ use crate::routes;
 
 /// Connections over a limit get a 503 response. Beyond this many at once, they are closed without one.
 const MAX_REFUSED_CONNECTION_COUNT: usize = 256;
+/// The file descriptors that HTTP connections leave to the rest of the node, or half of a lower limit.
+const RESERVED_DESCRIPTOR_COUNT: usize = 1024;
 /// Bounds a request's headers, the read-ahead of a waiting body, and the response bytes buffered for a slow client.
 const CONNECTION_BUFFER_BYTES: usize = 16 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,6 +58,15 @@ impl Default for GatewayConfig {
             client_timeout: Duration::from_secs(30),
             token_timeout: Duration::from_secs(120),
         }
+    }
+}
+
+impl GatewayConfig {
+    /// Lowers `max_connection_count`, so that accepted and refused connections cannot exhaust `descriptor_limit`.
+    pub fn apply_descriptor_limit(self, descriptor_limit: usize) -> Self {
+        let available_count = descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
+        let connection_count = available_count.saturating_sub(MAX_REFUSED_CONNECTION_COUNT).max(available_count / 2);
+        Self { max_connection_count: self.max_connection_count.min(connection_count), ..self }
     }
 }
 
@@ -122,7 +133,7 @@ async fn accept_connections(
                 shutdown.clone(),
             ));
             addresses.insert(task.id(), address);
-        } else if refusals.len() < MAX_REFUSED_CONNECTION_COUNT {
+        } else if refusals.len() < MAX_REFUSED_CONNECTION_COUNT.min(config.max_connection_count) {
             refusals.spawn(serve_connection(
                 stream,
                 refusal_router.clone(),
@@ -157,6 +168,8 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(client_timeout)
         .max_buf_size(CONNECTION_BUFFER_BYTES)
+        // `ClientStream` needs the whole write buffer in each write.
+        .writev(false)
         .keep_alive(keep_alive)
         .serve_connection(TokioIo::new(&mut stream), service);
     let result = {

@@ -164,3 +164,40 @@ async fn one_address_may_hold_only_half_of_the_connections() {
     let response = server.post_json("/v1/completions", json!({"prompt": "a"})).await;
     assert!(response.status == 503 && response.body.contains("too many connections"), "{}", response.body);
 }
+
+#[tokio::test]
+async fn stalled_uploads_do_not_delay_other_keys() {
+    let config = GatewayConfig::default();
+    let server = Server::start_gateway(ScriptedBackend::from_text("a"), config).await;
+    let head =
+        format!("POST /v1/completions HTTP/1.0\r\n{AUTHORIZATION}Content-Length: {}\r\n\r\n", config.max_request_bytes);
+    let uploads = futures_util::future::join_all((0..20).map(|_| server.send_raw(&head))).await;
+    let body = json!({"prompt": "a", "max_tokens": 1, "user": "a".repeat(9000)}).to_string();
+    for index in 0..256 {
+        let headers = format!("Authorization: Bearer key{index}\r\n");
+        assert_eq!(read_response(server.send_request("POST /v1/completions", &headers, &body).await).await.status, 200);
+    }
+    let is_waiting = |upload: &tokio::net::TcpStream| upload.try_read(&mut [0]).is_err();
+    assert!(uploads.iter().all(is_waiting));
+}
+
+#[tokio::test]
+async fn choice_that_matches_a_stop_string_is_stopped_while_others_continue() {
+    let server = Server::start_gateway(create_stalled_backend("a"), GatewayConfig::default()).await;
+    let body = json!({"prompt": "a", "n": 2, "stop": "b"}).to_string();
+    let _connection = server.send_request("POST /v1/completions", AUTHORIZATION, &body).await;
+    server.wait_for_request().await;
+    let token = ScriptedBackend::from_text("b").script.remove(0);
+    server.backend.open_channels.as_ref().unwrap().lock().unwrap()[1].send(token).unwrap();
+    let mut stopped_generations = server.backend.stopped_generations.subscribe();
+    assert_eq!(*stopped_generations.wait_for(|ids| !ids.is_empty()).await.unwrap(), [1]);
+    assert_eq!(*server.backend.outcomes.borrow(), []);
+}
+
+#[tokio::test]
+async fn progress_restarts_the_token_timeout() {
+    let backend = ScriptedBackend { progress_delays: vec![SHORT_TIMEOUT / 8; 16], ..ScriptedBackend::from_text("a") };
+    let server =
+        Server::start_gateway(backend, GatewayConfig { token_timeout: SHORT_TIMEOUT, ..Default::default() }).await;
+    assert_eq!(server.post_json("/v1/completions", json!({"prompt": "a", "max_tokens": 1})).await.status, 200);
+}

@@ -54,11 +54,10 @@ use crate::checkpoints::CheckpointState;
 use crate::encoding::{DecodeError, encode_versioned};
 use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
 use crate::identity::PublicKey;
-use crate::metering::{Metering, MeteringError, ReservationRequest};
+use crate::metering::Metering;
 use crate::migration::decode_snapshot;
 use crate::serving::ServingLedger;
 use crate::version::{Digest, Position, Version};
-use crate::view::borrow_run_view;
 
 /// No run counts this far, so a snapshot or an entry that does is invalid.
 const MAX_COUNTER: u64 = 1 << 56;
@@ -390,12 +389,6 @@ impl Ledger {
 
     pub fn get_plan(&self, step: u64) -> Option<&Plan> {
         plan::find_plan(&self.plans, step)
-    }
-
-    /// Returns the error with which the ledger would refuse `request` now.
-    pub fn find_reservation_error(&self, request: &ReservationRequest) -> Option<MeteringError> {
-        let versions = self.serving.get_available_versions(borrow_run_view!(self), &BTreeSet::new());
-        self.metering.check_reservation(request, versions.as_ref()).err()
     }
 
     /// Returns the digest of the genesis, without computing it.

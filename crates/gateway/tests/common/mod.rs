@@ -2,16 +2,18 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use shapeshift_data::Tokenizer;
 use shapeshift_gateway::overview::{MemberOverview, MemberState, Overview, StageOverview};
 use shapeshift_gateway::{
-    AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome,
-    Refusal, ServedModel,
+    AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationEvent,
+    GenerationRequest, Outcome, Refusal, ServedModel, TokenSource,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 
 pub type TokenResult = Result<GeneratedToken, Refusal>;
@@ -24,6 +26,11 @@ pub struct ScriptedBackend {
     /// If set, token channels stay open after the script.
     pub open_channels: Option<Mutex<Vec<mpsc::UnboundedSender<TokenResult>>>>,
     pub requests: Mutex<Vec<GenerationRequest>>,
+    /// The delay before each `Progress` event that precedes the script.
+    pub progress_delays: Vec<Duration>,
+    /// Byte tokens by default.
+    pub tokenizer: Option<Arc<Tokenizer>>,
+    pub stopped_generations: watch::Sender<Vec<u64>>,
     pub outcomes: watch::Sender<Vec<Outcome>>,
 }
 
@@ -40,7 +47,8 @@ impl ScriptedBackend {
 impl Backend for ScriptedBackend {
     fn get_model(&self) -> Result<ServedModel, Refusal> {
         let context_length = self.context_length.unwrap_or(64);
-        Ok(ServedModel { name: "org/model".into(), context_length, tokenizer: Arc::new(Tokenizer::for_bytes()) })
+        let tokenizer = self.tokenizer.clone().unwrap_or_else(|| Arc::new(Tokenizer::for_bytes()));
+        Ok(ServedModel { name: "org/model".into(), context_length, tokenizer })
     }
 
     fn authenticate(&self, api_key: &str) -> Authentication<'_> {
@@ -51,14 +59,25 @@ impl Backend for ScriptedBackend {
         Box::pin(std::future::ready(Ok(AccountStatus::default())))
     }
 
-    fn start_generation(&self, request: GenerationRequest) -> mpsc::UnboundedReceiver<TokenResult> {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        self.script.iter().take(request.max_token_count).for_each(|token| sender.send(token.clone()).unwrap());
-        if let Some(channels) = &self.open_channels {
-            channels.lock().unwrap().push(sender);
-        }
-        self.requests.lock().unwrap().push(request);
-        receiver
+    fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
+        let start_generation = |request: GenerationRequest| {
+            let ((sender, mut receiver), max_token_count) = (mpsc::unbounded_channel(), request.max_token_count);
+            self.script.iter().take(max_token_count).for_each(|token| sender.send(token.clone()).unwrap());
+            if let Some(channels) = &self.open_channels {
+                channels.lock().unwrap().push(sender);
+            }
+            self.requests.lock().unwrap().push(request);
+            let tokens = stream::poll_fn(move |context| receiver.poll_recv(context));
+            let delays = stream::iter(self.progress_delays.clone()).then(tokio::time::sleep);
+            let progress = delays.map(|()| Ok(GenerationEvent::Progress));
+            let events = progress.chain(tokens.map_ok(|token| GenerationEvent::Token(token.into()))).boxed();
+            TokenSource { max_token_count, events }
+        };
+        requests.into_iter().map(start_generation).collect()
+    }
+
+    fn stop_generation(&self, generation_id: u64) {
+        self.stopped_generations.send_modify(|generation_ids| generation_ids.push(generation_id));
     }
 
     fn finish_generation(&self, _: u64, outcome: Outcome) {
@@ -101,7 +120,10 @@ pub struct Response {
 
 impl Server {
     pub async fn start_gateway(backend: ScriptedBackend, config: GatewayConfig) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        Self::start_on_listener(TcpListener::bind("127.0.0.1:0").await.unwrap(), backend, config)
+    }
+
+    pub fn start_on_listener(listener: TcpListener, backend: ScriptedBackend, config: GatewayConfig) -> Self {
         let server = Self { backend: Arc::new(backend), address: listener.local_addr().unwrap() };
         let (backend, overview) = (server.backend.clone(), watch::channel(create_overview()).1);
         tokio::spawn(async move {
@@ -113,7 +135,10 @@ impl Server {
     }
 
     pub async fn send_raw(&self, text: &str) -> TcpStream {
-        let mut stream = TcpStream::connect(self.address).await.unwrap();
+        let socket = TcpSocket::new_v4().unwrap();
+        // The buffer would otherwise grow to megabytes, and hold a response that the client does not read.
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let mut stream = socket.connect(self.address).await.unwrap();
         stream.write_all(text.as_bytes()).await.unwrap();
         stream
     }

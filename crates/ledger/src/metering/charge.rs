@@ -60,6 +60,16 @@ pub(super) struct SharedHold {
     settled_count: u64,
 }
 
+impl Reservation {
+    /// Returns how many of the prompt's and `completion_tokens` generated tokens no earlier attempt had paid when the
+    /// reservation was made. An answer without a token is free.
+    pub fn count_chargeable_tokens(&self, completion_tokens: u64) -> u64 {
+        let used_tokens = TokenCounts { prompt: self.limit.prompt, completion: completion_tokens };
+        let unpaid_tokens = used_tokens.get_excess(self.limit.get_excess(self.held_tokens));
+        if completion_tokens == 0 { 0 } else { unpaid_tokens.get_total() }
+    }
+}
+
 impl SharedHold {
     /// Returns the version for one more attempt.
     fn select_position(&self, versions: &AvailableVersions) -> Result<Position, MeteringError> {
@@ -111,6 +121,36 @@ impl Metering {
         request: &ReservationRequest,
         versions: Option<&AvailableVersions>,
     ) -> Result<Reservation, MeteringError> {
+        self.check_reservations(&[request], versions)?;
+        Ok(self.plan_reservation(request, versions)?.0)
+    }
+
+    /// Checks that all of `requests`, which have one API key, can be reserved now.
+    pub fn check_reservations(
+        &self,
+        requests: &[&ReservationRequest],
+        versions: Option<&AvailableVersions>,
+    ) -> Result<(), MeteringError> {
+        let mut total: Option<(&Account, TokenCounts)> = None;
+        for request in requests {
+            if let (reservation, Some(account)) = self.plan_reservation(request, versions)? {
+                total.get_or_insert((account, TokenCounts::default())).1.add_counts(reservation.held_tokens);
+            }
+        }
+        total.map_or(Ok(()), |(account, tokens)| account.check_funds(tokens, self.prices))
+    }
+
+    /// Returns the step of the answer that has last been charged under the idempotency key of `request`.
+    pub fn get_charged_step(&self, request: &ReservationRequest) -> Option<u64> {
+        self.find_account(&request.key_hash)?.receipts.get_receipt(&request.idempotency?)?.step
+    }
+
+    /// Returns the reservation for `request`, and the account that must fund it unless it shares another attempt's hold.
+    fn plan_reservation(
+        &self,
+        request: &ReservationRequest,
+        versions: Option<&AvailableVersions>,
+    ) -> Result<(Reservation, Option<&Account>), MeteringError> {
         let ReservationRequest { key_hash, limit, idempotency } = *request;
         let member = self.get_member(&key_hash)?.to_owned();
         let account = self.accounts.get(&member).ok_or(MeteringError::UnknownKey)?;
@@ -126,11 +166,11 @@ impl Metering {
                 let position = versions.map(|versions| versions.newest);
                 let receipt = receipt.filter(|receipt| receipt.step == position.map(|position| position.step));
                 let held_tokens = receipt.map_or(limit, |receipt| limit.get_excess(receipt.charged_tokens));
-                account.check_funds(held_tokens, self.prices)?;
                 (self.prices, held_tokens, position)
             }
         };
-        Ok(Reservation { member, prices, held_tokens, limit, idempotency, position })
+        let payer = hold.zip(versions).is_none().then_some(account);
+        Ok((Reservation { member, prices, held_tokens, limit, idempotency, position }, payer))
     }
 
     /// Holds quota and balance until the result is passed to [`Metering::settle_reservation`]. `versions` is `None`

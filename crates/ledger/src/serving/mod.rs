@@ -2,6 +2,7 @@
 
 mod config;
 mod leases;
+mod reservations;
 
 pub use self::config::{ServingConfig, get_cache_bytes, get_message_row_count, get_row_bytes};
 pub use self::leases::{Lease, LeaseCommand, LeaseUpdate, Purpose, ServingLedger, Settlement, Validation};

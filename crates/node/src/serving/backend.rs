@@ -1,6 +1,5 @@
 //! The HTTP gateway's view of the cluster.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,18 +9,18 @@ use parking_lot::Mutex;
 use shapeshift_gateway::overview::Overview;
 use shapeshift_gateway::{
     AccountLookup, AccountStatus, Authentication, Backend, GatewayConfig, GeneratedToken, GenerationRequest, Outcome,
-    Refusal, ScoredToken, ServedModel,
+    Refusal, ScoredToken, ServedModel, TokenSource,
 };
 use shapeshift_protocol::inference::{self};
 use shapeshift_protocol::inference::{
-    Payer, SampledToken, Sampling, ServingError, ServingRequest, ServingResponse, TokenDetails,
+    NgramModel, Payer, SampledToken, Sampling, ServingError, ServingRequest, TokenDetails,
 };
 use shapeshift_protocol::metering::{Idempotency, KeyHash, MeteringError};
 use shapeshift_protocol::version::Position;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::watch;
 
-use super::replay::ReplayCache;
+use super::generations::Generations;
 use super::{Inference, SETTLEMENT_TIMEOUT};
 use crate::driver::Driver;
 use crate::error::NodeError;
@@ -34,14 +33,11 @@ const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long an unknown API key waits for the current ledger, for example while stage 0 has no majority.
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(10);
 
-type TokenSender = mpsc::UnboundedSender<Result<GeneratedToken, Refusal>>;
-
 struct ClusterBackend {
     inference: Arc<Inference>,
     /// The local ledger holds every entry that was committed before this time.
     synchronization_time: tokio::sync::Mutex<Option<Instant>>,
-    outcomes: Mutex<HashMap<u64, oneshot::Sender<Outcome>>>,
-    replay_cache: Arc<Mutex<ReplayCache>>,
+    generations: Mutex<Generations>,
 }
 
 impl Inference {
@@ -89,8 +85,7 @@ impl Inference {
         let backend = Arc::new(ClusterBackend {
             inference: self.clone(),
             synchronization_time: tokio::sync::Mutex::default(),
-            outcomes: Mutex::default(),
-            replay_cache: Arc::default(),
+            generations: Mutex::default(),
         });
         let read_state = |driver: &mut Driver| {
             let status = driver.get_status();
@@ -109,65 +104,17 @@ impl Inference {
                 _ = self.http_shutdown.wait() => {}
             }
         };
-        let config = GatewayConfig::default();
+        let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        let config = GatewayConfig::default().apply_descriptor_limit(descriptor_limit.unwrap_or(u64::MAX) as usize);
+        if config != GatewayConfig::default() {
+            let max_connection_count = config.max_connection_count;
+            tracing::warn!(
+                descriptor_limit,
+                max_connection_count,
+                "RLIMIT_NOFILE lowers the limit on HTTP connections"
+            );
+        }
         shapeshift_gateway::serve(listener, backend.clone(), overview, &curves_path, config, wait_for_exit).await;
-    }
-
-    /// Runs one generation from its submission to its settlement.
-    async fn run_generation(
-        self: Arc<Self>,
-        request: GenerationRequest,
-        tokens: TokenSender,
-        mut outcome: oneshot::Receiver<Outcome>,
-        replay_cache: Arc<Mutex<ReplayCache>>,
-    ) -> Result<(), ServingError> {
-        let idempotency = compute_idempotency(&request);
-        let mut pending = self.submit_request(ServingRequest::Generate(inference::GenerationRequest {
-            prompt: request.prompt,
-            max_token_count: request.max_token_count,
-            stop_tokens: request.stop_tokens,
-            sampling: Sampling { temperature: request.temperature, top_p: request.top_p, seed: request.seed },
-            options: inference::AnswerOptions {
-                top_k: request.options.top_k,
-                frequency_penalty: request.options.frequency_penalty,
-                presence_penalty: request.options.presence_penalty,
-                top_count: request.options.top_count,
-                scores_prompt: request.options.scores_prompt,
-            },
-            max_draft_tokens: None,
-            ngrams: self.get_run()?.get_ngrams().await,
-            payer: Some(Payer { key_hash: KeyHash::from_api_key(&request.api_key), idempotency }),
-        }));
-        let mut answer = Vec::new();
-        let forward_tokens = async {
-            loop {
-                let response = tokio::select! {
-                    response = pending.receive_response() => response.map_err(convert_error),
-                    _ = self.http_shutdown.wait() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
-                };
-                match response {
-                    Ok(ServingResponse::Tokens { position, tokens: samples, details, .. }) => {
-                        for token in convert_tokens(position, samples, details) {
-                            answer.extend(idempotency.map(|_| token.clone()));
-                            let _ = tokens.send(Ok(token));
-                        }
-                    }
-                    Ok(_) => {}
-                    Err(error) => return drop(tokens.send(Err(error))),
-                }
-            }
-        };
-        let outcome = tokio::select! {
-            result = &mut outcome => result,
-            () = forward_tokens => outcome.await,
-        };
-        if let (Ok(Outcome::Completed { token_count }), Some(idempotency)) = (&outcome, idempotency) {
-            replay_cache.lock().insert_answer(idempotency, &answer[..*token_count]);
-        }
-        if let Ok(Outcome::Completed { token_count } | Outcome::Cancelled { token_count }) = outcome {
-            pending.settle_charge(token_count).await;
-        }
-        Ok(())
     }
 }
 
@@ -236,28 +183,50 @@ impl Backend for ClusterBackend {
         })
     }
 
-    fn start_generation(&self, request: GenerationRequest) -> mpsc::UnboundedReceiver<Result<GeneratedToken, Refusal>> {
-        let (token_sender, tokens) = mpsc::unbounded_channel();
-        if let Some(idempotency) = compute_idempotency(&request)
-            && let Some(answer) = self.replay_cache.lock().get_answer(&idempotency)
-        {
-            answer.iter().for_each(|token| drop(token_sender.send(Ok(token.clone()))));
-            return tokens;
-        }
-        let (outcome_sender, outcome) = oneshot::channel();
-        self.outcomes.lock().insert(request.generation_id, outcome_sender);
-        tokio::spawn(self.inference.clone().run_generation(request, token_sender, outcome, self.replay_cache.clone()));
-        tokens
+    fn start_generations(&self, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
+        self.generations.lock().start_attempts(&self.inference, requests)
+    }
+
+    fn stop_generation(&self, generation_id: u64) {
+        self.generations.lock().stop_attempt(generation_id);
     }
 
     fn finish_generation(&self, generation_id: u64, outcome: Outcome) {
-        if let Some(sender) = self.outcomes.lock().remove(&generation_id) {
-            let _ = sender.send(outcome);
-        }
+        self.generations.lock().finish_attempt(generation_id, outcome);
     }
 }
 
-fn convert_tokens(position: Position, samples: Vec<SampledToken>, mut details: TokenDetails) -> Vec<GeneratedToken> {
+pub(super) fn convert_requests(
+    requests: Vec<(usize, GenerationRequest)>,
+    ngrams: &Arc<NgramModel>,
+) -> Vec<inference::GenerationRequest> {
+    let convert_request = |(_, request): (usize, GenerationRequest)| inference::GenerationRequest {
+        payer: Some(Payer {
+            key_hash: KeyHash::from_api_key(&request.api_key),
+            idempotency: compute_idempotency(&request),
+        }),
+        prompt: request.prompt,
+        max_token_count: request.max_token_count,
+        stop_tokens: request.stop_tokens,
+        sampling: Sampling { temperature: request.temperature, top_p: request.top_p, seed: request.seed },
+        options: inference::AnswerOptions {
+            top_k: request.options.top_k,
+            frequency_penalty: request.options.frequency_penalty,
+            presence_penalty: request.options.presence_penalty,
+            top_count: request.options.top_count,
+            scores_prompt: request.options.scores_prompt,
+        },
+        max_draft_tokens: None,
+        ngrams: Arc::clone(ngrams),
+    };
+    requests.into_iter().map(convert_request).collect()
+}
+
+pub(super) fn convert_tokens(
+    position: Position,
+    samples: Vec<SampledToken>,
+    mut details: TokenDetails,
+) -> Vec<GeneratedToken> {
     let convert_alternatives =
         |samples: &[SampledToken]| samples.iter().map(|sample| (sample.token, sample.log_probability)).collect();
     let convert_score = |row: Vec<SampledToken>| ScoredToken {
@@ -275,11 +244,11 @@ fn convert_tokens(position: Position, samples: Vec<SampledToken>, mut details: T
     samples.into_iter().zip(details.alternatives).map(convert_sample).collect()
 }
 
-fn compute_idempotency(request: &GenerationRequest) -> Option<Idempotency> {
+pub(super) fn compute_idempotency(request: &GenerationRequest) -> Option<Idempotency> {
     request.has_idempotency_key.then(|| Idempotency::new(&request.request_id, &request.request_digest))
 }
 
-fn convert_error(error: ServingError) -> Refusal {
+pub(super) fn convert_error(error: ServingError) -> Refusal {
     let message = error.to_string();
     match error {
         ServingError::InvalidRequest(_) => Refusal::InvalidRequest(message),
@@ -287,7 +256,7 @@ fn convert_error(error: ServingError) -> Refusal {
         ServingError::Metering(MeteringError::IdempotencyKeyReused) => Refusal::IdempotencyConflict(message),
         ServingError::Metering(error) if error.is_transient() => Refusal::RateLimited(message),
         ServingError::Metering(_) => Refusal::InsufficientQuota(message),
-        ServingError::MemberLimit { .. } => Refusal::RateLimited(message),
+        ServingError::MemberLimit { .. } | ServingError::UnpaidWork { .. } => Refusal::RateLimited(message),
         _ => Refusal::Unavailable(message),
     }
 }

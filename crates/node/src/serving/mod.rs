@@ -2,6 +2,7 @@
 //! validation.
 
 mod backend;
+mod generations;
 mod replay;
 mod terminal;
 
@@ -151,11 +152,20 @@ impl Inference {
     }
 
     fn submit_request(self: &Arc<Self>, request: ServingRequest) -> PendingRequest {
-        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let (sender, responses) = mpsc::unbounded_channel();
-        self.subscribers.lock().insert(request_id, sender);
+        self.submit_requests(1, request).remove(0)
+    }
+
+    /// Submits `request`, which is answered under `request_count` consecutive numbers.
+    fn submit_requests(self: &Arc<Self>, request_count: usize, request: ServingRequest) -> Vec<PendingRequest> {
+        let request_id = self.next_request_id.fetch_add(request_count as u64, Ordering::Relaxed);
+        let subscribe_request = |request_id| {
+            let (sender, responses) = mpsc::unbounded_channel();
+            self.subscribers.lock().insert(request_id, sender);
+            PendingRequest { inference: self.clone(), request_id, responses, error: None, is_finished: false }
+        };
+        let pending_requests = (request_id..).take(request_count).map(subscribe_request).collect();
         self.handle.send_input(Input::Serving { request_id, request });
-        PendingRequest { inference: self.clone(), request_id, responses, error: None, is_finished: false }
+        pending_requests
     }
 
     fn get_run(&self) -> Result<&Run, ServingError> {
@@ -192,6 +202,10 @@ impl PendingRequest {
             ServingResponse::Failed(error) => Err(self.error.insert(error).clone()),
             response => Ok(response),
         }
+    }
+
+    fn stop_generation(&self) {
+        self.inference.handle.send_input(Input::Serving { request_id: self.request_id, request: ServingRequest::Stop });
     }
 
     /// Ends the request and waits until the ledger has charged for `delivered_tokens`.

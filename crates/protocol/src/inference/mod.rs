@@ -24,6 +24,14 @@ pub enum ServingRequest {
     Score(ScoringRequest),
     /// Answered by `Tokens` until one is final, or until `Failed`. The caller must then send `Finish`.
     Generate(GenerationRequest),
+    /// One `Generate` for each element, numbered consecutively from this request's number. They have one payer, and
+    /// get their slots and funds together or not at all.
+    GenerateChoices(Vec<GenerationRequest>),
+    /// Holds the slot of an answer of `token_count` tokens, including its prompt, that the caller has from another
+    /// request. Answered by `Settled` or `Failed`. The caller must then send `Finish`.
+    Replay { key_hash: KeyHash, token_count: usize },
+    /// Ends the computation of the answer with the same number, whose `Finish` is still to come.
+    Stop,
     /// Ends the request with the same number, at any time. `delivered_tokens` is the number of generated tokens that
     /// were written to the client; zero makes the request free. Answered by `Settled` or `Failed`.
     Finish { delivered_tokens: usize },
@@ -43,6 +51,8 @@ pub enum ServingResponse {
         is_final: bool,
         details: TokenDetails,
     },
+    /// An answer has had no token for a long time, but its prompt, or those that are queued before it, are advancing.
+    Progress,
     /// The ledger has committed the charge or the barrier, if there is one.
     Settled,
     /// The request has ended, free of charge.
@@ -160,6 +170,12 @@ pub enum ServingError {
     ProgressTimeout { timeout: Duration, cause: Failure },
     #[error("the ledger released the request's version and reservation because the gateway was unresponsive")]
     LeaseExpired,
+    #[error(
+        "the account's cancelled and repeated requests have used too many uncharged tokens; retry in {delay_seconds} s"
+    )]
+    UnpaidWork { delay_seconds: u64 },
+    #[error("too few replicas still hold the answer's version: {cause}")]
+    LostVersion { cause: Failure },
 }
 
 /// Why a stream broke.

@@ -1,22 +1,26 @@
 //! The role of a stage-0 node that accepts requests: admission, scheduling of chunks, failover and responses.
 
+mod admission;
 mod results;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+pub(super) use self::admission::Slot;
+use self::admission::find_client_id;
 use super::lanes::{
     LANE_NUMBER_STRIDE, REQUIRED_OPERATOR_COUNT, divide_replicas, get_serving_replicas, list_lane_replicas,
     split_stream_number, verifies_answers,
 };
-use super::lease::LeaseHolder;
+use super::lease::{LeaseHolder, find_refusal};
 use super::pacing::Pacing;
 use super::prompt_window::PromptWindow;
 use super::request::{Billing, Phase, Request};
 use super::router::Router;
-use super::stream::Attempt;
+use super::stream::{Attempt, Stream};
 use super::suspects::Suspects;
 use super::task::Task;
+use super::unpaid_work::UnpaidWork;
 use super::verification::Verifier;
 use super::worker::Worker;
 use super::{send_message, send_response};
@@ -28,15 +32,18 @@ use crate::inference::{
 use crate::ledger::MemberId;
 use crate::ledger::serving::{Purpose, get_cache_bytes, get_row_bytes};
 use crate::message::{Chunk, ChunkResult, ServingMessage, StreamId};
-use crate::metering::{MeteringError, ReservationRequest, TokenCounts};
+use crate::metering::{ReservationRequest, TokenCounts};
 use crate::version::Position;
 
-/// A member may hold this multiple of the capacity that remains free: three quarters of the gateway when it is alone.
-const MEMBER_SHARE_FACTOR: usize = 3;
+/// The least time between an answer's previous response and a `Progress` response.
+const PROGRESS_RESPONSE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Gateway {
     requests: BTreeMap<u64, Request>,
+    /// The slots of `Replay` requests.
+    replay_slots: BTreeMap<u64, Slot>,
+    unpaid_work: UnpaidWork,
     /// The request and the stream index of each attempt, by the stream number of its first lane.
     open_streams: BTreeMap<u64, (u64, usize)>,
     /// Streams whose caches are to be freed.
@@ -47,6 +54,8 @@ pub(super) struct Gateway {
     lease: LeaseHolder,
     pacing: Pacing,
     prompt_window: PromptWindow,
+    /// When any request last advanced, and the value that this had at the previous tick.
+    progress_times: [Option<Instant>; 2],
     pub suspects: Suspects,
     verifier: Verifier,
     /// When a further wrong replica was last identified. That is progress for the requests that a disagreement delays,
@@ -59,17 +68,25 @@ pub(super) struct Gateway {
 
 impl Gateway {
     pub fn get_request_count(&self) -> usize {
-        self.requests.len()
+        self.requests.len() + self.replay_slots.len()
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request_id: u64, request: ServingRequest) {
-        let config = context.ledger.get_config();
         let admitted = match request {
             ServingRequest::Probe => self.admit_probe(context, request_id),
-            ServingRequest::Score(request) => {
-                Task::from_scoring(request, config).and_then(|task| self.admit_task(context, request_id, task, None))
+            ServingRequest::Score(request) => self.admit_scoring(context, request_id, request),
+            ServingRequest::Generate(request) => return self.start_generations(context, request_id, vec![request]),
+            ServingRequest::GenerateChoices(requests) => return self.start_generations(context, request_id, requests),
+            ServingRequest::Replay { key_hash, token_count } => {
+                match self.admit_replay(context, &key_hash, token_count) {
+                    Ok(slot) => {
+                        self.replay_slots.insert(request_id, slot);
+                        return send_response(context, request_id, ServingResponse::Settled);
+                    }
+                    Err(error) => Err(error),
+                }
             }
-            ServingRequest::Generate(request) => self.admit_generation(context, request_id, request),
+            ServingRequest::Stop => return self.stop_generation(request_id),
             ServingRequest::Finish { delivered_tokens } => {
                 return self.finish_request(context, request_id, delivered_tokens);
             }
@@ -104,17 +121,34 @@ impl Gateway {
     }
 
     fn admit_probe(&self, context: &Context, request_id: u64) -> Result<Request, ServingError> {
-        let config = context.ledger.get_config();
-        let task = Task::from_scoring(ScoringRequest::create_probe(&config.model), config)?;
-        self.admit_task(context, request_id, task, None)
+        self.admit_scoring(context, request_id, ScoringRequest::create_probe(&context.ledger.get_config().model))
     }
 
-    fn admit_generation(
+    fn admit_scoring(
         &self,
         context: &Context,
         request_id: u64,
-        request: GenerationRequest,
+        request: ScoringRequest,
     ) -> Result<Request, ServingError> {
+        let task = Task::from_scoring(request, context.ledger.get_config())?;
+        Ok(self.admit_tasks(context, request_id, vec![(task, None)])?.remove(0))
+    }
+
+    /// Admits all of `requests`, numbered from `first_id`, or refuses all.
+    fn start_generations(&mut self, context: &mut Context, first_id: u64, requests: Vec<GenerationRequest>) {
+        let request_ids = first_id..first_id + requests.len() as u64;
+        let tasks: Result<_, _> =
+            requests.into_iter().map(|request| Self::create_generation(context, request)).collect();
+        match tasks.and_then(|tasks| self.admit_tasks(context, first_id, tasks)) {
+            Ok(requests) => self.requests.extend(request_ids.zip(requests)),
+            Err(error) => request_ids.for_each(|id| send_response(context, id, ServingResponse::Failed(error.clone()))),
+        }
+    }
+
+    fn create_generation(
+        context: &Context,
+        request: GenerationRequest,
+    ) -> Result<(Task, Option<ReservationRequest>), ServingError> {
         if request.options != AnswerOptions::default() && !context.ledger.is_active(Feature::DetailedAnswers) {
             let version = Feature::DetailedAnswers.get_protocol_version();
             return Err(ServingError::InvalidRequest(format!(
@@ -127,26 +161,23 @@ impl Gateway {
             limit,
             idempotency: payer.idempotency,
         });
-        let task = Task::from_generation(request, context.ledger.get_config())?;
-        self.admit_task(context, request_id, task, reservation)
+        Ok((Task::from_generation(request, context.ledger.get_config())?, reservation))
     }
 
-    /// Refuses at once what a missing stage or the gateway's capacity rules out.
-    fn admit_task(
+    /// Refuses at once what a missing stage, unpaid work or the gateway's capacity rules out. `tasks` have one payer.
+    fn admit_tasks(
         &self,
         context: &Context,
-        request_id: u64,
-        task: Task,
-        reservation: Option<ReservationRequest>,
-    ) -> Result<Request, ServingError> {
+        group_id: u64,
+        tasks: Vec<(Task, Option<ReservationRequest>)>,
+    ) -> Result<Vec<Request>, ServingError> {
         let (ledger, config) = (context.ledger, context.ledger.get_config());
-        let mut client_id = request_id;
-        if let Some(reservation) = &reservation {
+        let mut client_id = group_id;
+        if let Some((_, Some(reservation))) = tasks.first() {
             if !context.is_registered() {
                 return Err(ServingError::NotGateway);
             }
-            let member_hash = blake3::hash(ledger.metering.get_member(&reservation.key_hash)?.as_bytes());
-            client_id = member_hash.as_bytes()[..8].iter().fold(0, |id, byte| id << 8 | u64::from(*byte));
+            client_id = find_client_id(context, &reservation.key_hash)?;
             let has_no_replica = |stage_index: &usize| get_serving_replicas(ledger, *stage_index).next().is_none();
             if let Some(stage_index) = (0..ledger.get_stage_count()).find(has_no_replica) {
                 return Err(ServingError::MissingStage { stage_index });
@@ -159,38 +190,52 @@ impl Gateway {
             if let Some(stage_index) = (0..ledger.get_stage_count()).find(lacks_operators) {
                 return Err(ServingError::UnverifiableStage { stage_index });
             }
+            let account = ledger.metering.find_account(&reservation.key_hash);
+            let charged_tokens = account.map_or(0, |account| account.usage.get_total());
+            let context_length = config.model.sequence_length as u64;
+            if let Some(delay) = self.unpaid_work.find_delay(client_id, charged_tokens, context_length, context.now) {
+                return Err(ServingError::UnpaidWork { delay_seconds: delay.as_secs() + 1 });
+            }
         }
-        let capacity = config.serving.cache_bytes;
-        let weight =
-            get_cache_bytes(&config.model, task.streams[0].capacity).max(capacity / config.serving.max_request_count);
-        let free_capacity =
-            capacity.checked_sub(self.requests.values().map(|request| request.weight).sum::<usize>() + weight);
-        let free_capacity = free_capacity.ok_or(ServingError::Overloaded { request_count: self.requests.len() })?;
-        let own_requests = || self.requests.values().filter(|request| request.client_id == client_id);
-        if own_requests().map(|request| request.weight).sum::<usize>()
-            > MEMBER_SHARE_FACTOR.saturating_mul(free_capacity)
-        {
-            return Err(ServingError::MemberLimit { request_count: own_requests().count() });
-        }
-        Ok(Request {
+        let slots =
+            Vec::from_iter(tasks.iter().map(|(task, _)| Slot::new(config, client_id, task.streams[0].capacity)));
+        self.check_capacity(config, &slots)?;
+        let create_request = |((task, reservation), slot): ((_, Option<_>), _)| Request {
             task,
             phase: Phase::AwaitingPin,
-            billing: reservation.map(|request| Billing { request, is_reserved: false }),
-            client_id,
-            weight,
+            billing: reservation.map(|request| Billing { request, is_reserved: false, overlapped_step: None }),
+            slot,
+            group_id,
+            admission_time: context.now,
             progress_time: context.now,
+            response_time: context.now,
             origin: None,
             last_failure: None,
             route: Vec::new(),
-        })
+        };
+        Ok(tasks.into_iter().zip(slots).map(create_request).collect())
+    }
+
+    fn stop_generation(&mut self, request_id: u64) {
+        if let Some(Request { phase: phase @ Phase::Running(_), .. }) = self.requests.get_mut(&request_id) {
+            *phase = Phase::AwaitingFinish;
+            self.close_stream(request_id, 0);
+        }
     }
 
     fn finish_request(&mut self, context: &mut Context, request_id: u64, delivered_tokens: usize) {
         self.lease.barrier_requests.remove(&request_id);
+        self.replay_slots.remove(&request_id);
         let Some(request) = self.requests.get_mut(&request_id) else {
             return send_response(context, request_id, ServingResponse::Settled);
         };
         let token_count = delivered_tokens.min(request.task.count_generated_tokens());
+        let lease = context.ledger.serving.leases.get(&context.member_id);
+        if let Some(reservation) = lease.and_then(|lease| lease.reservations.get(&request_id)) {
+            let charged_tokens = reservation.count_chargeable_tokens(token_count as u64);
+            let unpaid_tokens = (request.task.count_computed_tokens() as u64).saturating_sub(charged_tokens);
+            self.unpaid_work.record_tokens(request.slot.client_id, unpaid_tokens, context.now);
+        }
         if !request.is_reserved() || token_count == 0 {
             return self.end_request(context, request_id, ServingResponse::Settled);
         }
@@ -244,6 +289,7 @@ impl Gateway {
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.lease.expire_leases(context);
         self.suspects.remove_expired(context.now);
+        self.unpaid_work.remove_expired(context.now);
         self.token_router.iter_mut().for_each(|router| router.handle_tick(context));
         let result_timeout = self.pacing.get_result_timeout(context.ledger.get_stage_count());
         let is_overdue = |(request_id, stream_index): &(u64, usize)| {
@@ -253,9 +299,14 @@ impl Gateway {
             Some(context.now - wait_start > result_timeout * (1 << stream.failure_count.min(3)))
         };
         let streams = self.open_streams.iter().filter(|(_, location)| is_overdue(location) == Some(true));
-        for stream_number in streams.map(|(number, _)| *number).collect::<Vec<_>>() {
+        for (stream_number, (request_id, stream_index)) in Vec::from_iter(streams.map(|(key, value)| (*key, *value))) {
+            let stream = self.requests.get_mut(&request_id).map(|request| &mut request.task.streams[stream_index]);
+            if let Some(member_id) = stream.and_then(Stream::block_silent_replicas) {
+                self.suspects.record_missing_result(member_id, context.now);
+            }
             self.handle_failure(context, stream_number, Failure::Timeout);
         }
+        self.extend_timeouts(context);
         let timeout = context.ledger.get_config().serving.progress_timeout;
         let find_error = |(request_id, request): (&u64, &Request)| {
             let error = match (request.phase, request.last_failure) {
@@ -267,9 +318,10 @@ impl Gateway {
                     return None;
                 }
                 (Phase::AwaitingPin, None) => {
-                    let billing = request.billing.as_ref();
-                    let error = billing.and_then(|billing| context.ledger.find_reservation_error(&billing.request));
-                    error.filter(MeteringError::is_transient).map_or(ServingError::PinTimeout { timeout }, Into::into)
+                    let group = self.requests.range(request.group_id..).map(|(_, other)| other);
+                    let group = group.take_while(|other| other.group_id == request.group_id);
+                    let refusal = find_refusal(context.ledger, group.filter(|other| other.phase == Phase::AwaitingPin));
+                    refusal.map_or(ServingError::PinTimeout { timeout }, |refusal| refusal.error.into())
                 }
                 (_, cause) => ServingError::ProgressTimeout { timeout, cause: cause.unwrap_or(Failure::Timeout) },
             };
@@ -280,11 +332,29 @@ impl Gateway {
         }
     }
 
+    /// Suspends the timeout of queued prompts while the pipeline advances, and reports progress that yields no token.
+    fn extend_timeouts(&mut self, context: &mut Context) {
+        let [Some(latest_time), previous_time] = self.progress_times else { return };
+        self.progress_times[1] = Some(latest_time);
+        let elapsed = latest_time - previous_time.unwrap_or(latest_time);
+        for (&request_id, request) in &mut self.requests {
+            if request.progress_time < latest_time && request.awaits_prompt_window(context.now) {
+                request.progress_time = latest_time.min(request.progress_time + elapsed);
+            }
+            if request.task.get_purpose() == Purpose::Generation
+                && request.progress_time > request.response_time + PROGRESS_RESPONSE_INTERVAL
+            {
+                request.response_time = context.now;
+                send_response(context, request_id, ServingResponse::Progress);
+            }
+        }
+    }
+
     /// Sends whatever has become possible. It follows every input.
     pub fn advance_requests(&mut self, context: &mut Context, worker: &mut Worker) {
         self.token_router.iter_mut().for_each(|router| router.close_streams(context, &self.closed_streams));
         worker.close_streams(context, &std::mem::take(&mut self.closed_streams));
-        self.lease.propose_update(context, &self.requests);
+        self.lease.propose_update(context, &mut self.requests);
         // The confirmation overlaps a request's first traversal.
         let confirmation = &mut context.environment.confirmation;
         let confirmed = confirmation.saved_position;
@@ -294,7 +364,8 @@ impl Gateway {
         worker.start_job(context);
     }
 
-    /// Sends every decoding step, then prompt chunks while the window has room, least served client first.
+    /// Sends every decoding step, then prompt chunks while the window has room: least served client first, and among
+    /// those the oldest request.
     fn send_chunks(&mut self, context: &mut Context, worker: &mut Worker) {
         let config = context.ledger.get_config();
         let mut decoding_streams = Vec::new();
@@ -304,7 +375,7 @@ impl Gateway {
             self.requests.iter().filter(|(_, request)| matches!(request.phase, Phase::Running(_)))
         {
             answer_count += usize::from(request.task.get_purpose() == Purpose::Generation);
-            let client = clients.entry(request.client_id).or_default();
+            let client = clients.entry(request.slot.client_id).or_default();
             for (stream_index, stream) in request.task.streams.iter().enumerate() {
                 client.pending_token_count += stream.count_pending_tokens();
                 match stream.count_unsent_tokens(context.now) {
@@ -327,7 +398,7 @@ impl Gateway {
             && let Some(client) = clients
                 .values_mut()
                 .filter(|client| !client.streams.is_empty())
-                .min_by_key(|client| client.pending_token_count)
+                .min_by_key(|client| (client.pending_token_count, self.requests[&client.streams[0].0].admission_time))
         {
             let (token_count, has_more) = self.send_chunk(context, worker, client.streams[0], draft_limit);
             client.pending_token_count += token_count;
@@ -355,6 +426,9 @@ impl Gateway {
         let mut chunk = task.create_chunk(stream_index, new_id, *position, context, draft_limit);
         if chunk.index == 0 {
             chunk.suspects = self.suspects.list_penalties(&task.streams[stream_index].blocked_replicas);
+            if let Some(attempt) = &mut task.streams[stream_index].attempt {
+                attempt.predict_last_replicas(context.ledger, &chunk);
+            }
             self.stream_count += 1;
             self.open_streams.insert(new_id.number, location);
         }

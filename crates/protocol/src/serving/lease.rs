@@ -4,6 +4,9 @@
 //! settlements. A request takes its version from an update that was created after it arrived, so it never gets a
 //! version older than one that was already saved, unless both serving versions are in use. For the same reason an
 //! update is a read barrier: a request is refused for its balance or quota only by a ledger that is newer than it.
+//!
+//! The choices of one request form a group, which is reserved in one update. If the ledger grants only some, the next
+//! update releases them, so that no request holds funds while it waits for more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -12,8 +15,9 @@ use super::request::{Phase, Request};
 use super::send_response;
 use crate::context::Context;
 use crate::inference::{ServingError, ServingResponse};
-use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Settlement, Validation};
-use crate::ledger::{Command, MemberId};
+use crate::ledger::serving::{Lease, LeaseCommand, LeaseUpdate, Purpose, Settlement, Validation};
+use crate::ledger::{Command, Ledger, MemberId};
+use crate::metering::MeteringError;
 
 const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after the ledger had no room for a pin.
@@ -25,7 +29,7 @@ const EXPIRY_TIMEOUT: Duration = Duration::from_secs(40);
 const UNAVAILABLE_EXPIRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least time before an update that is only a barrier, which bounds the entries that refused requests cause.
 const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
-/// Bounds the size of one ledger entry.
+/// Bounds the size of one ledger entry. An update's last group may exceed it.
 const MAX_UPDATE_REQUEST_COUNT: usize = 512;
 
 #[derive(Default)]
@@ -44,9 +48,28 @@ pub(super) struct LeaseHolder {
 struct PendingUpdate {
     number: u64,
     update: LeaseUpdate,
-    acquiring_requests: Vec<u64>,
+    acquiring_groups: Vec<Vec<u64>>,
     barrier_requests: BTreeSet<u64>,
     proposal_time: Option<Instant>,
+}
+
+/// Why a group of requests is not reserved.
+pub(super) struct Refusal {
+    pub error: MeteringError,
+    /// Whether the group fails instead of waiting.
+    is_final: bool,
+}
+
+pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a Request>) -> Option<Refusal> {
+    let billings = Vec::from_iter(group.filter_map(|request| request.billing.as_ref()));
+    // A retry that overlaps an attempt pays only for what that attempt has not, which is impossible at another step.
+    let charged_step = billings.iter().find_map(|billing| {
+        billing.overlapped_step.filter(|step| ledger.metering.get_charged_step(&billing.request) == Some(*step))
+    });
+    match ledger.find_reservations_error(&Vec::from_iter(billings.iter().map(|billing| &billing.request))) {
+        Some(error) => Some(Refusal { is_final: !error.is_transient(), error }),
+        None => charged_step.map(|step| Refusal { error: MeteringError::AttemptInProgress { step }, is_final: true }),
+    }
 }
 
 impl LeaseHolder {
@@ -66,19 +89,28 @@ impl LeaseHolder {
             for request_id in pending.barrier_requests.into_iter().filter(|id| self.barrier_requests.remove(id)) {
                 send_response(context, request_id, ServingResponse::Settled);
             }
-            for request_id in pending.acquiring_requests {
+            let mut granted_requests = Vec::new();
+            for mut group in pending.acquiring_groups {
+                group.retain(|request_id| requests.contains_key(request_id));
+                if group.iter().all(|id| requests[id].billing.is_none() || lease.reservations.contains_key(id)) {
+                    granted_requests.extend(group);
+                    continue;
+                }
+                // If the reservations can still succeed, a later update repeats them.
+                match find_refusal(context.ledger, group.iter().map(|request_id| &requests[request_id])) {
+                    Some(Refusal { error, is_final: true }) => {
+                        endings.extend(group.iter().map(|id| (*id, ServingResponse::Failed(error.clone().into()))));
+                    }
+                    None if !lease.granted_pins.contains_key(&Purpose::Generation) => {
+                        self.acquisition_retry_time = Some(context.now + ACQUISITION_RETRY_INTERVAL);
+                    }
+                    _ => {}
+                }
+            }
+            for request_id in granted_requests {
                 let Some(request) = requests.get_mut(&request_id) else { continue };
                 let reservation = lease.reservations.get(&request_id);
-                if let Some(billing) = &mut request.billing {
-                    billing.is_reserved = reservation.is_some();
-                    if !billing.is_reserved {
-                        // If the reservation can still succeed, a later update repeats it.
-                        let error = context.ledger.find_reservation_error(&billing.request);
-                        let error = error.filter(|error| !error.is_transient());
-                        endings.extend(error.map(|error| (request_id, ServingResponse::Failed(error.into()))));
-                        continue;
-                    }
-                }
+                request.billing.iter_mut().for_each(|billing| billing.is_reserved = true);
                 let granted_position = lease.granted_pins.get(&request.task.get_purpose()).copied();
                 match reservation.and_then(|reservation| reservation.position).or(granted_position) {
                     Some(position) => {
@@ -104,7 +136,7 @@ impl LeaseHolder {
     }
 
     /// Proposes an update if there is something to change or to renew, and repeats an unanswered proposal.
-    pub fn propose_update(&mut self, context: &mut Context, requests: &BTreeMap<u64, Request>) {
+    pub fn propose_update(&mut self, context: &mut Context, requests: &mut BTreeMap<u64, Request>) {
         if self.pending.is_none() && context.is_registered() {
             let empty_lease = Lease::default();
             let lease = context.ledger.serving.leases.get(&context.member_id).unwrap_or(&empty_lease);
@@ -124,35 +156,52 @@ impl LeaseHolder {
         &self,
         context: &Context,
         lease: &Lease,
-        requests: &BTreeMap<u64, Request>,
+        requests: &mut BTreeMap<u64, Request>,
     ) -> Option<PendingUpdate> {
         let idle_update = LeaseUpdate { incarnation: context.incarnation, ..LeaseUpdate::default() };
         let mut update = LeaseUpdate { validation: self.validation, ..idle_update.clone() };
-        let (mut acquiring_requests, mut used_pins) = (Vec::new(), BTreeSet::new());
+        let (mut waiting_groups, mut used_pins) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
         let can_acquire =
             context.ledger.saved.is_some() && self.acquisition_retry_time.is_none_or(|time| context.now >= time);
-        for (request_id, request) in requests {
+        for (request_id, request) in requests.iter() {
             match request.phase {
-                Phase::AwaitingPin if can_acquire && acquiring_requests.len() < MAX_UPDATE_REQUEST_COUNT => {
-                    let reservation = request.billing.as_ref().map(|billing| &billing.request);
-                    match reservation.and_then(|reservation| context.ledger.find_reservation_error(reservation)) {
-                        // This update releases the reservation for the request's previous version.
-                        _ if lease.reservations.contains_key(request_id) => continue,
-                        Some(error) if error.is_transient() => continue,
-                        // The request only needs the barrier.
-                        Some(_) => {}
-                        None => {
-                            update.acquired_purposes.insert(request.task.get_purpose());
-                            update
-                                .reservations
-                                .extend(reservation.map(|reservation| (*request_id, reservation.clone())));
-                        }
-                    }
-                    acquiring_requests.push(*request_id);
+                Phase::AwaitingPin if can_acquire => {
+                    waiting_groups.entry(request.group_id).or_default().push(*request_id)
                 }
                 Phase::Running(position) => drop(used_pins.insert((request.task.get_purpose(), position))),
                 _ => {}
             }
+        }
+        let (mut acquiring_groups, mut acquiring_count) = (Vec::new(), 0);
+        for group in waiting_groups.into_values() {
+            if acquiring_count >= MAX_UPDATE_REQUEST_COUNT {
+                break;
+            }
+            // This update releases the reservations of a partial grant or of a previous version.
+            if group.iter().any(|request_id| lease.reservations.contains_key(request_id)) {
+                continue;
+            }
+            match find_refusal(context.ledger, group.iter().map(|request_id| &requests[request_id])) {
+                // The group only needs the barrier.
+                Some(Refusal { is_final: true, .. }) => {}
+                Some(Refusal { error: MeteringError::AttemptInProgress { step }, .. }) => {
+                    let billings = requests.range_mut(group[0]..=group[group.len() - 1]);
+                    let billings = billings.filter_map(|(_, request)| request.billing.as_mut());
+                    billings.for_each(|billing| billing.overlapped_step = Some(step));
+                    continue;
+                }
+                Some(_) => continue,
+                None => {
+                    for (request_id, request) in group.iter().map(|request_id| (*request_id, &requests[request_id])) {
+                        update.acquired_purposes.insert(request.task.get_purpose());
+                        update
+                            .reservations
+                            .extend(request.billing.iter().map(|billing| (request_id, billing.request.clone())));
+                    }
+                }
+            }
+            acquiring_count += group.len();
+            acquiring_groups.push(group);
         }
         update.released_pins = lease.pins.difference(&used_pins).copied().collect();
         let create_settlement =
@@ -168,12 +217,12 @@ impl LeaseHolder {
         let has_elapsed = |interval| self.update_time.is_none_or(|time| context.now - time >= interval);
         let needs_renewal = !lease.is_empty() && has_elapsed(RENEWAL_INTERVAL);
         let needs_barrier =
-            !(acquiring_requests.is_empty() && self.barrier_requests.is_empty()) && has_elapsed(BARRIER_INTERVAL);
+            !(acquiring_groups.is_empty() && self.barrier_requests.is_empty()) && has_elapsed(BARRIER_INTERVAL);
         let number = lease.next_number;
         (needs_renewal || needs_barrier || update != idle_update).then(|| PendingUpdate {
             number,
             update,
-            acquiring_requests,
+            acquiring_groups,
             barrier_requests: self.barrier_requests.clone(),
             proposal_time: None,
         })

@@ -20,6 +20,7 @@ mod router;
 mod stream;
 mod suspects;
 mod task;
+mod unpaid_work;
 mod verification;
 mod worker;
 

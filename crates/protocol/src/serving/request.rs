@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use super::gateway::Slot;
 use super::task::Task;
 use crate::inference::Failure;
 use crate::ledger::MemberId;
@@ -13,12 +14,14 @@ pub(super) struct Request {
     pub phase: Phase,
     /// `None` if the request is not metered.
     pub billing: Option<Billing>,
-    /// Requests of one client share its part of the gateway's capacity.
-    pub client_id: u64,
-    /// The part of the gateway's capacity that the request holds, in bytes of cache.
-    pub weight: usize,
-    /// When the request was admitted or last advanced.
+    pub slot: Slot,
+    /// The number of the first of the requests that were admitted together, and are reserved together.
+    pub group_id: u64,
+    pub admission_time: Instant,
+    /// When the request was admitted or last advanced, plus the time that it has since waited for the prompt window.
     pub progress_time: Instant,
+    /// When the request was admitted or its caller last got a response.
+    pub response_time: Instant,
     /// For a probe of another node, that node and its number for the request.
     pub origin: Option<(MemberId, u64)>,
     pub last_failure: Option<Failure>,
@@ -41,9 +44,19 @@ pub(super) struct Billing {
     pub request: ReservationRequest,
     /// Whether the ledger has granted `request` for the current version.
     pub is_reserved: bool,
+    /// The step of an attempt at another gateway that this one has waited for, because it could not get that step.
+    pub overlapped_step: Option<u64>,
 }
 
 impl Request {
+    /// Whether it has tokens to send and none in flight.
+    pub fn awaits_prompt_window(&self, now: Instant) -> bool {
+        let streams = &self.task.streams;
+        matches!(self.phase, Phase::Running(_))
+            && streams.iter().all(|stream| stream.count_pending_tokens() == 0)
+            && streams.iter().any(|stream| stream.count_unsent_tokens(now) > 0)
+    }
+
     pub fn is_reserved(&self) -> bool {
         self.billing.as_ref().is_some_and(|billing| billing.is_reserved)
     }

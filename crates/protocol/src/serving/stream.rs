@@ -8,9 +8,9 @@ use bytes::Bytes;
 
 use super::attestation::Transcript;
 use super::drafter::DraftTree;
-use super::lanes::{REQUIRED_OPERATOR_COUNT, verifies_answers};
+use super::lanes::{REQUIRED_OPERATOR_COUNT, list_lane_replicas, verifies_answers};
 use crate::context::Context;
-use crate::ledger::MemberId;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::{Chunk, ChunkResult, OutputKind, StreamId};
 use crate::version::Position;
 
@@ -27,9 +27,13 @@ pub(super) struct Stream {
     pub failure_count: u32,
     pub attempt: Option<Attempt>,
     pub is_complete: bool,
+    /// The most tokens that any attempt has sent.
+    pub max_sent_token_count: usize,
+    /// The most tokens for which any attempt has had a result since the last generated token.
+    pub max_answered_token_count: usize,
     /// Two replicas whose disagreement the next attempt settles with a third lane.
     pub disputants: Option<[MemberId; 2]>,
-    /// Each replica that could not reach its next hop in an earlier attempt, once for each such attempt.
+    /// Each replica that could not reach its next hop or the gateway in an earlier attempt, once for each penalty.
     pub blocked_replicas: Vec<MemberId>,
     retry_time: Option<Instant>,
 }
@@ -52,6 +56,8 @@ pub(super) struct Attempt {
 struct Lane {
     /// Known from the first result on.
     route: Vec<MemberId>,
+    /// The replicas of the last stage that the lane prefers, and from its first result on, the sender of that.
+    last_replicas: Vec<MemberId>,
     /// The results that wait for those of the other lanes.
     results: VecDeque<ChunkResult>,
 }
@@ -72,6 +78,14 @@ impl Attempt {
         (0..self.lanes.len() as u64).map(move |lane_index| StreamId { number: id.number + lane_index, ..id })
     }
 
+    /// Records where the lanes of `first_chunk` are expected to end.
+    pub fn predict_last_replicas(&mut self, ledger: &Ledger, first_chunk: &Chunk) {
+        for (stream, lane) in self.list_lane_streams().zip(&mut self.lanes) {
+            let chunk = Chunk { stream, ..first_chunk.clone() };
+            lane.last_replicas = list_lane_replicas(ledger, ledger.get_stage_count() - 1, &chunk);
+        }
+    }
+
     /// Records the next result of a lane, from `sender` in the last of `stage_count` stages. Once every lane has
     /// answered the oldest chunk, returns it with those results, each with its whole route.
     pub fn add_result(
@@ -85,6 +99,7 @@ impl Attempt {
         self.sent_chunks.get(lane.results.len()).filter(|chunk| chunk.index == result.index)?;
         if result.index == 0 {
             lane.route = result.route.iter().copied().take(stage_count - 1).collect();
+            lane.last_replicas = vec![sender];
         }
         lane.results.push_back(ChunkResult { route: [&lane.route[..], &[sender]].concat(), ..result });
         if self.lanes.iter().any(|lane| lane.results.is_empty()) {
@@ -103,6 +118,8 @@ impl Stream {
             failure_count: 0,
             attempt: None,
             is_complete: false,
+            max_sent_token_count: 0,
+            max_answered_token_count: 0,
             disputants: None,
             blocked_replicas: Vec::new(),
             retry_time: None,
@@ -162,6 +179,7 @@ impl Stream {
             payload: tokens.flat_map(|token| token.to_le_bytes()).collect(),
         };
         attempt.sent_token_count = token_range.end;
+        self.max_sent_token_count = self.max_sent_token_count.max(token_range.end);
         attempt.next_index += 1;
         attempt.transcript.append_chunk(position, &chunk);
         let (send_time, transcript) = (context.now, attempt.transcript);
@@ -175,6 +193,21 @@ impl Stream {
             attempt.sent_token_count += nodes.len();
             attempt.accepted_nodes = nodes.iter().map(|node| *node as u16).collect();
         }
+    }
+
+    /// Makes the attempts after a timeout avoid the last replicas of the lanes that returned nothing, because the last
+    /// hop has no receipt that would reveal a broken link. Returns the replica if it is the only possible one.
+    pub fn block_silent_replicas(&mut self) -> Option<MemberId> {
+        let attempt = self.attempt.as_ref()?;
+        let silent_lanes = Vec::from_iter(attempt.lanes.iter().filter(|lane| lane.results.is_empty()));
+        for Lane { last_replicas, .. } in &silent_lanes {
+            // Equal penalties for all candidates would change no route. Later timeouts outweigh earlier ones.
+            let replicas = &last_replicas[..last_replicas.len().div_ceil(2)];
+            self.blocked_replicas.extend(replicas.repeat(1 + self.failure_count as usize));
+        }
+        let [lane] = silent_lanes[..] else { return None };
+        let [replica] = lane.last_replicas[..] else { return None };
+        (attempt.lanes.len() > 1 && lane.route.is_empty()).then_some(replica)
     }
 
     /// Counts a failure. The first retry is immediate.

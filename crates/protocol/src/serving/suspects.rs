@@ -1,4 +1,4 @@
-//! The replicas that a gateway's streams avoid because they were involved in invalid results.
+//! The replicas that a gateway's streams avoid because they were involved in invalid or missing results.
 //!
 //! The likely cause of a non-finite result is the replica in which it arose, but a huge finite input from its
 //! predecessor has the same effect, so both get a penalty. Routes prefer the lowest penalties.
@@ -44,7 +44,12 @@ impl Suspects {
         self.add_penalties(replicas, [PENALTIES[1]; 2], now);
     }
 
-    fn add_penalties(&mut self, suspects: [MemberId; 2], penalties: [u32; 2], now: Instant) {
+    /// Records that only the lane that ends in `member_id` returned nothing.
+    pub fn record_missing_result(&mut self, member_id: MemberId, now: Instant) {
+        self.add_penalties([member_id], [PENALTIES[1]], now);
+    }
+
+    fn add_penalties<const N: usize>(&mut self, suspects: [MemberId; N], penalties: [u32; N], now: Instant) {
         for (member_id, penalty) in suspects.into_iter().zip(penalties) {
             let (total, time) = self.penalties.entry(member_id).or_insert((0, now));
             (*total, *time) = (total.saturating_add(penalty), now);

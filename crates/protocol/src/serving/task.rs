@@ -111,6 +111,12 @@ impl Task {
         }
     }
 
+    /// Returns the number of an answer's prompt and generated tokens that have entered the pipeline or left it.
+    pub fn count_computed_tokens(&self) -> usize {
+        let stream = &self.streams[0];
+        if self.count_generated_tokens() > 0 { stream.tokens.len() } else { stream.max_sent_token_count }
+    }
+
     /// Returns the tokens that the last stage needs for a new stream.
     pub fn get_targets(&self, stream_index: usize) -> Option<&[u32]> {
         match &self.kind {

@@ -94,6 +94,7 @@ impl World {
                 }
                 is_final
             }
+            ServingResponse::Progress => return drop(self.checkers.clients.requests.insert(request_id, request)),
             ServingResponse::Settled | ServingResponse::Failed(_) => return,
         };
         if let Err(reason) = self.check_answer(&request, is_final) {

@@ -3,9 +3,9 @@
 use super::Gateway;
 use crate::context::Context;
 use crate::event::Event;
-use crate::inference::{Failure, ServingResponse};
-use crate::ledger::MemberId;
+use crate::inference::{Failure, ServingError, ServingResponse};
 use crate::ledger::serving::Validation;
+use crate::ledger::{Ledger, MemberId};
 use crate::message::ChunkResult;
 use crate::serving::lanes::split_stream_number;
 use crate::serving::request::Phase;
@@ -16,6 +16,8 @@ use crate::version::Position;
 
 /// A request that has returned nothing yet takes a new version after this many consecutive failures of a stream.
 const MAX_FAILURES_PER_VERSION: u32 = 3;
+/// After more consecutive failures, rebuilding the caches that a stream had before is no progress.
+const MAX_REBUILD_COUNT: u32 = 3;
 /// A result beyond this limit is dropped, and its stream times out.
 const MAX_DEFERRED_RESULT_COUNT: usize = 4096;
 
@@ -70,6 +72,7 @@ impl Gateway {
             Err(failure) => return self.handle_failure(context, stream_number, failure),
         };
         request.route = result.routes;
+        let answered_token_count = chunk.token_range.end;
         let response =
             match request.task.apply_result(stream_index, chunk, &result.tokens, position, context.ledger.get_config())
             {
@@ -81,9 +84,15 @@ impl Gateway {
             };
         let stream = &mut request.task.streams[stream_index];
         let is_stream_complete = stream.is_complete;
-        // Rebuilding a prompt's caches is no progress: it could repeat forever.
-        if is_stream_complete || response.is_some() || stream.failure_count == 0 {
-            (stream.failure_count, request.progress_time) = (0, context.now);
+        // Both conditions end a rebuild that repeats forever.
+        let is_progress =
+            answered_token_count > stream.max_answered_token_count || stream.failure_count <= MAX_REBUILD_COUNT;
+        stream.max_answered_token_count = stream.max_answered_token_count.max(answered_token_count);
+        if is_stream_complete || response.is_some() {
+            (stream.failure_count, stream.max_answered_token_count) = (0, 0);
+        }
+        if is_progress || stream.failure_count == 0 {
+            (request.progress_time, self.progress_times[0]) = (context.now, Some(context.now));
         }
         match response {
             Some(ServingResponse::Scores(scores)) => {
@@ -97,6 +106,7 @@ impl Gateway {
                 if is_stream_complete {
                     request.phase = Phase::AwaitingFinish;
                 }
+                request.response_time = context.now;
                 send_response(context, request_id, response);
             }
             None => {}
@@ -173,14 +183,28 @@ impl Gateway {
         stream.schedule_retry(context.now);
         let is_version_stale =
             request.phase != context.ledger.get_saved_position().map_or(request.phase, Phase::Running);
-        if stream.failure_count >= MAX_FAILURES_PER_VERSION
-            && is_version_stale
-            && request.task.count_generated_tokens() == 0
-        {
+        if stream.failure_count < MAX_FAILURES_PER_VERSION || !is_version_stale {
+            return;
+        }
+        if request.task.count_generated_tokens() == 0 {
             request.phase = Phase::AwaitingPin;
             request.billing.iter_mut().for_each(|billing| billing.is_reserved = false);
             request.task.streams.iter_mut().for_each(|stream| stream.is_complete = false);
             (0..request.task.streams.len()).for_each(|stream_index| self.close_stream(request_id, stream_index));
+        } else if matches!(failure, Failure::MissingVersion { .. } | Failure::SingleOperator { .. })
+            && has_several_superseded_pins(context.ledger)
+        {
+            self.end_request(
+                context,
+                request_id,
+                ServingResponse::Failed(ServingError::LostVersion { cause: failure }),
+            );
         }
     }
+}
+
+/// Such pins keep new answers from the saved version, so they must not wait for a holder that may not return.
+fn has_several_superseded_pins(ledger: &Ledger) -> bool {
+    let positions = ledger.serving.get_pinned_versions(0).map(|version| version.position);
+    positions.filter(|position| Some(*position) != ledger.get_saved_position()).count() > 1
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shapeshift_model::compute::Backend;
 use shapeshift_model::{ModelConfig, StageInput, StageState};
-use shapeshift_protocol::inference::{SampledToken, Sampling, ServingRequest};
+use shapeshift_protocol::inference::{GenerationRequest, SampledToken, Sampling, ServingRequest};
 use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::Command;
 use shapeshift_protocol::ledger::serving::ServingConfig;
@@ -174,6 +174,15 @@ impl Cluster {
         self.next_request_id += 1;
         self.send_request(gateway_index, self.next_request_id, request);
         self.next_request_id
+    }
+
+    /// Submits the choices of one request, and returns their numbers.
+    pub fn submit_choices(&mut self, gateway_index: usize, choices: Vec<GenerationRequest>) -> Vec<u64> {
+        let request_ids = Vec::from_iter((self.next_request_id + 1..).take(choices.len()));
+        self.next_request_id += choices.len() as u64;
+        self.responses.extend(request_ids.iter().map(|request_id| (*request_id, Vec::new())));
+        self.send_request(gateway_index, request_ids[0], ServingRequest::GenerateChoices(choices));
+        request_ids
     }
 
     pub fn send_request(&mut self, gateway_index: usize, request_id: u64, request: ServingRequest) {

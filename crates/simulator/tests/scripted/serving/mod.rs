@@ -1,8 +1,10 @@
 //! Inference and metering under scripted faults.
 
+mod charges;
 mod faulty_replicas;
 mod fixture;
 mod options;
+mod progress;
 mod retries;
 mod verification;
 
@@ -40,8 +42,12 @@ fn create_generation(max_token_count: usize) -> GenerationRequest {
 }
 
 fn create_paid_generation(member: &str, max_token_count: usize, idempotency: Option<Idempotency>) -> ServingRequest {
+    ServingRequest::Generate(create_paid_choice(member, max_token_count, idempotency))
+}
+
+fn create_paid_choice(member: &str, max_token_count: usize, idempotency: Option<Idempotency>) -> GenerationRequest {
     let payer = Some(Payer { key_hash: KeyHash::from_api_key(member), idempotency });
-    ServingRequest::Generate(GenerationRequest { payer, ..create_generation(max_token_count) })
+    GenerationRequest { payer, ..create_generation(max_token_count) }
 }
 
 impl Cluster {
@@ -53,7 +59,9 @@ impl Cluster {
     }
 
     fn wait_for_last_response(&mut self, request_id: u64) -> ServingResponse {
-        let is_last = |response: &ServingResponse| !matches!(response, ServingResponse::Tokens { is_final: false, .. });
+        let is_last = |response: &ServingResponse| {
+            !matches!(response, ServingResponse::Tokens { is_final: false, .. } | ServingResponse::Progress)
+        };
         self.run_until(|cluster| cluster.responses[&request_id].last().is_some_and(is_last));
         self.responses[&request_id].last().unwrap().clone()
     }
@@ -63,6 +71,7 @@ impl Cluster {
         let ServingResponse::Tokens { position: expected_position, .. } = response else { panic!("{response:?}") };
         let tokens = self.responses[&request_id].iter().flat_map(|response| match response {
             ServingResponse::Tokens { position, tokens, .. } if *position == expected_position => tokens.clone(),
+            ServingResponse::Progress => Vec::new(),
             other => panic!("{other:?}"),
         });
         (expected_position, tokens.collect())

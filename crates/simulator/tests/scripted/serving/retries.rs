@@ -51,3 +51,48 @@ fn complete_barrier_only_after_commit() {
     cluster.assert_idle();
     assert_eq!(cluster.ledger.index, ledger_index);
 }
+
+#[test]
+fn refuse_overlapping_retry_instead_of_charging_it_for_later_step() {
+    for (delivered_tokens, is_refused) in [(30, true), (0, false)] {
+        let mut cluster = Cluster::new(ServingConfig::default());
+        cluster.add_account("alice", None);
+        let first_id = cluster.submit_request(0, create_retry());
+        cluster.wait_for_answer(first_id);
+        cluster.run_until(|cluster| cluster.ledger.serving.get_pinned_versions(0).count() == 0);
+        cluster.save_version();
+        let retry_id = cluster.submit_request(1, create_retry());
+        cluster.run_for(Duration::from_secs(1));
+        cluster.finish_request(0, first_id, delivered_tokens);
+        let refusal = ServingResponse::Failed(MeteringError::AttemptInProgress { step: 0 }.into());
+        assert_eq!(cluster.wait_for_last_response(retry_id) == refusal, is_refused);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the gateway was lost before the charge committed")]
+fn known_issue_delivered_answer_is_charged_after_loss_of_gateway() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.submit_request(1, create_retry());
+    cluster.wait_for_answer(request_id);
+    cluster.restart_node(1);
+    cluster.run_until(|cluster| cluster.ledger.metering.create_report().members[0].reserved_tokens == 0);
+    let charged_count = cluster.ledger.metering.create_report().members[0].completion_tokens;
+    assert_eq!(charged_count, 60, "known issue: the gateway was lost before the charge committed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: another gateway has charged a retry for a later step")]
+fn known_issue_retry_at_other_gateway_is_free_after_step_has_advanced() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    for gateway_index in [0, 1] {
+        let request_id = cluster.submit_request(gateway_index, create_retry());
+        cluster.wait_for_answer(request_id);
+        assert_eq!(cluster.finish_request(gateway_index, request_id, 60), ServingResponse::Settled);
+        cluster.save_version();
+    }
+    let charged_count = cluster.ledger.metering.create_report().members[0].completion_tokens;
+    assert_eq!(charged_count, 60, "known issue: another gateway has charged a retry for a later step");
+}

@@ -1,0 +1,213 @@
+//! Runs one generation for all the overlapping attempts with one idempotency key, and charges it once.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures_util::future::{BoxFuture, Shared, join_all};
+use futures_util::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use shapeshift_gateway::{GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, TokenSource};
+use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
+use shapeshift_protocol::metering::{Idempotency, KeyHash};
+use tokio::sync::{mpsc, watch};
+
+use super::backend::{compute_idempotency, convert_error, convert_requests, convert_tokens};
+use super::replay::{ReplayCache, StoredAnswer};
+use super::{Inference, PendingRequest};
+
+/// A part of the gateway's capacity for an attempt that computes nothing, or the refusal of it.
+type ReplaySlot = Shared<BoxFuture<'static, Result<Arc<PendingRequest>, Refusal>>>;
+
+/// The answers that this gateway's clients are reading.
+#[derive(Default)]
+pub(super) struct Generations {
+    /// By `GenerationRequest::generation_id`.
+    attempts: HashMap<u64, Attempt>,
+    /// The generations that are not settled yet.
+    by_idempotency: HashMap<Idempotency, Arc<Generation>>,
+    replay_cache: ReplayCache,
+}
+
+struct Attempt {
+    /// `None` for a stored answer.
+    generation: Option<Arc<Generation>>,
+    /// `None` for the attempt that started the generation, which has a slot of its own.
+    _slot: Option<ReplaySlot>,
+}
+
+struct Generation {
+    idempotency: Option<Idempotency>,
+    max_token_count: usize,
+    output: watch::Receiver<Output>,
+    commands: mpsc::UnboundedSender<Command>,
+    /// `None` once the generation is settled.
+    readers: Mutex<Option<Readers>>,
+}
+
+#[derive(Default)]
+struct Output {
+    tokens: Vec<Arc<GeneratedToken>>,
+    error: Option<Refusal>,
+}
+
+#[derive(Default)]
+struct Readers {
+    attempt_count: usize,
+    /// The most tokens that were written to an attempt that has ended without an error.
+    delivered_tokens: usize,
+}
+
+enum Command {
+    Stop,
+    Settle { delivered_tokens: usize },
+}
+
+/// The producer's ends of a [`Generation`]'s channels.
+type Producer = (watch::Sender<Output>, mpsc::UnboundedReceiver<Command>);
+
+impl Generations {
+    /// Starts those of `requests` that have neither a stored answer nor a generation in progress.
+    pub fn start_attempts(&mut self, inference: &Arc<Inference>, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
+        let (mut sources, mut new_requests, mut producers) = (Vec::new(), Vec::new(), Vec::new());
+        for (choice_index, request) in requests.into_iter().enumerate() {
+            let (generation_id, idempotency) = (request.generation_id, compute_idempotency(&request));
+            let stored_answer = idempotency.and_then(|idempotency| self.replay_cache.get_answer(&idempotency));
+            let running = idempotency.and_then(|idempotency| self.by_idempotency.get(&idempotency));
+            let running = running.filter(|generation| generation.output.borrow().error.is_none()).cloned();
+            let slot = (stored_answer.is_some() || running.is_some()).then(|| acquire_slot(inference, &request));
+            let (mut source, generation) = if let Some(answer) = stored_answer {
+                (read_stored_answer(answer.clone()), None)
+            } else {
+                let generation = running.unwrap_or_else(|| {
+                    let (generation, producer) = Generation::new(idempotency, request.max_token_count);
+                    self.by_idempotency.extend(idempotency.map(|idempotency| (idempotency, Arc::clone(&generation))));
+                    new_requests.push((choice_index, request));
+                    producers.push(producer);
+                    generation
+                });
+                (generation.add_reader(), Some(generation))
+            };
+            if let Some(slot) = slot.clone() {
+                let refusal = stream::once(slot).filter_map(async |result| result.err().map(Err));
+                source.events = refusal.chain(source.events).boxed();
+            }
+            self.attempts.insert(generation_id, Attempt { generation, _slot: slot });
+            sources.push(source);
+        }
+        if !new_requests.is_empty() {
+            tokio::spawn(Arc::clone(inference).run_generations(new_requests, producers));
+        }
+        sources
+    }
+
+    /// All attempts of a generation have the same stop strings, so none of them needs further tokens.
+    pub fn stop_attempt(&self, generation_id: u64) {
+        if let Some(generation) = self.attempts.get(&generation_id).and_then(|attempt| attempt.generation.as_ref()) {
+            let _ = generation.commands.send(Command::Stop);
+        }
+    }
+
+    /// Charges for the furthest attempt once one is complete or the last has ended. Only a complete answer is stored,
+    /// because a replay is free.
+    pub fn finish_attempt(&mut self, generation_id: u64, outcome: Outcome) {
+        let Some(generation) = self.attempts.remove(&generation_id).and_then(|attempt| attempt.generation) else {
+            return;
+        };
+        let is_complete = matches!(outcome, Outcome::Completed { .. });
+        let record_outcome = |readers: &mut Readers| {
+            readers.attempt_count -= 1;
+            if let Outcome::Completed { token_count } | Outcome::Cancelled { token_count } = outcome {
+                readers.delivered_tokens = readers.delivered_tokens.max(token_count);
+            }
+            is_complete || readers.attempt_count == 0
+        };
+        let Some(Readers { delivered_tokens, .. }) = generation.readers.lock().take_if(record_outcome) else { return };
+        let _ = generation.commands.send(Command::Settle { delivered_tokens });
+        let Some(idempotency) = generation.idempotency else { return };
+        if self.by_idempotency.get(&idempotency).is_some_and(|other| Arc::ptr_eq(other, &generation)) {
+            self.by_idempotency.remove(&idempotency);
+        }
+        if is_complete {
+            let tokens = generation.output.borrow().tokens[..delivered_tokens].into();
+            let answer = StoredAnswer { tokens, max_token_count: generation.max_token_count };
+            self.replay_cache.insert_answer(idempotency, answer);
+        }
+    }
+}
+
+impl Generation {
+    fn new(idempotency: Option<Idempotency>, max_token_count: usize) -> (Arc<Self>, Producer) {
+        let (output_sender, output) = watch::channel(Output::default());
+        let (commands, command_receiver) = mpsc::unbounded_channel();
+        let readers = Mutex::new(Some(Readers::default()));
+        (Arc::new(Self { idempotency, max_token_count, output, commands, readers }), (output_sender, command_receiver))
+    }
+
+    /// Returns the tokens from the first on. A change of `output` without a token or an error is progress.
+    fn add_reader(&self) -> TokenSource {
+        self.readers.lock().iter_mut().for_each(|readers| readers.attempt_count += 1);
+        let events = stream::unfold((self.output.clone(), 0), async |(mut output, index)| {
+            let read_event = |output: &Output| match output.tokens.get(index) {
+                Some(token) => Some(Ok(GenerationEvent::Token(Arc::clone(token)))),
+                None => output.error.clone().map(Err),
+            };
+            let event = read_event(&output.borrow_and_update());
+            if let Some(event) = event {
+                return Some((event, (output, index + 1)));
+            }
+            output.changed().await.ok()?;
+            Some((Ok(GenerationEvent::Progress), (output, index)))
+        });
+        TokenSource { max_token_count: self.max_token_count, events: events.boxed() }
+    }
+}
+
+fn read_stored_answer(StoredAnswer { tokens, max_token_count }: StoredAnswer) -> TokenSource {
+    let events = (0..tokens.len()).map(move |index| Ok(GenerationEvent::Token(Arc::clone(&tokens[index]))));
+    TokenSource { max_token_count, events: stream::iter(events).boxed() }
+}
+
+fn acquire_slot(inference: &Arc<Inference>, request: &GenerationRequest) -> ReplaySlot {
+    let (key_hash, token_count) =
+        (KeyHash::from_api_key(&request.api_key), request.prompt.len() + request.max_token_count);
+    let mut pending = inference.submit_request(ServingRequest::Replay { key_hash, token_count });
+    async move { pending.receive_response().await.map(|_| Arc::new(pending)).map_err(convert_error) }.boxed().shared()
+}
+
+impl Inference {
+    /// Submits choices of one HTTP request, each with its index, and runs them until their settlement.
+    async fn run_generations(self: Arc<Self>, requests: Vec<(usize, GenerationRequest)>, producers: Vec<Producer>) {
+        let Ok(run) = self.get_run() else { return };
+        let requests = convert_requests(requests, &run.get_ngrams().await);
+        let pending_requests = self.submit_requests(requests.len(), ServingRequest::GenerateChoices(requests));
+        let generations = pending_requests.into_iter().zip(producers);
+        join_all(generations.map(|(pending, producer)| self.run_generation(pending, producer))).await;
+    }
+
+    async fn run_generation(&self, mut pending: PendingRequest, (output, mut commands): Producer) {
+        loop {
+            let receive_response = async {
+                tokio::select! {
+                    response = pending.receive_response() => response.map_err(convert_error),
+                    _ = self.http_shutdown.wait() => Err(Refusal::Unavailable("the gateway is shutting down".into())),
+                }
+            };
+            let has_failed = output.borrow().error.is_some();
+            tokio::select! {
+                biased;
+                command = commands.recv() => match command {
+                    Some(Command::Stop) => pending.stop_generation(),
+                    Some(Command::Settle { delivered_tokens }) => return pending.settle_charge(delivered_tokens).await,
+                    None => return,
+                },
+                response = receive_response, if !has_failed => output.send_modify(|output| match response {
+                    Ok(ServingResponse::Tokens { position, tokens, details, .. }) => {
+                        output.tokens.extend(convert_tokens(position, tokens, details).into_iter().map(Arc::new));
+                    }
+                    Ok(_) => {}
+                    Err(error) => output.error = Some(error),
+                }),
+            }
+        }
+    }
+}
