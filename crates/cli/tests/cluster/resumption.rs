@@ -64,3 +64,19 @@ fn repeated_command_keeps_an_extension_beyond_the_time_limit() {
     // Without the limit, --steps applies again.
     workspace.spawn_local("--stages 2 --steps 100000").wait_for_step(total_steps + 1);
 }
+
+#[test]
+fn run_resumes_after_removal_of_its_first_node() {
+    let workspace = Workspace::new();
+    let options = "--stages 2 --steps 1000000";
+    let mut process = workspace.spawn_local(options);
+    process.wait_for_step(2);
+    workspace.run_successfully(&format!("propose remove {} --data-dir cluster", workspace.read_nodes()[0].identity));
+    process.wait_for_output("removed from the run");
+    let step = process.get_reported_step();
+    drop(process);
+
+    let mut process = workspace.spawn_local(&format!("{options} --tensorboard board"));
+    process.wait_for_step(step + 100);
+    assert!(workspace.read_json("cluster/node-001/node.json").to_string().contains("board"));
+}

@@ -75,6 +75,11 @@ impl Cluster {
         &self.profiles[self.manifest.nodes[node_index].profile_index % self.profiles.len()]
     }
 
+    /// Returns the node that has `--http` and `--tensorboard`: the first that has not departed. First voters come first.
+    fn get_gateway_index(&self) -> usize {
+        self.manifest.nodes.iter().position(|node| !node.has_departed).unwrap_or(0)
+    }
+
     /// Creates the identity that replaces a departed node, and returns its index.
     fn add_replacement(&mut self, departed_index: usize) -> anyhow::Result<usize> {
         let departed = &mut self.manifest.nodes[departed_index];
@@ -121,8 +126,12 @@ impl Cluster {
         let settings = NodeSettings {
             invitation,
             listen: Some(self.manifest.get_address(node_index)),
-            http: self.outputs.http.filter(|_| node_index == 0),
-            tensorboard_directory: self.outputs.tensorboard_directory.clone().filter(|_| node_index == 0),
+            http: self.outputs.http.filter(|_| node_index == self.get_gateway_index()),
+            tensorboard_directory: self
+                .outputs
+                .tensorboard_directory
+                .clone()
+                .filter(|_| node_index == self.get_gateway_index()),
             // Training would otherwise start on three replicas of stage 0. Later joiners fetch their own copies.
             dataset_directory: (node_index < self.profiles.len()).then(|| self.directory.get_dataset_path()),
             import_directory: Some(self.directory.get_import_path()).filter(|path| is_first_voter && path.exists()),

@@ -12,6 +12,9 @@ use shapeshift_protocol::PublicKey;
 use super::Cluster;
 use super::process::{send_signal, spawn_node};
 
+/// The exit code of a node that the run has removed for good.
+const REMOVED_EXIT_CODE: i32 = 11;
+
 /// A process that `local` started, or one that someone restarted by hand.
 enum Process {
     Child(Child),
@@ -40,6 +43,8 @@ pub struct ClusterNode {
     pub next_poll_time: Option<Instant>,
     /// Whether `local` has sent SIGTERM to the running process.
     pub is_leaving: bool,
+    /// Whether the last child has exited because the run had removed its identity.
+    pub is_removed: bool,
     process: Option<Process>,
     /// The last process that ended. A late reply from it must not be taken for a restart.
     ended_process_id: Option<u32>,
@@ -61,6 +66,7 @@ impl ClusterNode {
             totals: Totals::default(),
             next_poll_time: Some(Instant::now()),
             is_leaving: false,
+            is_removed: false,
             process: None,
             ended_process_id: None,
         })
@@ -108,6 +114,7 @@ impl ClusterNode {
         let Some(Process::Child(child)) = &mut self.process else { return None };
         let exit_status = child.try_wait().ok()??;
         self.forget_process();
+        self.is_removed = exit_status.code() == Some(REMOVED_EXIT_CODE);
         let external_signals = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(|it| Some(it.as_raw()));
         if exit_status.success() || external_signals.contains(&exit_status.signal()) {
             return None;

@@ -143,7 +143,7 @@ impl Supervisor {
             let get_remainder =
                 |limit: Duration| limit.saturating_sub(Duration::from_secs_f64(self.get_training_seconds().max(0.0)));
             let request = ControlRequest::SetTimeLimit(time_limit.map(get_remainder));
-            let directory = self.nodes[0].directory.0.clone();
+            let directory = self.nodes[self.cluster.get_gateway_index()].directory.0.clone();
             tokio::spawn(async move { ControlClient::query_node::<()>(&directory, &request).await });
         }
     }
@@ -205,10 +205,14 @@ impl Supervisor {
     async fn handle_tick(&mut self) -> anyhow::Result<()> {
         let is_initialized = self.resumed_from_step > 0 || self.run_status.as_ref().is_some_and(|it| it.is_initialized);
         let is_starting = self.run_status.as_ref().is_none_or(|status| !status.is_registered);
-        for (node_index, node) in self.nodes.iter_mut().enumerate() {
-            match node.reap_child() {
-                // The first node alone binds --http, and formation needs every node.
-                Some(failure) if !is_initialized || (node_index == 0 && is_starting) => bail!(failure),
+        for node_index in 0..self.nodes.len() {
+            let is_starting_gateway = is_starting && node_index == self.cluster.get_gateway_index();
+            match self.nodes[node_index].reap_child() {
+                Some(_) if is_initialized && is_starting_gateway && self.nodes[node_index].is_removed => {
+                    self.replace_gateway()?
+                }
+                // The gateway alone binds --http, and formation needs every node.
+                Some(failure) if !is_initialized || is_starting_gateway => bail!(failure),
                 Some(failure) => self.display.show_message(&format!("warning: {failure}")),
                 None => {}
             }
@@ -224,6 +228,17 @@ impl Supervisor {
         self.show_wait_reason();
         self.write_node_list();
         Ok(())
+    }
+
+    /// Records that the gateway has departed, and restarts the next node with its outputs.
+    fn replace_gateway(&mut self) -> anyhow::Result<()> {
+        let removed_index = self.cluster.get_gateway_index();
+        self.cluster.manifest.nodes[removed_index].has_departed = true;
+        self.cluster.directory.write_manifest(&self.cluster.manifest)?;
+        let node_index = self.cluster.get_gateway_index();
+        self.nodes[node_index].kill_process();
+        self.cluster.prepare_node(node_index, &self.cluster.genesis.voters)?;
+        self.nodes[node_index].start_process(&self.cluster)
     }
 
     fn start_poll(&mut self, node_index: usize) {
