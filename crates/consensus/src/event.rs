@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::PeerId;
+use crate::{PeerId, SettledVoters};
 
 pub(crate) type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
 
@@ -46,6 +46,9 @@ pub enum Event {
     /// The reachable voters cannot rule out an old disk. The caller asks the witnesses, and then calls
     /// [`confirm_witness_quorum`](crate::Consensus::confirm_witness_quorum). A member reports this at most once.
     WitnessesRequired,
+    /// The result so far of [`survey_voters`](crate::Consensus::survey_voters). It is `None` during a change of the
+    /// voters, and while no majority of them has answered.
+    Voters(Option<SettledVoters>),
 }
 
 /// What a member is doing.

@@ -21,6 +21,7 @@ pub(crate) enum Input {
     Message(PeerId, Bytes),
     Proposal(Bytes),
     Transfer(PeerId),
+    VoterSurvey(BTreeSet<PeerId>),
 }
 
 /// A running member. No method blocks. Dropping the handle stops the member and waits for its thread.
@@ -108,9 +109,16 @@ impl Consensus {
         self.queue_input(Input::Message(peer, bytes));
     }
 
-    /// Sets the desired voters. While this member leads, it promotes each once it has caught up and removes all others.
-    pub fn set_voters(&self, voters: BTreeSet<PeerId>) {
-        self.settings.send_modify(|settings| settings.desired_voters = voters);
+    /// Sets the desired voters. While this member leads a term up to `max_term`, it promotes each once it has caught up
+    /// and removes all others. Another leader may have changed the voters before a later term.
+    pub fn set_voters(&self, voters: BTreeSet<PeerId>, max_term: u64) {
+        self.settings.send_modify(|settings| (settings.desired_voters, settings.max_voters_term) = (voters, max_term));
+    }
+
+    /// Asks `peers`, and the voters that they or this member name, for their membership. The caller repeats this for as
+    /// long as it needs [`Event::Voters`].
+    pub fn survey_voters(&self, peers: BTreeSet<PeerId>) {
+        self.queue_input(Input::VoterSurvey(peers));
     }
 
     /// While `is_candidate` is false, this member still votes and follows, but neither leads nor campaigns.

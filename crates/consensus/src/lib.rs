@@ -22,6 +22,7 @@ mod session;
 mod state_machine;
 mod transport;
 mod types;
+mod voter_survey;
 
 pub use config::{ConsensusConfig, DEFAULT_INQUIRY_TIMEOUT, Generation, StoredState};
 pub use error::ConsensusError;
@@ -30,3 +31,4 @@ pub use handle::{Consensus, MAX_COMMAND_BYTE_COUNT};
 pub use restart_rule::{LogPosition, LogSummary, RestartDecision, RestartRule, VoteFloor, Witnessed};
 pub use state_machine::StateMachine;
 pub use types::{PeerId, RaftId};
+pub use voter_survey::SettledVoters;

@@ -18,6 +18,7 @@ use crate::session::run_session;
 use crate::state_machine::Applier;
 use crate::transport::Transport;
 use crate::types::{INITIAL_NONCE, LogId, RaftId, create_abstention};
+use crate::voter_survey::VoterSurvey;
 use crate::{ConsensusConfig, ConsensusError, Event, PeerId, Role, StateMachine, Status, StoredState};
 
 const ROUNDS_PER_REQUEST_TIMEOUT: u32 = 2;
@@ -31,6 +32,8 @@ const SEQUENCE_COUNT_PER_TERM: u64 = 1 << 16;
 pub(crate) struct Settings {
     /// Empty until the caller sets it; the leader then keeps the current peers.
     pub desired_voters: BTreeSet<PeerId>,
+    /// The last term in which `desired_voters` applies.
+    pub max_voters_term: u64,
     pub witnessed: Witnessed,
     pub timeout_margin: Duration,
     pub is_candidacy_withdrawn: bool,
@@ -69,6 +72,7 @@ pub(crate) struct Member<F> {
     pub inputs: mpsc::Receiver<Input>,
     pub settings: watch::Receiver<Settings>,
     pub status: watch::Sender<Status>,
+    pub voter_survey: VoterSurvey,
     on_event: EventHandler,
     initial_state: StoredState,
     /// Whether there is any sign that this generation has held an election.
@@ -111,6 +115,7 @@ impl<F: FileSystem> Member<F> {
             inputs,
             settings,
             status: watch::Sender::default(),
+            voter_survey: VoterSurvey::default(),
             on_event,
             has_history: false,
             has_requested_witnesses: false,
@@ -193,6 +198,10 @@ impl<F: FileSystem> Member<F> {
         let (sender, body) = match input {
             Input::Proposal(command) => return Ok(Some(Incoming::Proposal(command))),
             Input::Transfer(successor) => return Ok(Some(Incoming::Transfer(successor))),
+            Input::VoterSurvey(peers) => {
+                self.survey_voters(peers);
+                return Ok(None);
+            }
             Input::Message(peer, bytes) => match self.transport.receive_message(peer, &bytes, first_pending_index)? {
                 Some(message) => message,
                 None => return Ok(None),
@@ -206,6 +215,12 @@ impl<F: FileSystem> Member<F> {
             Body::Inquiry(inquiry) => Some(Incoming::Inquiry(sender.peer, inquiry)),
             Body::Report(report) if report.inquiry.session_id == own_session_id => {
                 self.has_history |= report.has_history;
+                // Only an answer to an inquiry that names no membership is certain to include the sender's.
+                if report.inquiry.membership_log_id.is_none() && self.voter_survey.is_running(self.get_max_report_age())
+                {
+                    self.voter_survey.record_report(sender, report.log.voter_sets.clone());
+                    (self.on_event)(Event::Voters(self.voter_survey.find_settled_voters()));
+                }
                 Some(Incoming::Report(sender, report))
             }
             Body::Request { request_id, target_nonce, request } if target_nonce == self.get_own_id().nonce => {
@@ -218,6 +233,16 @@ impl<F: FileSystem> Member<F> {
             }
             _ => None,
         })
+    }
+
+    fn get_max_report_age(&self) -> Duration {
+        self.config.election_timeout + self.settings.borrow().timeout_margin
+    }
+
+    fn survey_voters(&mut self, mut peers: BTreeSet<PeerId>) {
+        peers.extend(self.voter_survey.start_round(self.get_max_report_age()));
+        peers.iter().filter(|peer| **peer != self.config.peer_id).for_each(|peer| self.send_inquiry(*peer, 1, None));
+        (self.on_event)(Event::Voters(self.voter_survey.find_settled_voters()));
     }
 
     pub fn refuse_request(&self, peer: PeerId, request_id: u64) {
@@ -394,10 +419,15 @@ impl<F: FileSystem> Member<F> {
         }
     }
 
-    /// Reports `error` and discards inputs until the next attempt.
+    /// Reports `error`, and serves only a survey of the voters until the next attempt.
     async fn suspend_member(&mut self, error: ConsensusError) {
         self.status.send_modify(|status| status.role = Role::Suspended(error.to_string()));
-        tokio::time::sleep(self.config.get_request_timeout()).await;
-        while self.inputs.try_recv().is_ok() {}
+        let deadline = Instant::now() + self.config.get_request_timeout();
+        while Instant::now() < deadline {
+            match tokio::time::timeout_at(deadline, self.inputs.recv()).await {
+                Ok(Some(input)) => drop(self.handle_input(input, u64::MAX)),
+                _ => tokio::time::sleep_until(deadline).await,
+            }
+        }
     }
 }

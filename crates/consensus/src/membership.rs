@@ -27,7 +27,10 @@ pub(crate) fn plan_change(
     let select_voter = |(peer, id): (&PeerId, &Option<RaftId>)| {
         id.filter(|id| current_ids.contains(id)).or_else(|| voters.iter().copied().find(|id| id.peer == *peer))
     };
-    let next_voters: BTreeSet<_> = desired_ids.iter().filter_map(select_voter).collect();
+    let mut next_voters: BTreeSet<_> = desired_ids.iter().filter_map(select_voter).collect();
+    // So does a responsive voter that another peer replaces. A smaller group would tolerate fewer failures.
+    let replaced_voters = voters.intersection(current_ids).filter(|id| !desired_ids.contains_key(&id.peer));
+    next_voters.extend(replaced_voters.take(desired_ids.len() - next_voters.len()));
     if next_voters != *voters && next_voters.intersection(current_ids).count() * 2 > desired_ids.len() {
         return Some(ChangeMembers::ReplaceAllVoters(next_voters));
     }

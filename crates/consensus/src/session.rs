@@ -330,6 +330,7 @@ impl<F: FileSystem> Session<'_, F> {
         let is_committed_voter = metrics.committed_membership_config.voter_ids().any(|id| id == self.own_id);
         let may_campaign = (is_committed_voter || voters.contains(&self.own_id)) && self.is_candidate();
         self.timer.set_voters(voters);
+        self.member.voter_survey.record_report(self.own_id, metrics.membership_config.get_joint_config().clone());
         self.timer.set_term(metrics.current_term);
         let is_leader = metrics.state == ServerState::Leader;
         self.release_expired_lease(metrics).await?;
@@ -420,10 +421,13 @@ impl<F: FileSystem> Session<'_, F> {
         if !self.membership_changes.is_empty() || !is_settled || !self.is_leader() {
             return;
         }
-        let mut desired_peers = self.member.settings.borrow().desired_voters.clone();
-        if desired_peers.is_empty() {
-            desired_peers = membership.voter_ids().map(|id| id.peer).collect();
-        }
+        let settings = self.member.settings.borrow();
+        let desired_peers = if settings.desired_voters.is_empty() || settings.max_voters_term < metrics.current_term {
+            membership.voter_ids().map(|id| id.peer).collect()
+        } else {
+            settings.desired_voters.clone()
+        };
+        drop(settings);
         let desired_ids: BTreeMap<_, _> =
             desired_peers.into_iter().map(|peer| (peer, self.get_latest_id(peer))).collect();
         if self.tick_count.is_multiple_of(TICKS_PER_DISCOVERY) {

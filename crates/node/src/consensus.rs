@@ -6,7 +6,7 @@ use std::sync::Arc;
 use shapeshift_consensus::{Consensus, ConsensusConfig, Event, Generation, PeerId, Role, StateMachine, StoredState};
 use shapeshift_protocol::genesis::Genesis;
 use shapeshift_protocol::identity::PublicKey;
-use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input};
+use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, Input, SettledVoters};
 use shapeshift_protocol::ledger::{Entry, Ledger};
 use shapeshift_storage::OsFileSystem;
 
@@ -62,6 +62,10 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
             Event::Restored { snapshot, .. } => ConsensusEvent::Restored(snapshot),
             Event::Leader { peer, term } => ConsensusEvent::Leader { peer: peer.map(PublicKey), term },
             Event::WitnessesRequired => ConsensusEvent::WitnessesRequired,
+            Event::Voters(settled) => ConsensusEvent::Voters(settled.map(|settled| SettledVoters {
+                voters: settled.voters.into_iter().map(PublicKey).collect(),
+                responders: settled.responders.into_iter().map(PublicKey).collect(),
+            })),
         };
         handle.send_input(Input::Consensus(event));
     };
@@ -87,7 +91,10 @@ fn get_recovered_generation(ledger: &Ledger) -> Generation {
 pub(crate) fn submit_request(consensus: &Consensus, request: ConsensusRequest) {
     match request {
         ConsensusRequest::Propose(command) => consensus.propose(command),
-        ConsensusRequest::SetVoters(voters) => consensus.set_voters(voters.iter().map(|voter| voter.0).collect()),
+        ConsensusRequest::SetVoters { voters, term } => {
+            consensus.set_voters(voters.iter().map(|voter| voter.0).collect(), term)
+        }
+        ConsensusRequest::SurveyVoters(peers) => consensus.survey_voters(peers.iter().map(|peer| peer.0).collect()),
         ConsensusRequest::TransferLeadership(successor) => consensus.transfer_leadership(successor.0),
         ConsensusRequest::SetWitnessedIndex(index) => consensus.set_witnessed_index(index),
         ConsensusRequest::SetWitnessedTerm(term) => consensus.set_witnessed_term(term),

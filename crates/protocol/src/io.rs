@@ -156,13 +156,29 @@ pub enum ConsensusEvent {
     },
     /// The reachable voters cannot rule out an old disk. `ConsensusRequest::ConfirmWitnessQuorum` answers this.
     WitnessesRequired,
+    /// Answers `ConsensusRequest::SurveyVoters`. `None` during a change of the voters, or without a majority's answer.
+    Voters(Option<SettledVoters>),
+}
+
+/// The voters of consensus. No earlier voter is needed again.
+#[derive(Clone, Debug)]
+pub struct SettledVoters {
+    pub voters: BTreeSet<PublicKey>,
+    /// The voters that have just answered and can vote.
+    pub responders: BTreeSet<PublicKey>,
 }
 
 /// An input of the consensus module.
 #[derive(Clone, Debug)]
 pub enum ConsensusRequest {
     Propose(Bytes),
-    SetVoters(BTreeSet<PublicKey>),
+    /// Applies only while this node leads `term`.
+    SetVoters {
+        voters: BTreeSet<PublicKey>,
+        term: u64,
+    },
+    /// Asks these members, and the voters that they name, for the voters of consensus.
+    SurveyVoters(BTreeSet<PublicKey>),
     /// Ignored unless this node leads and the named voter has caught up.
     TransferLeadership(PublicKey),
     /// Some node has applied the entry with this index.

@@ -2,6 +2,7 @@
 //! changes.
 
 mod control_messages;
+mod departure;
 mod fork;
 mod fork_survey;
 mod ledger_updates;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use shapeshift_model::compute::StateId;
 
+use self::departure::Departure;
 pub(crate) use self::fork::read_stored_fork;
 use self::fork::{Fork, SupersededHistory};
 use self::fork_survey::ForkSurvey;
@@ -21,7 +23,7 @@ use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
     BrokenLinks, CloneDetector, Coordinator, DelayMonitor, LedgerConfirmer, MetricsPoller, ReportMonitor, StageGroup,
-    StandbyLinks, StandbyReports, Subscribers, WitnessSurvey, describe_handover_wait, send_proposals,
+    StandbyLinks, StandbyReports, Subscribers, WitnessSurvey, send_proposals,
 };
 use crate::feed::{EndorsedLedger, LedgerFeed};
 use crate::identity::PublicKey;
@@ -35,8 +37,6 @@ use crate::version::Version;
 
 /// A leaving node that cannot leave its replica set exits after this long, once others hold the saved version.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A learner that has caught up waits this long, because an entry in flight may make it a replica.
-const PROMOTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Who this process is. It is separate from the roles so that a context can borrow the ledger while they change.
 struct Process {
@@ -96,6 +96,7 @@ pub(crate) struct Participant {
     metrics_poller: MetricsPoller,
     clone_detector: CloneDetector,
     leave_deadline: Option<Instant>,
+    departure: Departure,
     has_exited: bool,
 }
 
@@ -146,6 +147,7 @@ impl Participant {
             metrics_poller: MetricsPoller::default(),
             clone_detector: CloneDetector::default(),
             leave_deadline: None,
+            departure: Departure::default(),
             has_exited: false,
         };
         if participant.fork.is_some() {
@@ -239,7 +241,10 @@ impl Participant {
             Input::Datasets(datasets) => self.replica.set_datasets(context, datasets),
             Input::Spool(spool) => self.replica.set_spool(spool),
             Input::InitialWeights(weights) => self.replica.set_initial_weights(weights),
-            Input::SubmitProposal(proposal) => self.admission.submit_proposal(context, proposal),
+            Input::SubmitProposal(proposal) => {
+                self.departure.record_proposal(context, &proposal);
+                self.admission.submit_proposal(context, proposal);
+            }
             Input::Serving { request_id, request } => self.serving.handle_request(context, request_id, request),
             Input::Leave => self.leave_deadline = self.leave_deadline.or(Some(context.now + LEAVE_TIMEOUT)),
             Input::RefreshStageMetrics => {
@@ -322,22 +327,10 @@ impl Participant {
         if self.has_exited {
             return;
         }
-        let context = &mut self.process.get_context(environment);
-        let is_replica = context.ledger.is_replica(context.member_id);
-        let is_promotable = self.replica.is_current() && context.ledger.admission.is_active(context.member_id);
-        // The entry that has replaced a set is confirmed only with that set's members.
-        let is_witness = || {
-            let sets = context.ledger.get_recorded_witness_sets();
-            sets.is_some_and(|sets| sets.list_members(context.stage_index).contains(&context.member_id))
-        };
-        let may_exit = |deadline: Instant| match (is_replica || is_witness(), is_promotable) {
-            (true, _) => context.now >= deadline,
-            (false, true) => context.now + LEAVE_TIMEOUT >= deadline + PROMOTION_TIMEOUT,
-            (false, false) => true,
-        };
-        if self.leave_deadline.is_some_and(may_exit) && self.describe_handover_wait(context.now).is_none() {
+        if self.advance_departure(environment) {
             return self.request_exit(environment, ExitReason::Left);
         }
+        let context = &mut self.process.get_context(environment);
         if let Some(fork) = &mut self.fork {
             context.environment.proposals.clear();
             return fork.send_notices(context);
@@ -385,11 +378,6 @@ impl Participant {
         let signed_count = self.registration.as_ref().map_or(0, |registration| registration.registration_count);
         self.required_registration_count = recorded_count.max(signed_count) + 1;
         Some(self.required_registration_count)
-    }
-
-    fn describe_handover_wait(&self, now: Instant) -> Option<String> {
-        let is_ledger_current = self.is_registered && self.group.has_coordinator_contact(now);
-        describe_handover_wait(self.get_ledger(), self.process.member_id, is_ledger_current)
     }
 
     fn request_exit(&mut self, environment: &mut Environment, reason: ExitReason) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use shapeshift_consensus::{LogPosition, LogSummary, RaftId};
-use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest};
+use shapeshift_protocol::io::{ConsensusEvent, ConsensusRequest, SettledVoters};
 use shapeshift_protocol::ledger::{Command, Entry};
 use shapeshift_protocol::{Input, Ledger};
 
@@ -37,6 +37,8 @@ pub(crate) struct Consensus {
     /// The Raft IDs of `voters`. A voter with another ID does not count until a leader has replaced the old one.
     voter_ids: BTreeSet<RaftId>,
     requested_voters: Option<BTreeSet<MachineIndex>>,
+    /// The answers to `ConsensusRequest::SurveyVoters` that the next tick delivers.
+    survey_results: Vec<(MachineIndex, ConsensusEvent)>,
     pub leader: Option<MachineIndex>,
     term: u64,
     election_time: Option<Duration>,
@@ -61,6 +63,7 @@ impl Consensus {
             log: Vec::new(),
             voters: (0..VOTER_COUNT).collect(),
             requested_voters: None,
+            survey_results: Vec::new(),
             leader: None,
             term: 0,
             election_time: None,
@@ -144,13 +147,21 @@ impl World {
                 self.consensus.remove_process(index);
                 self.start_voter(index);
             }
+            ConsensusRequest::SurveyVoters(_) => {
+                let responders = self.consensus.voters.iter().copied().filter(|voter| {
+                    self.can_reach(index, *voter) && self.consensus.voter_ids.contains(&self.get_raft_id(*voter))
+                });
+                let (voters, responders) = (Vec::from_iter(self.consensus.voters.clone()), Vec::from_iter(responders));
+                let event = self.create_voters_event(&voters, &responders);
+                self.consensus.survey_results.push((index, event));
+            }
             _ if self.consensus.leader != Some(index) || !is_current => {}
             ConsensusRequest::Propose(bytes) => {
                 self.consensus.proposals.push_back((self.now + 2 * self.network.one_way_delay, bytes));
             }
             // The next election may choose any voter, as it does after a failed transfer.
             ConsensusRequest::TransferLeadership(_) => self.consensus.leader = None,
-            ConsensusRequest::SetVoters(keys) => {
+            ConsensusRequest::SetVoters { voters: keys, .. } => {
                 self.consensus.requested_voters =
                     keys.iter().map(|key| self.machine_indices.get(key).copied()).collect();
             }
@@ -188,7 +199,18 @@ impl World {
         voters.count() > self.consensus.voters.len() / 2
     }
 
+    /// Returns the result of a survey of `voters` that `responders` have answered.
+    pub(crate) fn create_voters_event(&self, voters: &[MachineIndex], responders: &[MachineIndex]) -> ConsensusEvent {
+        let list_keys =
+            |indices: &[MachineIndex]| indices.iter().map(|index| self.machines[*index].public_key).collect();
+        let settled = SettledVoters { voters: list_keys(voters), responders: list_keys(responders) };
+        ConsensusEvent::Voters((responders.len() > voters.len() / 2).then_some(settled))
+    }
+
     pub(crate) fn advance_consensus(&mut self) {
+        for (index, event) in std::mem::take(&mut self.consensus.survey_results) {
+            self.handle_input(index, Input::Consensus(event));
+        }
         let Some(leader) = self.consensus.leader else { return self.advance_election() };
         let followers = self.find_followers(leader, &self.consensus.voters);
         if !self.is_quorum(&followers) {

@@ -186,3 +186,17 @@ fn voter_is_replaced_after_the_voters_have_shrunk() {
     workspace.wait_for_progress("replacement");
     workspace.check_history();
 }
+
+#[test]
+fn voter_leaves_while_another_is_down() {
+    let (workspace, _local) = start_cluster("formation_sizes = [4, 2]", "--stages 2");
+    let voters = workspace.read_stage_nodes(0);
+    let observer = &voters[0].data_dir;
+    let mut leaver = adopt_node(&workspace, &voters[3]);
+    voters[2].kill_process();
+    workspace.wait_for_progress(observer);
+    send_signal(leaver.get_id(), Signal::TERM);
+    leaver.wait_for_success();
+    workspace.wait_for_progress(observer);
+    workspace.check_history();
+}

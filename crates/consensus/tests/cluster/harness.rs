@@ -66,6 +66,8 @@ pub struct Checker {
     /// The state's hash after each committed index.
     pub hashes: BTreeMap<u64, u64>,
     pub leaders: BTreeMap<u64, PeerId>,
+    /// The last result of any member's survey.
+    pub settled_voters: Option<shapeshift_consensus::SettledVoters>,
     pub violations: Vec<String>,
 }
 
@@ -99,6 +101,10 @@ impl Checker {
             }
             Event::Leader { peer: Some(peer), term } => self.leaders.entry(*term).or_insert(*peer) == peer,
             Event::WitnessesRequired => !std::mem::replace(&mut observation.requires_witnesses, true),
+            Event::Voters(settled) => {
+                self.settled_voters.clone_from(settled);
+                true
+            }
             _ => true,
         };
         if !is_valid {
@@ -125,7 +131,7 @@ pub struct World {
     pub witnesses: Vec<Witnesses>,
     pub rng: StdRng,
     process_numbers: Vec<u64>,
-    handles: Vec<Option<Arc<Consensus>>>,
+    pub handles: Vec<Option<Arc<Consensus>>>,
     links: BTreeMap<(usize, usize), mpsc::UnboundedSender<(Instant, Bytes)>>,
 }
 
@@ -266,7 +272,7 @@ impl Cluster {
                 tokio::spawn(task);
                 handle
             };
-            handle.set_voters(self.desired_voters.clone());
+            handle.set_voters(self.desired_voters.clone(), u64::MAX);
             self.lock_world().handles[node] = Some(Arc::new(handle));
         }
     }
@@ -327,7 +333,11 @@ impl Cluster {
 
     pub fn set_voters(&mut self, nodes: impl IntoIterator<Item = usize>) {
         self.desired_voters = nodes.into_iter().map(get_peer_id).collect();
-        self.lock_world().handles.iter().flatten().for_each(|handle| handle.set_voters(self.desired_voters.clone()));
+        self.lock_world()
+            .handles
+            .iter()
+            .flatten()
+            .for_each(|handle| handle.set_voters(self.desired_voters.clone(), u64::MAX));
     }
 
     /// Proposes a distinct command on every running node. Only leaders accept theirs.

@@ -4,3 +4,4 @@ mod disk_faults;
 mod harness;
 mod random_faults;
 mod replication;
+mod voter_changes;

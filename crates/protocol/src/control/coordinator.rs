@@ -11,6 +11,7 @@ use super::confirmation::decide_retirement;
 use super::lead_penalties::LeadPenalties;
 use super::membership::{Membership, ReceivedReport};
 use super::quarantine::{StepTiming, find_blocked_links};
+use super::removals::PendingRemovals;
 use super::schedule::{Schedule, find_running_step};
 use super::succession::Succession;
 use super::upgrade::Upgrade;
@@ -18,7 +19,7 @@ use crate::context::Context;
 use crate::encoding::encode_versioned;
 use crate::event::Event;
 use crate::identity::PublicKey;
-use crate::io::ConsensusRequest;
+use crate::io::{ConsensusRequest, SettledVoters};
 use crate::ledger::{Command, Ledger, MemberId, Registration, Rotation};
 use crate::message::{MemberSummary, StageMetrics, StageReport};
 use crate::planning::Planner;
@@ -33,6 +34,7 @@ const MAX_QUEUED_COMMAND_COUNT: usize = 8192;
 const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Coordinator {
+    term: u64,
     membership: Membership,
     certificates: CertificatePool,
     schedule: Schedule,
@@ -46,6 +48,7 @@ pub(crate) struct Coordinator {
     last_save: (Option<Position>, Instant),
     registrations: BTreeMap<MemberId, Registration>,
     queued_commands: Vec<Command>,
+    removals: PendingRemovals,
     proposal_time: Option<Instant>,
     /// The last proposal timed out, so this node may have lost its quorum.
     is_commit_overdue: bool,
@@ -54,8 +57,9 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(ledger: &Ledger, now: Instant, last_rotation_time: Instant) -> Self {
+    pub fn new(ledger: &Ledger, term: u64, now: Instant, last_rotation_time: Instant) -> Self {
         Self {
+            term,
             membership: Membership::new(ledger, now),
             certificates: CertificatePool::default(),
             schedule: Schedule::new(ledger, now, last_rotation_time),
@@ -67,6 +71,7 @@ impl Coordinator {
             last_save: (ledger.get_saved_position(), now),
             registrations: BTreeMap::new(),
             queued_commands: Vec::new(),
+            removals: PendingRemovals::default(),
             proposal_time: None,
             is_commit_overdue: false,
             requested_voters: BTreeSet::new(),
@@ -116,6 +121,15 @@ impl Coordinator {
         self.queued_commands.extend(commands.into_iter().take(capacity));
     }
 
+    pub fn record_settled_voters(&mut self, context: &Context, voters: Option<SettledVoters>) {
+        self.removals.voter_survey.record_result(context, voters);
+    }
+
+    /// Returns the targets of each removal that is withheld.
+    pub fn list_removal_targets(&self) -> impl Iterator<Item = &BTreeSet<MemberId>> {
+        self.removals.list_targets()
+    }
+
     /// Follows an entry from consensus. One that a peer has sent may be a successor's, and does not show that this node
     /// still leads.
     pub fn handle_commit(&mut self) {
@@ -128,6 +142,7 @@ impl Coordinator {
             self.last_save = (context.ledger.get_saved_position(), context.now);
         }
         self.schedule.observe_ledger(context.ledger, context.now);
+        self.removals.handle_ledger_change(context);
     }
 
     /// Proposes the next entry. `held_step` is the newest step that this node's own replica has finished.
@@ -208,7 +223,13 @@ impl Coordinator {
         entry.extend(decide_retirement(context));
         let registrations = std::mem::take(&mut self.registrations).into_values();
         let registrations = registrations.filter(|next| next.is_next(ledger)).map(|next| next.into_command(ledger));
-        entry.extend(registrations.chain(self.queued_commands.drain(..)).filter(reserve_bytes));
+        let queued =
+            self.queued_commands.drain(..).filter_map(|command| self.removals.withhold_command(ledger, command));
+        entry.extend(registrations.chain(queued).filter(reserve_bytes));
+        // An overdue entry may still commit, and may hold a removal too.
+        if !self.is_commit_overdue {
+            entry.extend(self.removals.take_safe_removal(context, &mut self.membership, &entry));
+        }
         // The other commands were decided under the present rules, so the activation comes last.
         let members = self.membership.get_reports(now).flat_map(|(_, received)| &received.report.members);
         if is_review_due {
@@ -231,7 +252,7 @@ impl Coordinator {
         let voters: BTreeSet<_> = ledger.get_voter_ids().map(|voter| ledger.members[&voter].public_key).collect();
         if voters != self.requested_voters {
             self.requested_voters.clone_from(&voters);
-            context.environment.outbox.request_consensus(ConsensusRequest::SetVoters(voters));
+            context.environment.outbox.request_consensus(ConsensusRequest::SetVoters { voters, term: self.term });
         }
     }
 

@@ -1,22 +1,80 @@
-//! Decides whether a leaving node may exit without endangering the saved version.
+//! Decides whether a leaving node may exit without endangering the saved version or a checkpoint.
 
+use std::collections::BTreeSet;
+
+use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
 use crate::ledger::{Ledger, MemberId};
 
-/// Says why the stage of `member_id` may still need its copy, or returns `None` if a quorum of other reachable replicas
-/// holds the saved version. `is_ledger_current` is false while the node has no contact with the coordinator.
-pub(crate) fn describe_handover_wait(ledger: &Ledger, member_id: MemberId, is_ledger_current: bool) -> Option<String> {
-    let saved = ledger.saved.as_ref().filter(|_| ledger.is_quorum_replica(member_id))?;
-    let (stage_index, step) = (ledger.get_member_stage(member_id)?, saved.position.step);
-    if !is_ledger_current {
+/// The copies that a leaving node takes with it.
+pub(crate) struct HeldCopies<'a> {
+    /// Also true while the node has not read its disk.
+    pub may_hold_saved_version: bool,
+    pub checkpoints: Vec<&'a Checkpoint>,
+}
+
+/// Says why the stage of `member_id` may still need one of its `copies`, or returns `None` if enough other reachable
+/// members hold them. `is_ledger_current` is false while the node has no contact with the coordinator.
+pub(crate) fn describe_handover_wait(
+    ledger: &Ledger,
+    member_id: MemberId,
+    copies: &HeldCopies,
+    is_ledger_current: bool,
+) -> Option<String> {
+    let (saved, stage_index) = (ledger.saved.as_ref()?, ledger.get_member_stage(member_id)?);
+    let (step, is_vetted) = (saved.position.step, ledger.is_quorum_member(member_id));
+    let is_holder = ledger.is_quorum_replica(member_id) || (is_vetted && copies.may_hold_saved_version);
+    if is_vetted && !is_ledger_current && (is_holder || !copies.checkpoints.is_empty()) {
         return Some(format!("no coordinator confirms that other replicas hold step {step} of stage {stage_index}"));
     }
-    let holders = saved.stages[stage_index].holders.iter();
-    let holder_count = ledger.count_quorum_members(holders.filter(|id| **id != member_id && ledger.is_live(**id)));
-    let quorum_size = ledger.get_quorum_size(stage_index);
-    (holder_count < quorum_size).then(|| {
-        format!(
-            "without this node, step {step} of stage {stage_index} has {holder_count} of the {quorum_size} reachable \
-             vetted holders that it needs"
-        )
+    let describe_shortage = |subject: String, holder_count: usize, required_count: usize| {
+        (holder_count < required_count).then(|| {
+            format!(
+                "without this node, {subject} of stage {stage_index} has {holder_count} of the {required_count} \
+                 reachable vetted holders that it needs"
+            )
+        })
+    };
+    let holders = saved.stages[stage_index].holders.iter().filter(|id| **id != member_id && ledger.is_live(**id));
+    let (holder_count, required_count) = (ledger.count_quorum_members(holders), ledger.get_quorum_size(stage_index));
+    describe_shortage(format!("step {step}"), holder_count, required_count).filter(|_| is_holder).or_else(|| {
+        copies.checkpoints.iter().find_map(|checkpoint| {
+            let holder_count = count_checkpoint_holders(ledger, checkpoint, stage_index, |id| id != member_id);
+            let subject = format!("the checkpoint of step {}", checkpoint.saved.position.step);
+            describe_shortage(subject, holder_count, get_required_holder_count(checkpoint))
+        })
     })
+}
+
+/// Returns the number of operators that must hold `checkpoint` before another holder may exit.
+pub(crate) fn get_required_holder_count(checkpoint: &Checkpoint) -> usize {
+    if checkpoint.kind == CheckpointKind::Pinned { 2 } else { usize::from(checkpoint.is_complete) }
+}
+
+/// Counts the operators with a reachable vetted machine that holds `checkpoint` and satisfies `is_counted`.
+pub(crate) fn count_checkpoint_holders(
+    ledger: &Ledger,
+    checkpoint: &Checkpoint,
+    stage_index: usize,
+    is_counted: impl Fn(MemberId) -> bool,
+) -> usize {
+    let holders = ledger.get_checkpoint_holders(checkpoint, stage_index).copied();
+    let holders = holders.filter(|id| ledger.is_live(*id) && ledger.is_quorum_member(*id) && is_counted(*id));
+    BTreeSet::from_iter(holders.map(|member_id| ledger.get_operator(member_id))).len()
+}
+
+/// Returns one of `leavers` for each checkpoint that no other reachable member holds. An eviction would end the access
+/// that it needs to upload the checkpoint.
+pub(super) fn select_checkpoint_sources(
+    ledger: &Ledger,
+    stage_index: usize,
+    leavers: &BTreeSet<MemberId>,
+) -> BTreeSet<MemberId> {
+    let lacks_source = |checkpoint: &&Checkpoint| {
+        get_required_holder_count(checkpoint) > 0
+            && count_checkpoint_holders(ledger, checkpoint, stage_index, |id| !leavers.contains(&id)) == 0
+    };
+    let checkpoints = ledger.checkpoints.retained.iter().filter(|_| !leavers.is_empty()).filter(lacks_source);
+    let find_source =
+        |checkpoint| ledger.get_checkpoint_holders(checkpoint, stage_index).find(|id| leavers.contains(id));
+    checkpoints.filter_map(find_source).copied().collect()
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::grace_periods::{GracePeriods, get_grace_period};
+use super::handover::select_checkpoint_sources;
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
@@ -39,6 +40,8 @@ pub(super) struct Membership {
     pub withholding: WithholdingIncidents,
     grace_periods: GracePeriods,
     pub timeout_margin: Duration,
+    /// The members whose removal the coordinator withholds. They leave their replica set, but work until then.
+    pub removal_targets: BTreeSet<MemberId>,
     /// Since when each silent learner has been silent.
     learner_silence_times: BTreeMap<MemberId, Instant>,
     learner_check_time: Instant,
@@ -56,6 +59,7 @@ impl Membership {
             withholding: WithholdingIncidents::default(),
             grace_periods: GracePeriods::default(),
             timeout_margin: Duration::ZERO,
+            removal_targets: BTreeSet::new(),
             learner_silence_times,
             learner_check_time: now,
         }
@@ -202,7 +206,7 @@ impl Membership {
     fn get_eviction_timeout(&self, ledger: &Ledger) -> Duration {
         let timeout = ledger.get_config().membership.eviction_timeout;
         let has_spares = ledger.saved.is_none() && !ledger.admission.candidates.is_empty() && !ledger.is_draw_due();
-        self.timeout_margin + if has_spares { timeout.min(FORMATION_EVICTION_TIMEOUT) } else { timeout }
+        self.timeout_margin.saturating_add(if has_spares { timeout.min(FORMATION_EVICTION_TIMEOUT) } else { timeout })
     }
 
     /// Ends the access of learners that have been silent for the eviction timeout, so that the draw replaces them.
@@ -292,7 +296,10 @@ impl Membership {
 
         // A learner fetches each update after its save, so with short steps it is never reported as a holder in time.
         // It is promoted once it keeps up, as long as the holders remain a majority.
-        let followers = members.iter().filter(|member| member.health.is_current && !member.health.is_leaving);
+        let leavers = members.iter().filter(|member| member.health.is_leaving);
+        let leavers = BTreeSet::from_iter(leavers.map(|member| member.member_id));
+        let is_leaving = |id: &MemberId| leavers.contains(id) || self.removal_targets.contains(id);
+        let followers = members.iter().filter(|member| member.health.is_current && !is_leaving(&member.member_id));
         let (promoted, trailing): (Vec<_>, Vec<_>) =
             followers.map(|member| member.member_id).partition(|member_id| holders.contains(member_id));
         let extended: BTreeSet<_> = current.iter().copied().chain(promoted).collect();
@@ -306,24 +313,25 @@ impl Membership {
         };
 
         let can_expire = now - self.start_time > self.get_eviction_timeout(ledger);
-        let is_leaving =
-            |id: &MemberId| members.iter().any(|member| member.member_id == *id && member.health.is_leaving);
+        let checkpoint_sources = select_checkpoint_sources(ledger, stage_index, &leavers);
         let stays = |id: &MemberId| {
-            !is_leaving(id) && ledger.admission.is_active(*id) && (!can_expire || self.contact_times.contains_key(id))
+            (!is_leaving(id) || checkpoint_sources.contains(id))
+                && ledger.admission.is_active(*id)
+                && (!can_expire || self.contact_times.contains_key(id))
         };
         let retain_replicas = |is_retained: &dyn Fn(&MemberId) -> bool| {
             add_trailing(extended.iter().copied().filter(is_retained).collect())
         };
 
         // The ledger's holders may have crashed, so only those that send heartbeats can replace a leaving member.
-        let working = members.iter().filter(|member| !member.health.is_leaving && !member.health.has_storage_failed);
+        let working =
+            members.iter().filter(|member| !is_leaving(&member.member_id) && !member.health.has_storage_failed);
         let successors: BTreeSet<_> =
             working.map(|member| member.member_id).filter(|id| holders.contains(id)).collect();
-        // A smaller set could not save either, and would only forget who holds the stage.
-        let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
-        let reduced = Some(retain_replicas(&stays)).filter(|reduced| {
-            ledger.count_votes(reduced, reduced).0 >= min_size && contains_majority(ledger, &successors, reduced)
-        });
+        let mut departing =
+            Vec::from_iter(current.iter().copied().filter(|id| !stays(id) && ledger.is_quorum_member(*id)));
+        departing.sort_by_key(|id| (ledger.admission.is_removed(*id), !members.iter().any(|it| it.member_id == *id)));
+        let reduced = retain_required_replicas(ledger, stage_index, retain_replicas(&stays), &departing, &successors);
         let is_admissible = |replicas: &BTreeSet<_>| ledger.check_replica_admission(stage_index, replicas).is_ok();
         let replicas = reduced
             .into_iter()
@@ -331,14 +339,48 @@ impl Membership {
             .filter(is_admissible)
             .find(has_majority)?;
 
-        // A leaver that must stay in the set exits once the ledger names a quorum of other holders.
+        // A vetted leaver exits once the ledger names a quorum of other holders.
         let has_unrecorded_successor = ledger
             .saved
             .as_ref()
             .is_some_and(|saved| !(&successors & current).is_subset(&saved.stages[stage_index].holders));
-        (replicas != *current || (has_unrecorded_successor && current.iter().any(is_leaving)))
-            .then_some((replicas, holders))
+        let has_waiting_leaver = has_unrecorded_successor && leavers.iter().any(|id| ledger.is_quorum_member(*id));
+        // The vetted machine of an operator whose open machine was its first replica gets the vote with the next set.
+        let has_outdated_votes =
+            ledger.count_votes(current, current).0 != ledger.get_quorum_replicas(stage_index).count();
+        (replicas != *current || has_waiting_leaver || has_outdated_votes).then_some((replicas, holders))
     }
+}
+
+/// Adds to the `staying` replicas those of `departing` that the stage cannot drop in this step, earlier ones first.
+/// Returns `None` if that is all of them, or if `successors` would lack a majority after the last step.
+fn retain_required_replicas(
+    ledger: &Ledger,
+    stage_index: usize,
+    staying: BTreeSet<MemberId>,
+    departing: &[MemberId],
+    successors: &BTreeSet<MemberId>,
+) -> Option<BTreeSet<MemberId>> {
+    // A smaller set could not save either, and would only forget who holds the stage.
+    let min_size = if stage_index == 0 { MINIMUM_VOTER_COUNT } else { 2 };
+    let count_operators = |replicas: &BTreeSet<_>| ledger.count_votes(replicas, replicas).0;
+    let mut replicas = staying;
+    for member_id in departing {
+        let operator = ledger.get_operator(*member_id);
+        if count_operators(&replicas) < min_size && replicas.iter().all(|id| ledger.get_operator(*id) != operator) {
+            replicas.insert(*member_id);
+        }
+    }
+    if count_operators(&replicas) < min_size || !contains_majority(ledger, successors, &replicas) {
+        return None;
+    }
+    // A majority of the voters must remain to sign the change, so many departures take several steps.
+    for member_id in departing.iter().filter(|member_id| ledger.is_voter(**member_id)) {
+        if ledger.check_replica_admission(stage_index, &replicas).is_err() {
+            replicas.insert(*member_id);
+        }
+    }
+    departing.iter().any(|member_id| !replicas.contains(member_id)).then_some(replicas)
 }
 
 fn count_votes(ledger: &Ledger, report: &StageReport) -> usize {

@@ -19,6 +19,7 @@ mod membership;
 mod outage;
 mod quarantine;
 mod relay;
+mod removals;
 mod responsiveness;
 mod schedule;
 mod stage_group;
@@ -27,6 +28,7 @@ mod stage_summary;
 mod standby_links;
 mod succession;
 mod upgrade;
+mod voter_survey;
 mod witnesses;
 mod work_limits;
 
@@ -39,13 +41,17 @@ pub(crate) use self::confirmation::LedgerConfirmer;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::coordinator_route::send_proposals;
 pub(crate) use self::delay_monitor::DelayMonitor;
-pub(crate) use self::handover::describe_handover_wait;
+pub(crate) use self::handover::{
+    HeldCopies, count_checkpoint_holders, describe_handover_wait, get_required_holder_count,
+};
 pub(crate) use self::lead_penalties::ReportMonitor;
 pub(crate) use self::outage::{describe_broken_links, describe_outage, describe_quarantine};
 pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};
+pub(crate) use self::removals::{describe_removal_wait, list_removal_targets};
 pub(crate) use self::stage_group::StageGroup;
 pub(crate) use self::stage_metrics::MetricsPoller;
 pub(crate) use self::standby_links::StandbyLinks;
+pub(crate) use self::voter_survey::VoterSurvey;
 pub(crate) use self::witnesses::WitnessSurvey;
 
 /// The period of heartbeats and stage reports. A change that a commit waits for is sent at once.

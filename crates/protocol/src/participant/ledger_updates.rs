@@ -98,6 +98,7 @@ impl Participant {
             ConsensusEvent::WitnessesRequired => {
                 self.witness_survey = Some(WitnessSurvey::new(&mut self.process.get_context(environment)));
             }
+            ConsensusEvent::Voters(voters) => self.record_settled_voters(environment, voters),
             // A late event from the generation that a founders' recovery has ended.
             ConsensusEvent::Leader { term, .. } if term < self.get_ledger().get_generation().first_index => {}
             ConsensusEvent::Leader { peer, term } => {
@@ -107,7 +108,7 @@ impl Participant {
                 self.group.announcements.set_consensus_leader(&self.process.get_context(environment), leader);
                 self.coordinator = (member_id == Some(self.process.member_id)).then(|| {
                     environment.emit_event(Event::BecameCoordinator { term });
-                    Coordinator::new(ledger, environment.now, self.last_rotation.1)
+                    Coordinator::new(ledger, term, environment.now, self.last_rotation.1)
                 });
                 if self.coordinator.is_some() {
                     for (lead_id, report) in self.standby_reports.take_reports(environment.now) {

@@ -54,6 +54,7 @@ impl Participant {
         self.replica.describe_activity(ledger, environment.now, &mut status);
         self.admission.describe_activity(ledger, self.process.member_id, environment.now, &mut status);
         self.fork.iter().for_each(|fork| fork.describe_activity(&mut status));
+        status.wait_reasons.extend(self.list_removal_waits(environment.now));
         if self.leave_deadline.is_some() {
             "leaving: handing work to the other replicas".clone_into(&mut status.activity);
             status.handover_wait_reason = self.describe_handover_wait(environment.now);

@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 use super::Replica;
 use super::archive::ArchiveKey;
 use crate::context::Context;
-use crate::ledger::Command;
-use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand};
+use crate::control::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
+use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand, CheckpointKind};
+use crate::ledger::{Command, Ledger};
+use crate::version::Version;
 
 /// Newcomers download a checkpoint while their stage has fewer available holders than this.
 const TARGET_HOLDER_COUNT: usize = 6;
@@ -26,10 +28,23 @@ fn is_designated_holder(context: &Context, checkpoint: &Checkpoint) -> bool {
     let others = ledger.replicas[stage_index]
         .iter()
         .filter(|id| ledger.is_available(**id) && (holders.contains(id) || **id > member_id));
+    // Provisional members stop counting once vetted replicas have joined, so they do not spare those a download.
+    let others = others.filter(|id| ledger.admission.is_vetted(**id) || !ledger.admission.is_vetted(member_id));
     ledger.is_available(member_id) && ledger.count_quorum_members(others) < TARGET_HOLDER_COUNT
 }
 
 impl Replica {
+    pub fn list_held_copies<'a>(&self, ledger: &'a Ledger, stage_index: usize) -> HeldCopies<'a> {
+        let has_file = |version: Version| self.archive.find_file(version.digest).is_some();
+        let is_held = |saved: Version| self.chain.find(saved).is_some() || has_file(saved);
+        let checkpoints = ledger.checkpoints.retained.iter();
+        HeldCopies {
+            may_hold_saved_version: self.persistence.has_unread_segments()
+                || ledger.get_saved_version(stage_index).is_some_and(is_held),
+            checkpoints: checkpoints.filter(|checkpoint| has_file(checkpoint.get_version(stage_index))).collect(),
+        }
+    }
+
     /// Must run before the chain drops the versions that the ledger has superseded.
     pub(super) fn capture_checkpoints(&mut self, context: &mut Context) {
         let ledger = context.ledger;
@@ -43,8 +58,12 @@ impl Replica {
 
     pub(super) fn maintain_checkpoints(&mut self, context: &mut Context) {
         let Context { ledger, stage_index, member_id, .. } = *context;
-        if !context.is_registered() || !ledger.is_quorum_member(member_id) || !ledger.admission.is_active(member_id) {
+        if !context.is_registered() {
             return;
+        }
+        if !ledger.is_active_quorum_member(member_id) {
+            // A former provisional member still uploads the checkpoints that it holds.
+            return self.checkpoint_transfer.advance_transfers(context, &mut self.archive, None);
         }
         let checkpoints = &ledger.checkpoints;
         let target = checkpoints.rollback.as_ref().and_then(|rollback| checkpoints.find_checkpoint(rollback.position));
@@ -56,11 +75,22 @@ impl Replica {
                 self.archive.store_state(key, state);
             }
         }
-        let designated =
-            checkpoints.retained.iter().rev().filter(|checkpoint| is_designated_holder(context, checkpoint));
-        let missing = required.chain(designated).find(|checkpoint| {
+        let is_missing = |checkpoint: &&Checkpoint| {
             !self.archive.contains_version(get_key(context, checkpoint))
                 && ledger.get_checkpoint_holders(checkpoint, stage_index).any(|holder| *holder != member_id)
+        };
+        // The order is: those whose sources answer, those that a leaver may wait for, pinned ones, and newer ones.
+        let get_rank = |checkpoint: &&Checkpoint| {
+            let holder_count = count_checkpoint_holders(ledger, checkpoint, stage_index, |_| true);
+            (
+                self.checkpoint_transfer.get_failure_time(checkpoint.get_version(stage_index)),
+                holder_count >= get_required_holder_count(checkpoint),
+                checkpoint.kind != CheckpointKind::Pinned,
+            )
+        };
+        let missing = required.clone().find(is_missing).or_else(|| {
+            let missing = checkpoints.retained.iter().rev().filter(is_missing);
+            missing.filter(|checkpoint| is_designated_holder(context, checkpoint)).min_by_key(get_rank)
         });
         self.checkpoint_transfer.advance_transfers(context, &mut self.archive, missing);
 

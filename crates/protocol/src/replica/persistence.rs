@@ -98,6 +98,11 @@ impl Persistence {
         matches!(self.activity, Activity::Restoring { .. })
     }
 
+    /// Whether the disk has segments that this process has not read yet.
+    pub fn has_unread_segments(&self) -> bool {
+        self.is_restoring() && !self.segments.is_empty()
+    }
+
     pub fn is_durable(&self, version: Version) -> bool {
         self.durable_versions.contains_key(&version)
     }

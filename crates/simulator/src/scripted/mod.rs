@@ -101,6 +101,8 @@ pub struct TestCluster {
     pub paused_nodes: BTreeSet<usize>,
     /// Nothing commits, and no voter receives a ledger from consensus.
     pub is_consensus_stopped: bool,
+    /// The voters that a survey finds, if a test keeps consensus from following the ledger's.
+    pub surveyed_voters: Option<Vec<usize>>,
     /// Otherwise a dispute about a training result fails the test.
     pub has_arithmetic_faults: bool,
     pub interceptor: Interceptor,
@@ -148,6 +150,7 @@ impl TestCluster {
             partition: BTreeSet::new(),
             paused_nodes: BTreeSet::new(),
             is_consensus_stopped: false,
+            surveyed_voters: None,
             has_arithmetic_faults: false,
             interceptor: Box::new(|_, _, _| true),
             written_bytes: None,
@@ -314,6 +317,16 @@ impl TestCluster {
             Output::Consensus(ConsensusRequest::SetWitnessedTerm(term)) => {
                 self.nodes[index].witnessed.1 = self.nodes[index].witnessed.1.max(term)
             }
+            Output::Consensus(ConsensusRequest::SurveyVoters(_)) => {
+                let voters = self.surveyed_voters.clone().unwrap_or_else(|| self.list_voters());
+                let mut responders = voters.clone();
+                responders.retain(|voter| {
+                    self.get_process(*voter).is_some()
+                        && self.partition.contains(voter) == self.partition.contains(&index)
+                });
+                let event = self.world.create_voters_event(&voters, &responders);
+                self.world.handle_input(index, Input::Consensus(event));
+            }
             Output::Admitted { stage_index, .. } => {
                 self.nodes[index].stage_index = Some(stage_index);
                 if let Some(seed) = self.run.weight_seed.map(|seed| Seed::derive_stage_seed(seed, stage_index)) {
@@ -366,8 +379,7 @@ impl TestCluster {
         if let Some(recovered) = ledgers.into_iter().find(|ledger| ledger.get_generation_number() > generation) {
             (self.term, self.ledger, self.leader) = (recovered.index, recovered.clone(), None);
         }
-        let mut voters = self.list_replicas(0);
-        voters.retain(|index| self.get_member_id(*index).is_some_and(|id| self.ledger.is_consensus_member(id)));
+        let mut voters = self.list_voters();
         let voter_count = voters.len();
         voters.retain(|index| {
             self.get_process(*index).is_some_and(|node| node.get_ledger().is_some()) && !self.partition.contains(index)
@@ -485,6 +497,12 @@ impl TestCluster {
         self.get_member_id(index).is_some_and(|member_id| self.ledger.is_available(member_id))
             && self.get_process(index).is_some()
             && self.get_status(index).is_registered
+    }
+
+    pub fn list_voters(&self) -> Vec<usize> {
+        let mut voters = self.list_replicas(0);
+        voters.retain(|index| self.get_member_id(*index).is_some_and(|id| self.ledger.is_consensus_member(id)));
+        voters
     }
 
     pub fn list_replicas(&self, stage_index: usize) -> Vec<usize> {

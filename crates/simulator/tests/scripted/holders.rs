@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
+use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
+use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::TransferMessage;
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::FileSystem;
 
@@ -26,6 +30,34 @@ fn form_cluster_with_pin() -> (TestCluster, u64) {
 fn pause_run(cluster: &mut TestCluster) {
     cluster.execute_action(0, FounderAction::Pause);
     cluster.run_for(Duration::from_secs(3));
+}
+
+#[track_caller]
+pub fn leave_run(cluster: &mut TestCluster, index: usize) {
+    cluster.handle_input(index, Input::Leave);
+    assert_eq!(cluster.wait_for_exit(index), ExitReason::Left);
+}
+
+/// Asserts that the node, which is leaving, still runs after 30 s and gives `expected_reason`.
+#[track_caller]
+pub fn assert_handover_wait(cluster: &mut TestCluster, index: usize, expected_reason: &str) {
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.nodes[index].exit_reason, None);
+    let reason = cluster.get_status(index).handover_wait_reason.unwrap();
+    assert!(reason.contains(expected_reason), "{reason}");
+}
+
+pub fn add_vetted_node(cluster: &mut TestCluster, expected_stage_index: usize) -> usize {
+    let index = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    assert_eq!(cluster.nodes[index].stage_index, Some(expected_stage_index));
+    index
+}
+
+fn set_checkpoint_transfers(cluster: &mut TestCluster, is_enabled: bool) {
+    cluster.interceptor = Box::new(move |_, _, message| {
+        is_enabled || !matches!(message, Message::Transfer(TransferMessage::Checkpoint(_)))
+    });
 }
 
 fn restart_with_only_checkpoints(cluster: &mut TestCluster, index: usize) {
@@ -78,4 +110,111 @@ fn vetted_machine_votes_for_operator_whose_key_is_an_open_member() {
     let [machine] = add_siblings(&mut cluster, open_member);
     assert!(cluster.ledger.is_quorum_replica(cluster.get_member_id(machine).unwrap()));
     assert_eq!(cluster.ledger.get_quorum_replicas(1).count(), 4);
+}
+
+#[test]
+fn secondary_machine_keeps_last_copy_until_handover() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let replicas = cluster.list_replicas(2);
+    let [secondary] = add_siblings(&mut cluster, replicas[0]);
+    pause_run(&mut cluster);
+    stop_nodes(&mut cluster, &replicas);
+    cluster.handle_input(secondary, Input::Leave);
+    assert_handover_wait(&mut cluster, secondary, "has 0 of the 2 reachable vetted holders");
+    (0..2).for_each(|_| _ = cluster.invite_node(true));
+    assert_eq!(cluster.wait_for_exit(secondary), ExitReason::Left);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(3);
+}
+
+#[test]
+fn returning_learner_is_source_and_last_copy_for_empty_and_old_disks() {
+    for has_old_disks in [false, true] {
+        let mut cluster = TestCluster::form(create_config(3, 3));
+        let [holder, others @ ..]: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
+        let old_disks = others.map(|index| cluster.read_disk(index));
+        cluster.wait_for_steps(20);
+        pause_run(&mut cluster);
+        leave_run(&mut cluster, holder);
+        for (index, old_disk) in others.into_iter().zip(old_disks) {
+            cluster.stop_node(index);
+            cluster.edit_disk(index, |contents| *contents = if has_old_disks { old_disk } else { Default::default() });
+        }
+        cluster.restart_node(holder);
+        cluster.run_for(Duration::from_secs(15));
+        cluster.handle_input(holder, Input::Leave);
+        assert_handover_wait(&mut cluster, holder, "has 0 of the 2 reachable vetted holders");
+
+        others.into_iter().for_each(|index| cluster.restart_node(index));
+        assert_eq!(cluster.wait_for_exit(holder), ExitReason::Left);
+        cluster.execute_action(0, FounderAction::Resume);
+        cluster.wait_for_steps(3);
+    }
+}
+
+#[test]
+fn stage_continues_from_checkpoint_of_departed_member() {
+    let (mut cluster, step) = form_cluster_with_pin();
+    let [departed, others @ ..]: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
+    leave_run(&mut cluster, departed);
+    cluster.execute_action(0, FounderAction::Resume);
+    cluster.wait_for_steps(3);
+    stop_nodes(&mut cluster, &others);
+    cluster.restart_node(departed);
+    cluster.run_for(Duration::from_secs(15));
+    roll_back(&mut cluster, step, 0);
+    cluster.invite_node(true);
+    cluster.wait_for_steps(3);
+}
+
+#[test]
+fn leavers_wait_for_copies_of_pinned_checkpoint() {
+    let (mut cluster, step) = form_cluster_with_pin();
+    let [first, last @ ..]: [usize; 3] = cluster.list_replicas(2).try_into().unwrap();
+    set_checkpoint_transfers(&mut cluster, false);
+    leave_run(&mut cluster, first);
+    add_vetted_node(&mut cluster, 2);
+    cluster.handle_input(last[0], Input::Leave);
+    let expected_reason = format!("the checkpoint of step {step} of stage 2 has 1 of the 2");
+    assert_handover_wait(&mut cluster, last[0], &expected_reason);
+    add_vetted_node(&mut cluster, 2);
+    cluster.handle_input(last[1], Input::Leave);
+    assert_handover_wait(&mut cluster, last[1], "has 0 of the");
+
+    set_checkpoint_transfers(&mut cluster, true);
+    last.into_iter().for_each(|index| assert_eq!(cluster.wait_for_exit(index), ExitReason::Left));
+    roll_back(&mut cluster, step, 0);
+    roll_back(&mut cluster, 0, 0);
+}
+
+#[test]
+fn former_provisional_members_pass_on_their_checkpoints() {
+    let mut cluster = TestCluster::start_with_version(create_config(3, 3), BASE_PROTOCOL_VERSION);
+    let open_members = [(); 3].map(|()| cluster.invite_node(false));
+    cluster.wait_until(|cluster| open_members.iter().all(|index| cluster.is_serving(*index)));
+    (0..3).for_each(|_| _ = add_vetted_node(&mut cluster, 2));
+    cluster.wait_for_steps(1);
+    for index in 0..cluster.nodes.len() {
+        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
+        cluster.restart_node(index);
+    }
+    cluster.wait_until(|cluster| cluster.ledger.get_protocol_version() == PROTOCOL_VERSION);
+    cluster.execute_action(0, FounderAction::PinCheckpoint);
+    let step = cluster.ledger.checkpoints.retained.last().unwrap().saved.position.step;
+    cluster.wait_for_steps(3);
+    pause_run(&mut cluster);
+
+    set_checkpoint_transfers(&mut cluster, false);
+    for _ in 0..3 {
+        let index = cluster.invite_node(true);
+        cluster.nodes[index].max_protocol_version = PROTOCOL_VERSION;
+        cluster.restart_node(index);
+    }
+    let member_id = cluster.get_member_id(open_members[0]).unwrap();
+    cluster.wait_until(|cluster| !cluster.ledger.is_quorum_member(member_id));
+    open_members.into_iter().for_each(|index| cluster.handle_input(index, Input::Leave));
+    assert_handover_wait(&mut cluster, open_members[0], &format!("the checkpoint of step {step}"));
+    set_checkpoint_transfers(&mut cluster, true);
+    open_members.into_iter().for_each(|index| assert_eq!(cluster.wait_for_exit(index), ExitReason::Left));
+    roll_back(&mut cluster, step, 0);
 }

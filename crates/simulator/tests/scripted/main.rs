@@ -9,6 +9,7 @@ mod confirmation;
 mod containment;
 mod control_bytes;
 mod control_timing;
+mod departures;
 mod durability;
 mod equivocation;
 mod false_offers;

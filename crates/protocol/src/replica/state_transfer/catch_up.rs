@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use shapeshift_model::compute::StoredState;
 
 use super::backlog::{Backlog, get_max_blob_byte_count};
-use super::offer_checks::may_offer_saved_state;
+use super::offer_checks::{list_source_candidates, may_offer_saved_state};
 use crate::blob::{BlobId, CHUNK_SIZE, ProvenChunk, build_tree};
 use crate::context::Context;
 use crate::encoding::encode_versioned;
@@ -101,6 +101,8 @@ impl StepRate {
 pub(in crate::replica) struct CatchUp {
     sources: Vec<MemberId>,
     round: Option<Round>,
+    /// The last source that has offered the saved version. A learner or a leaver is current without being available.
+    current_source: Option<MemberId>,
     backlog: Backlog,
     /// The snapshot that is being downloaded.
     snapshot: Option<BlobId>,
@@ -239,6 +241,7 @@ impl CatchUp {
             context.emit_event(Event::CaughtUp { version, byte_count: std::mem::take(&mut self.fetched_byte_count) });
         }
         (self.behind_since, self.fetching_since, self.round, self.snapshot_count) = (None, None, None, 0);
+        self.current_source = None;
         if std::mem::take(&mut self.has_download_log) {
             context.environment.store(StorageRequest::Delete { name: DOWNLOAD_LOG_NAME.to_owned() });
         }
@@ -251,7 +254,8 @@ impl CatchUp {
                 return;
             }
             // Only a peer that follows the ledger can say that the operation is gone.
-            let is_trusted = |id: &MemberId| context.ledger.is_available(*id) && may_offer_saved_state(context, *id);
+            let is_current = |id: MemberId| context.ledger.is_available(id) || self.current_source == Some(id);
+            let is_trusted = |id: &MemberId| is_current(*id) && may_offer_saved_state(context, *id);
             if round.refusals.iter().any(is_trusted) && !chain.is_deriving() {
                 self.round = None;
                 if !self.backlog.discard_speculative_operations(context) {
@@ -262,6 +266,15 @@ impl CatchUp {
             }
             if !has_timed_out {
                 return;
+            }
+            // Without an available source, one shows by its offer that it follows the ledger.
+            let has_available_source = self.sources.iter().any(|source| context.ledger.is_available(*source));
+            if let Some(version) =
+                context.ledger.get_saved_version(context.stage_index).filter(|_| !has_available_source)
+            {
+                for source in &round.refusals {
+                    context.send(*source, Message::Transfer(TransferMessage::SnapshotRequest { version }));
+                }
             }
             self.sources.clear();
         }
@@ -295,8 +308,8 @@ impl CatchUp {
         if !self.sources.iter().any(|source| may_offer_saved_state(context, *source)) {
             self.sources.truncate(MAX_SOURCE_COUNT - 1);
         }
-        let others = ledger.replicas[context.stage_index].iter().copied();
-        let mut others: Vec<_> = others.filter(|id| *id != context.member_id && !self.sources.contains(id)).collect();
+        let mut others = list_source_candidates(context);
+        others.retain(|id| *id != context.member_id && !self.sources.contains(id));
         others.shuffle(&mut context.environment.rng);
         others.sort_by_key(|member_id| (!ledger.is_available(*member_id), !ledger.is_quorum_member(*member_id)));
         self.sources.extend(others.into_iter().take(MAX_SOURCE_COUNT - self.sources.len()));
@@ -348,6 +361,9 @@ impl CatchUp {
         if version != saved && !context.ledger.precedes_saved_position(offered) {
             return context
                 .reject_message(sender, format_args!("state at {offered:?} does not fit saved {expected:?}"));
+        }
+        if version == saved && chain.get_tip_version().is_some() && may_offer_saved_state(context, sender) {
+            self.current_source = Some(sender);
         }
         if self.snapshot.is_none()
             && chain.get_tip_version().is_none()

@@ -1,7 +1,9 @@
 //! Copies checkpoints to the vetted members that lack them. A node uploads one and downloads one at a time.
 //!
-//! Open members get none: all stages of a checkpoint are from one epoch, however long ago that was.
+//! Open members get none: all stages of a checkpoint are from one epoch, however long ago that was. Any recorded
+//! holder is a source, because the digest verifies what it sends.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,6 +24,8 @@ use crate::version::Version;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 /// A source that does not answer a request for this long is replaced.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A download to which no source answers for this long yields to those of other checkpoints.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(9);
 /// A source frees an encoded checkpoint this long after its last request.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -56,6 +60,8 @@ struct Download {
     /// The holder that is asked for an offer, and when it was chosen or last answered.
     source: Option<(MemberId, Instant)>,
     next_request_time: Instant,
+    /// When the download began or last had a source that answered.
+    contact_time: Instant,
 }
 
 #[derive(Default)]
@@ -65,6 +71,8 @@ pub(in crate::replica) struct CheckpointTransfer {
     chunk_job_count: usize,
     download: Option<Download>,
     downloader: Downloader<MemberId, BlobId>,
+    /// When the download of each retained checkpoint last reached `DOWNLOAD_TIMEOUT`.
+    failure_times: BTreeMap<Version, Instant>,
 }
 
 fn send_message(context: &mut Context, recipient: MemberId, message: CheckpointMessage) {
@@ -72,6 +80,10 @@ fn send_message(context: &mut Context, recipient: MemberId, message: CheckpointM
 }
 
 impl CheckpointTransfer {
+    pub fn get_failure_time(&self, version: Version) -> Option<Instant> {
+        self.failure_times.get(&version).copied()
+    }
+
     /// `sender` is an active member of this node's stage.
     pub fn handle_message(
         &mut self,
@@ -81,13 +93,18 @@ impl CheckpointTransfer {
         message: CheckpointMessage,
     ) {
         match message {
-            _ if !context.ledger.is_quorum_member(sender) => {
-                context.reject_message(sender, "only vetted members exchange checkpoints")
+            CheckpointMessage::Request { .. } | CheckpointMessage::ChunkRequest { .. }
+                if !context.ledger.is_quorum_member(sender) =>
+            {
+                context.reject_message(sender, "only vetted members receive checkpoints")
             }
             CheckpointMessage::Request { version } => self.answer_request(context, archive, sender, version),
             CheckpointMessage::Preparing => {
-                let source = self.download.as_mut().and_then(|download| download.source.as_mut());
-                source.filter(|(source, _)| *source == sender).into_iter().for_each(|(_, time)| *time = context.now);
+                if let Some(Download { source: Some((source, time)), contact_time, .. }) = &mut self.download
+                    && *source == sender
+                {
+                    (*time, *contact_time) = (context.now, context.now);
+                }
             }
             CheckpointMessage::Offer { blob_id, byte_count } => self.accept_offer(context, sender, blob_id, byte_count),
             CheckpointMessage::ChunkRequest { blob_id, chunk_index } => {
@@ -203,8 +220,16 @@ impl CheckpointTransfer {
             context.free_buffers(std::mem::take(&mut self.downloader));
         }
         let Some((checkpoint, version)) = missing.zip(version) else { return };
-        let download =
-            self.download.get_or_insert(Download { version, blob_id: None, source: None, next_request_time: now });
+        let download = Download { version, blob_id: None, source: None, next_request_time: now, contact_time: now };
+        let download = self.download.get_or_insert(download);
+        if !archive.can_load(now) || download.blob_id.is_some_and(|blob_id| self.downloader.count_sources(blob_id) > 0)
+        {
+            download.contact_time = now;
+        } else if now - download.contact_time > DOWNLOAD_TIMEOUT {
+            download.contact_time = now;
+            self.failure_times.retain(|version, _| ledger.checkpoints.find_checkpoint(version.position).is_some());
+            self.failure_times.insert(version, now);
+        }
         for (source, blob_id, chunk_index) in self.downloader.schedule_requests(now) {
             send_message(context, source, CheckpointMessage::ChunkRequest { blob_id, chunk_index });
         }

@@ -33,11 +33,23 @@ pub(super) enum Readiness {
     AwaitsLedger,
 }
 
-/// Whether `sender` may name the saved state that this replica downloads. Any replica may then supply its chunks.
+/// Returns the members that may be asked for state: the replicas, and while none is available, the vetted learners.
+pub(super) fn list_source_candidates(context: &Context) -> Vec<MemberId> {
+    let Context { ledger, stage_index, .. } = *context;
+    let mut candidates = ledger.replicas[stage_index].clone();
+    if ledger.get_available_replicas(stage_index).all(|member_id| member_id == context.member_id) {
+        let members = ledger.members.iter().filter(|(_, member)| member.stage_index == stage_index);
+        candidates.extend(members.map(|(member_id, _)| *member_id).filter(|id| ledger.is_active_quorum_member(*id)));
+    }
+    Vec::from_iter(candidates)
+}
+
+/// Whether `sender` may name the saved state that this replica downloads. Any source may then supply its chunks.
 pub(super) fn may_offer_saved_state(context: &Context, sender: MemberId) -> bool {
     let ledger = context.ledger;
     let mut quorum_peers = ledger.get_quorum_replicas(context.stage_index).filter(|id| *id != context.member_id);
-    ledger.is_quorum_replica(sender) || (ledger.is_replica(sender) && !quorum_peers.any(|id| ledger.is_available(id)))
+    let is_source = ledger.is_replica(sender) || ledger.is_active_quorum_member(sender);
+    ledger.is_quorum_replica(sender) || (is_source && !quorum_peers.any(|id| ledger.is_available(id)))
 }
 
 /// Checks that the operation can lie on a path through the saved version, as far as the ledger can tell. It is called

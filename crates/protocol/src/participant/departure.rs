@@ -1,0 +1,99 @@
+//! When a node that was asked to leave may exit, and why a removal waits.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use super::{LEAVE_TIMEOUT, Participant};
+use crate::context::{Context, Environment};
+use crate::control::{VoterSurvey, describe_handover_wait, describe_removal_wait, list_removal_targets};
+use crate::io::SettledVoters;
+use crate::ledger::MemberId;
+use crate::ledger::admission::Proposal;
+
+/// A learner that has caught up waits this long, because an entry in flight may make it a replica.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// `status` explains a submitted removal for this long after its last repetition.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Departure {
+    /// Whether a ledger of this process has named it as a voter, so that consensus may still count on it.
+    was_voter: bool,
+    voter_survey: VoterSurvey,
+    /// The targets of the last removal of a member of stage 0 that was submitted through this node, and when.
+    submitted_removal: Option<(BTreeSet<MemberId>, Instant)>,
+}
+
+impl Departure {
+    pub fn record_proposal(&mut self, context: &Context, proposal: &Proposal) {
+        let targets = list_removal_targets(context.ledger, proposal);
+        if !targets.is_empty() {
+            self.submitted_removal = Some((targets, context.now));
+        }
+    }
+}
+
+impl Participant {
+    /// Returns whether this node is leaving and may exit now.
+    pub(super) fn advance_departure(&mut self, environment: &mut Environment) -> bool {
+        let context = &mut self.process.get_context(environment);
+        let Context { ledger, now, member_id, .. } = *context;
+        self.departure.was_voter |= ledger.is_consensus_member(member_id);
+        let Some(deadline) = self.leave_deadline else { return false };
+        if self.departure.was_voter && ledger.saved.is_some() {
+            self.departure.voter_survey.send_due_request(context);
+        }
+        let is_voter =
+            self.departure.voter_survey.get_result(now).is_some_and(|it| it.contains_member(ledger, member_id));
+        let is_promotable = self.replica.is_current() && ledger.admission.is_active(member_id);
+        // The entry that has replaced a set is confirmed only with that set's members.
+        let witness_sets = ledger.get_recorded_witness_sets();
+        let is_witness = witness_sets.is_some_and(|sets| sets.list_members(context.stage_index).contains(&member_id));
+        let has_waited = match (ledger.is_replica(member_id) || is_voter || is_witness, is_promotable) {
+            (true, _) => now >= deadline,
+            (false, true) => now + LEAVE_TIMEOUT >= deadline + PROMOTION_TIMEOUT,
+            (false, false) => true,
+        };
+        has_waited && self.describe_handover_wait(now).is_none()
+    }
+
+    pub(super) fn record_settled_voters(&mut self, environment: &mut Environment, voters: Option<SettledVoters>) {
+        let context = &self.process.get_context(environment);
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.record_settled_voters(context, voters.clone()));
+        self.departure.voter_survey.record_result(context, voters);
+    }
+
+    pub(super) fn describe_handover_wait(&self, now: Instant) -> Option<String> {
+        let is_ledger_current = self.is_registered && self.group.has_coordinator_contact(now);
+        let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
+        describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current)
+            .or_else(|| self.describe_vote_wait(now))
+    }
+
+    /// Says why consensus may still need this node's vote.
+    fn describe_vote_wait(&self, now: Instant) -> Option<String> {
+        let (ledger, member_id) = (self.get_ledger(), self.process.member_id);
+        ledger.saved.as_ref().filter(|_| self.departure.was_voter)?;
+        let Some(settled) = self.departure.voter_survey.get_result(now) else {
+            return Some(
+                "no majority of the voters confirms that the ledger can continue without this node".to_owned(),
+            );
+        };
+        let is_voter = ledger.is_consensus_member(member_id) || settled.contains_member(ledger, member_id);
+        let (vote_count, majority_size) =
+            settled.count_remaining_votes(ledger, |id| id != member_id && ledger.is_live(id));
+        (is_voter && vote_count < majority_size).then(|| {
+            format!(
+                "without this node, the ledger has {vote_count} of the {majority_size} reachable voters that it needs"
+            )
+        })
+    }
+
+    /// Explains the removals that this node withholds as coordinator, and the one that was submitted through it.
+    pub(super) fn list_removal_waits(&self, now: Instant) -> BTreeSet<String> {
+        let submitted = self.departure.submitted_removal.iter().filter(|(_, time)| now - *time < SUBMISSION_TIMEOUT);
+        let withheld = self.coordinator.iter().flat_map(|coordinator| coordinator.list_removal_targets());
+        let targets = withheld.chain(submitted.map(|(targets, _)| targets));
+        targets.filter_map(|targets| describe_removal_wait(self.get_ledger(), targets)).collect()
+    }
+}

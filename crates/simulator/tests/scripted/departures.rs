@@ -1,0 +1,140 @@
+//! No departure, replacement, revocation or removal takes the ledger's majority.
+
+use std::time::Duration;
+
+use shapeshift_protocol::Input;
+use shapeshift_protocol::io::ExitReason;
+use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+use super::holders::{add_vetted_node, assert_handover_wait};
+use super::operators::add_siblings;
+
+fn form_cluster(voter_count: usize, eviction_timeout: Duration) -> TestCluster {
+    let mut config = create_config(2, 3);
+    config.placement.formation_sizes = vec![voter_count, 3];
+    config.membership.eviction_timeout = eviction_timeout;
+    let cluster = TestCluster::form(config);
+    assert_eq!(cluster.list_voters().len(), voter_count);
+    cluster
+}
+
+const SHORT_TIMEOUT: Duration = Duration::from_secs(4);
+const LONG_TIMEOUT: Duration = Duration::from_secs(3600);
+
+#[track_caller]
+fn assert_exits(cluster: &mut TestCluster, indices: &[usize], expected_reason: ExitReason) {
+    indices.iter().for_each(|index| assert_eq!(cluster.wait_for_exit(*index), expected_reason));
+    cluster.wait_for_steps(3);
+}
+
+fn submit_removal(cluster: &mut TestCluster, submitter: usize, target: usize) {
+    let proposal = cluster.run.create_proposal(FounderAction::RemoveIdentity(cluster.nodes[target].identity), 2);
+    cluster.handle_input(submitter, Input::SubmitProposal(Box::new(proposal)));
+}
+
+#[test]
+fn vote_passes_to_new_machine_while_another_voter_is_dead() {
+    for expected_reason in [ExitReason::Left, ExitReason::Removed] {
+        let mut cluster = form_cluster(3, SHORT_TIMEOUT);
+        let [successor] = add_siblings(&mut cluster, 1);
+        cluster.stop_node(2);
+        cluster.run_for(3 * SHORT_TIMEOUT);
+        if expected_reason == ExitReason::Left {
+            cluster.handle_input(1, Input::Leave);
+        } else {
+            let node = &cluster.nodes[1];
+            let proposal = Proposal::create_machine_revocation(&cluster.run.genesis, &node.key, node.identity);
+            cluster.handle_input(successor, Input::SubmitProposal(Box::new(proposal)));
+        }
+        assert_exits(&mut cluster, &[1], expected_reason);
+        assert_eq!(cluster.list_voters(), [0, 2, successor]);
+    }
+}
+
+#[test]
+fn all_operators_replace_their_machines_at_once() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    let successors = [0, 1, 2].map(|index| add_siblings::<1>(&mut cluster, index)[0]);
+    (0..3).for_each(|index| cluster.handle_input(index, Input::Leave));
+    assert_exits(&mut cluster, &[0, 1, 2], ExitReason::Left);
+    assert_eq!(cluster.list_voters(), successors);
+}
+
+#[test]
+fn half_or_more_of_the_voters_leave_at_once() {
+    for (voter_count, leaver_count) in [(4, 2), (6, 3), (7, 4), (8, 6)] {
+        let mut cluster = form_cluster(voter_count, LONG_TIMEOUT);
+        let leavers = cluster.list_voters()[..leaver_count].to_vec();
+        leavers.iter().for_each(|index| cluster.handle_input(*index, Input::Leave));
+        assert_exits(&mut cluster, &leavers, ExitReason::Left);
+    }
+}
+
+#[test]
+fn leaver_waits_until_consensus_has_dropped_it() {
+    let mut cluster = form_cluster(4, LONG_TIMEOUT);
+    cluster.surveyed_voters = Some(cluster.list_voters());
+    cluster.stop_node(2);
+    cluster.handle_input(1, Input::Leave);
+    assert_handover_wait(&mut cluster, 1, "the ledger has 2 of the 3 reachable voters");
+    assert!(!cluster.list_replicas(0).contains(&1));
+    cluster.surveyed_voters = None;
+    assert_exits(&mut cluster, &[1], ExitReason::Left);
+}
+
+#[test]
+fn removal_waits_until_consensus_has_dropped_its_target() {
+    let mut cluster = form_cluster(4, LONG_TIMEOUT);
+    cluster.surveyed_voters = Some(cluster.list_voters());
+    cluster.stop_node(2);
+    cluster.run_for(Duration::from_secs(2));
+    submit_removal(&mut cluster, 0, 1);
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.nodes[1].exit_reason, None);
+    cluster.surveyed_voters = None;
+    assert_exits(&mut cluster, &[1], ExitReason::Removed);
+}
+
+#[test]
+fn half_of_the_voters_are_removed_at_once() {
+    let mut cluster = form_cluster(6, LONG_TIMEOUT);
+    let submitter = cluster.list_voters()[5];
+    for target in [1, 2] {
+        submit_removal(&mut cluster, submitter, target);
+    }
+    let target = cluster.list_voters()[3];
+    submit_removal(&mut cluster, submitter, target);
+    assert_exits(&mut cluster, &[1, 2, target], ExitReason::Removed);
+}
+
+#[test]
+fn removal_of_needed_voter_waits_for_successor_and_says_so() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    let submitter = cluster.list_replicas(1)[0];
+    submit_removal(&mut cluster, submitter, 2);
+    assert_exits(&mut cluster, &[2], ExitReason::Removed);
+    submit_removal(&mut cluster, submitter, 1);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.wait_for_steps(3);
+    for index in [0, submitter] {
+        let reasons = cluster.get_status(index).wait_reasons.concat();
+        assert!(reasons.contains("would keep 1 of the 2 reachable voters"), "{reasons}");
+    }
+    add_vetted_node(&mut cluster, 0);
+    assert_exits(&mut cluster, &[1], ExitReason::Removed);
+    assert!(!cluster.get_status(submitter).wait_reasons.concat().contains("removal"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: admission pauses after most voters have left")]
+fn known_issue_joiner_is_admitted_after_most_voters_have_left() {
+    let mut cluster = form_cluster(7, LONG_TIMEOUT);
+    let voters = cluster.list_voters();
+    voters[3..].iter().for_each(|index| cluster.handle_input(*index, Input::Leave));
+    assert_exits(&mut cluster, &voters[3..], ExitReason::Left);
+    cluster.stop_node(voters[2]);
+    let joiner = cluster.invite_node(true);
+    cluster.run_for(Duration::from_secs(40));
+    assert!(cluster.is_serving(joiner), "known issue: admission pauses after most voters have left");
+}
