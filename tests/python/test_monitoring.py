@@ -3,6 +3,10 @@
 import json
 import math
 import re
+import subprocess
+import sys
+import urllib.error
+import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -49,6 +53,24 @@ def read_scalars(cluster: LocalCluster) -> dict[str, list[tuple[int, float]]]:
     """Returns the steps and values of each tag, as TensorBoard reads them."""
     reader = EventAccumulator(str(cluster.output_directory / "tensorboard"), size_guidance={"scalars": 0}).Reload()
     return {tag: [(event.step, event.value) for event in reader.Scalars(tag)] for tag in reader.Tags()["scalars"]}
+
+
+def fetch_last_steps(cluster: LocalCluster, tags: list[str]) -> list[int]:
+    """Returns the last step of each tag, as the `tensorboard` program shows it with its default loader."""
+    options = ["--logdir", str(cluster.output_directory / "tensorboard"), "--host", "127.0.0.1", "--port", "0"]
+    command = [sys.executable, "-m", "tensorboard.main", "--load_fast", "true", *options]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server, ExitStack() as stack:
+        stack.callback(server.terminate)
+        url = next(match[0] for line in server.stderr if (match := re.search(r"http://127\.0\.0\.1:\d+", line)))
+
+        def fetch_points(tag: str) -> list[list[float]]:
+            try:
+                return json.load(urllib.request.urlopen(f"{url}/data/plugin/scalars/scalars?run=.&tag={tag}"))
+            except urllib.error.HTTPError:
+                return []
+
+        cluster.wait_until("TensorBoard's scalars", lambda: all(fetch_points(tag) for tag in tags))
+        return [fetch_points(tag)[-1][1] for tag in tags]
 
 
 def submit_proposal(cluster: LocalCluster, *arguments: object) -> None:
@@ -99,6 +121,8 @@ def test_tensorboard_and_metrics_follow_rollback_and_learning_rate(cluster: Loca
     submit_proposal(cluster, "pause")
     submit_proposal(cluster, "rollback", "--step", checkpoint_step)
     cluster.wait_until("the rollback", lambda: cluster.fetch_overview()["saved_step"] == checkpoint_step)
+    tags = ["train/loss", "learning_rate/muon", "gradient_norm/stage_0"]
+    cluster.wait_until("TensorBoard to drop the steps", lambda: max(fetch_last_steps(cluster, tags)) == checkpoint_step)
     submit_proposal(cluster, "learning-rate", "--factor", 0.5)
     submit_proposal(cluster, "resume")
     cluster.wait_until("new steps", lambda: cluster.fetch_overview()["saved_step"] > checkpoint_step + 5)

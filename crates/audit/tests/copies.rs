@@ -80,7 +80,15 @@ fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
         let seed = get_seed(epoch).derive_child("boundary", 1);
         let (version, parent) = (get_version(epoch), Some(get_version(parent_epoch)));
         let seed_commitments = vec![Digest(seed.get_commitment())];
-        let fold = VersionRecord { version, parent, attempt: 0, seed_commitments, training_loss: None, checksum: None };
+        let fold = VersionRecord {
+            version,
+            parent,
+            attempt: 0,
+            seed_commitments,
+            training_loss: None,
+            checksum: None,
+            ignored_target_count: None,
+        };
         let message = Message::Seed(SeedMessage::Seed { epoch, boundary_index: 1, seed });
         holdings.add_recording(1, vec![Record::Fold(fold), Record::Message { is_sent: false, message }]).unwrap();
     }

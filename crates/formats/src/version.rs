@@ -72,6 +72,9 @@ pub struct VersionRecord {
     /// The checksum of the versions, of all stages, on which the passes of an update ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<u32>,
+    /// The targets of the batch that `training_loss` does not cover, if there are any. Needs `Feature::SafetyRules`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ignored_target_count: Option<u64>,
 }
 
 /// A prepare vote: the signer keeps `record.version` on disk until the ledger aborts it or saves a later one.
@@ -91,6 +94,8 @@ impl VersionRecord {
     }
 
     pub fn verify_acknowledgement(&self, signer: &PublicKey, incarnation: u64, signature: &Signature) -> bool {
-        signer.verify(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation), signature)
+        // An absent field has no signed bytes, so a checksum must not pass for the field after it.
+        (self.checksum.is_some() || self.ignored_target_count.is_none())
+            && signer.verify(ACKNOWLEDGEMENT_DOMAIN, &(self, incarnation), signature)
     }
 }

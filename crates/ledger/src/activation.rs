@@ -59,6 +59,8 @@ impl Ledger {
             Feature::BoundaryFolds => self.abort_attempt(),
             Feature::SafetyRules => {
                 self.convert_checkpoints();
+                // All replicas must sign the same record of an update, with or without its count of ignored targets.
+                self.abort_attempt();
             }
         }
     }

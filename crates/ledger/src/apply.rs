@@ -295,7 +295,7 @@ impl Ledger {
         self.saved = Some(SavedVersion { position: save.position, stages, training_loss });
         self.remove_finished_plans();
         if is_new_step {
-            self.record_saved_step(save.training_loss);
+            self.record_saved_step(save);
         }
         if !is_fold && self.is_change_due() {
             self.apply_due_changes(&mixture);

@@ -163,6 +163,9 @@ pub struct Save {
     pub ledger_index: u64,
     pub stages: Vec<StageSave>,
     pub training_loss: Option<f32>,
+    /// That of the last stage's `VersionRecord`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ignored_target_count: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ fn create_save(ledger: &Ledger) -> Save {
         ledger_index: ledger.index,
         stages: stages.collect(),
         training_loss: None,
+        ignored_target_count: None,
     }
 }
 

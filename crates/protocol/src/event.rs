@@ -71,6 +71,9 @@ pub enum Event {
     RolledBack {
         ledger_index: u64,
         position: Position,
+        /// The epoch in which the checkpoint was taken, which identifies its timeline.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        checkpoint_epoch: Option<u64>,
         digest: Digest,
     },
     RotationBegun {
@@ -194,7 +197,9 @@ impl Event {
             &Command::BeginRotation { epoch, after_step } => Some(Self::RotationBegun { epoch, after_step }),
             Command::Checkpoint(CheckpointCommand::CompleteRollback { .. }) => {
                 let Version { position, digest } = ledger.get_saved_version(stage_index)?;
-                Some(Self::RolledBack { ledger_index: ledger.index, position, digest })
+                let mut versions = ledger.checkpoints.retained.iter().rev().map(|other| other.get_version(stage_index));
+                let checkpoint_epoch = versions.find(|other| other.digest == digest).map(|other| other.position.epoch);
+                Some(Self::RolledBack { ledger_index: ledger.index, position, checkpoint_epoch, digest })
             }
             Command::Verdict(verdict) if ledger.get_member_stage(verdict.member_id) == Some(stage_index) => {
                 let (member, saved_step) = (get_key(&verdict.member_id)?, ledger.get_saved_step());

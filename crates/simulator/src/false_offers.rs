@@ -44,6 +44,7 @@ pub fn forge_offer(ledger: &Ledger, parent: Version, state: &StageState, forgery
         seed_commitments,
         training_loss,
         checksum: None,
+        ignored_target_count: None,
     };
     let (record, state, offer, chunk) = match (transition, forgery) {
         (Transition::Fold(_), Forgery::Seeds) => {

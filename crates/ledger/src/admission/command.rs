@@ -136,7 +136,7 @@ impl Ledger {
             AdmissionCommand::ExpireLearner(member_id) if self.is_replica(member_id) => {}
             AdmissionCommand::ExpireLearner(member_id) => self.deactivate_member(member_id, AdmissionStatus::Inactive),
             AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index } => {
-                self.record_invalid_tensor(reporter, sender, ledger_index)
+                self.record_invalid_tensor(reporter, sender, ledger_index, None)
             }
             // A recovery replaces consensus, so it is never an entry.
             AdmissionCommand::Execute { ref proposal, .. } if proposal.get_recovery_voters().is_some() => {}
@@ -229,7 +229,13 @@ impl Ledger {
     }
 
     /// `ledger_index` is the reporter's, so that the reports of one incident count once.
-    pub fn record_invalid_tensor(&mut self, reporter: MemberId, sender: MemberId, ledger_index: u64) {
+    pub fn record_invalid_tensor(
+        &mut self,
+        reporter: MemberId,
+        sender: MemberId,
+        ledger_index: u64,
+        step: Option<u64>,
+    ) {
         let (Some(stage_index), Some(saved)) = (self.get_member_stage(sender), self.get_saved_position()) else {
             return;
         };
@@ -241,7 +247,7 @@ impl Ledger {
             self.get_available_replicas(stage_index).filter(|member_id| *member_id != sender).count();
         if !self.is_replica(reporter)
             || !self.get_member_stage(reporter).is_some_and(is_neighbor)
-            || self.diagnose_refusal(reporter, sender)
+            || self.diagnose_refusal(reporter, sender, step)
             || substitute_count == 0
         {
             return;

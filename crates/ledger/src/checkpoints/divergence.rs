@@ -1,33 +1,17 @@
 //! Detects that training has diverged, and pauses it while good checkpoints remain.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, CheckpointConfig};
+use super::Checkpoint;
+use super::loss_trend::{LossSample, LossTrend, MAX_LOSS, MIN_SAMPLE_TARGET_COUNT};
+use crate::Ledger;
 use crate::feature::Feature;
 use crate::version::Position;
-use crate::{Ledger, MemberId};
-
-/// The weight of a step in the smoothed loss.
-const SMOOTHING_WEIGHT: f32 = 0.2;
-/// In nats. A low loss varies by a large factor between batches.
-const MIN_SPIKE_HEIGHT: f32 = 1.0;
-/// Replaces a loss that is not finite.
-const MAX_LOSS: f32 = 1e30;
-/// Refused tensors from this many replicas of one stage, or from its quorum, are not due to their hardware.
-const MAX_FAULTY_SENDER_COUNT: usize = 3;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct LossTrend {
-    smoothed_loss: f32,
-    min_smoothed_loss: f32,
-    consecutive_spike_count: u64,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Symptom {
+pub(super) enum Symptom {
     Loss { loss: f32, min_smoothed_loss: f32 },
     RefusedTensors { sender_stage_index: usize, reporter_stage_index: usize },
 }
@@ -70,69 +54,63 @@ impl fmt::Display for Divergence {
 }
 
 impl Ledger {
-    /// Returns whether `loss`, that of the saved step, is a spike.
-    pub(super) fn record_training_loss(&mut self, loss: f32) -> bool {
-        let CheckpointConfig { divergence_loss_ratio, divergence_step_count, .. } = self.get_config().checkpoints;
-        let (step, loss) = (self.get_saved_step(), if loss.abs() < MAX_LOSS { loss } else { MAX_LOSS });
-        let initial_trend = LossTrend { smoothed_loss: loss, min_smoothed_loss: loss, consecutive_spike_count: 0 };
-        let trend = self.checkpoints.loss_trend.get_or_insert(initial_trend);
-        trend.smoothed_loss += SMOOTHING_WEIGHT * (loss - trend.smoothed_loss);
-        trend.min_smoothed_loss = trend.min_smoothed_loss.min(trend.smoothed_loss);
-        let limit = (trend.min_smoothed_loss * divergence_loss_ratio).max(trend.min_smoothed_loss + MIN_SPIKE_HEIGHT);
-        let is_spike = loss > limit && divergence_step_count > 0;
-        trend.consecutive_spike_count = if is_spike { trend.consecutive_spike_count.saturating_add(1) } else { 0 };
-        let LossTrend { smoothed_loss, min_smoothed_loss, consecutive_spike_count } = *trend;
+    /// Records the mean `loss` of the saved step's `target_count` targets. Returns whether the last sample is a spike.
+    pub(super) fn record_training_loss(&mut self, loss: f32, target_count: u64) -> bool {
+        let (config, has_safety_rules) = (self.get_config().checkpoints.clone(), self.is_active(Feature::SafetyRules));
+        let (step, mut loss) = (self.get_saved_step(), if loss.abs() < MAX_LOSS { loss } else { MAX_LOSS });
+        if let Some(sample) = self.complete_sample(loss, target_count) {
+            loss = sample.compute_mean();
+            let sequence_count = sample.target_count.div_ceil(self.get_config().model.sequence_length as u64);
+            let trend = self.checkpoints.loss_trend.get_or_insert(LossTrend::new(loss, has_safety_rules));
+            trend.add_sample(loss, sequence_count, (step + 1).saturating_sub(sample.first_step), &config);
+        } else if step != self.total_steps {
+            return self.checkpoints.loss_trend.is_some_and(|trend| trend.consecutive_spike_count > 0);
+        }
+        let fallback_position = self.checkpoints.fallback_position.take();
+        let is_spike = |trend: &LossTrend| trend.consecutive_spike_count > 0 && config.divergence_step_count > 0;
+        let Some(trend) = self.checkpoints.loss_trend.filter(is_spike) else { return false };
+        let LossTrend { smoothed_loss, min_smoothed_loss, consecutive_spike_count, pooled_step_count, .. } = trend;
+        let first_step = (step + 1).saturating_sub(consecutive_spike_count).saturating_sub(pooled_step_count);
+        let is_trend_high = smoothed_loss > trend.compute_limit(&config);
         // After the last step, a spike cannot subside.
-        if is_spike
-            && (consecutive_spike_count >= divergence_step_count || (step == self.total_steps && smoothed_loss > limit))
-        {
-            self.pause_diverged_run(
-                (step + 1).saturating_sub(consecutive_spike_count),
-                Symptom::Loss { loss, min_smoothed_loss },
-            );
-        }
-        is_spike
-    }
-
-    /// Compares a report of an invalid tensor with the others of this step. Returns whether they exonerate `sender`.
-    pub(crate) fn diagnose_refusal(&mut self, reporter: MemberId, sender: MemberId) -> bool {
-        if !self.is_active(Feature::Checkpoints) || !self.is_quorum_replica(reporter) {
-            return false;
-        }
-        if self.checkpoints.divergence.is_some() || !self.is_quorum_replica(sender) {
-            return self.checkpoints.divergence.is_some();
-        }
-        let [reporter_stage_index, sender_stage_index] = [reporter, sender].map(|id| self.members[&id].stage_index);
-        self.checkpoints.refusals.insert((reporter, sender));
-        let refusals =
-            self.checkpoints.refusals.iter().filter(|(_, id)| self.get_member_stage(*id) == Some(sender_stage_index));
-        let senders = BTreeSet::from_iter(refusals.clone().map(|(_, sender)| *sender));
-        let explains_all = |member_id| refusals.clone().all(|pair| pair.0 == member_id || pair.1 == member_id);
-        if self.count_quorum_members(&senders) < self.get_quorum_size(sender_stage_index).min(MAX_FAULTY_SENDER_COUNT)
-            || explains_all(sender)
-        {
-            return false;
-        }
-        if explains_all(reporter) {
-            // Another replica takes the reporter's work, and accepts or refuses the same tensors.
-            self.set_availability(reporter, false);
-        } else {
-            self.admission.containment.forget_incidents();
-            self.pause_diverged_run(
-                self.get_saved_step() + 1,
-                Symptom::RefusedTensors { sender_stage_index, reporter_stage_index },
-            );
+        if consecutive_spike_count >= config.divergence_step_count || (step == self.total_steps && is_trend_high) {
+            self.pause_diverged_run(first_step, Symptom::Loss { loss, min_smoothed_loss });
+        } else if is_trend_high && has_safety_rules {
+            self.checkpoints.fallback_position = fallback_position.or_else(|| self.find_best_checkpoint(first_step));
         }
         true
     }
 
-    fn pause_diverged_run(&mut self, step: u64, symptom: Symptom) {
-        let candidates = self.checkpoints.retained.iter().filter(|checkpoint| {
-            checkpoint.is_complete && !checkpoint.is_abandoned && checkpoint.saved.position.step + 1 < step
-        });
+    /// Adds the saved step to the pending sample, and returns that once further targets cannot change its judgment much.
+    fn complete_sample(&mut self, loss: f32, target_count: u64) -> Option<LossSample> {
+        let empty_sample = LossSample { first_step: self.get_saved_step(), nats: 0.0, target_count: 0 };
+        let mut sample = self.checkpoints.pending_sample.take().unwrap_or(empty_sample);
+        sample.nats += f64::from(loss) * target_count as f64;
+        sample.target_count = sample.target_count.saturating_add(target_count);
+        let config = self.get_config();
+        let required_count = MIN_SAMPLE_TARGET_COUNT.min(config.training.batch_tokens as u64);
+        let exceeds_limit = |trend: LossTrend| {
+            sample.nats > f64::from(trend.compute_limit(&config.checkpoints)) * required_count as f64
+        };
+        if sample.target_count >= required_count || self.checkpoints.loss_trend.is_some_and(exceeds_limit) {
+            return Some(sample);
+        }
+        self.checkpoints.pending_sample = Some(sample).filter(|sample| sample.target_count > 0);
+        None
+    }
+
+    /// Of the checkpoints on which a step before `first_bad_step` has run, returns the one with the lowest smoothed loss.
+    fn find_best_checkpoint(&self, first_bad_step: u64) -> Option<Position> {
+        let last_good_step = first_bad_step.saturating_sub(1).min(self.get_saved_step());
+        let candidates = (self.checkpoints.list_ancestors())
+            .filter(|checkpoint| checkpoint.is_complete && checkpoint.saved.position.step < last_good_step);
         let get_loss = |checkpoint: &Checkpoint| checkpoint.loss_trend.map_or(MAX_LOSS, |trend| trend.smoothed_loss);
         let best = candidates.rev().min_by(|first, second| get_loss(first).total_cmp(&get_loss(second)));
-        let served_position = best.map(|checkpoint| checkpoint.saved.position);
+        best.map(|checkpoint| checkpoint.saved.position)
+    }
+
+    pub(super) fn pause_diverged_run(&mut self, step: u64, symptom: Symptom) {
+        let served_position = self.checkpoints.fallback_position.take().or_else(|| self.find_best_checkpoint(step));
         self.checkpoints.divergence = Some(Divergence { step, symptom, served_position });
         self.set_schedule(self.total_steps, true);
     }
@@ -140,13 +118,16 @@ impl Ledger {
     /// Losses on different datasets are not comparable.
     pub(crate) fn forget_losses(&mut self) {
         (self.checkpoints.loss_trend, self.serving.validation) = (None, None);
+        self.checkpoints.pending_sample = None;
         self.checkpoints.retained.iter_mut().for_each(|checkpoint| checkpoint.loss_trend = None);
     }
 
     /// The founders accept the saved version, and its loss as the new baseline.
     pub(crate) fn dismiss_divergence(&mut self) {
-        if self.checkpoints.divergence.take().is_some() {
-            (self.checkpoints.loss_trend, self.checkpoints.refusals) = Default::default();
+        let state = &mut self.checkpoints;
+        state.fallback_position = None;
+        if state.divergence.take().is_some() {
+            (state.loss_trend, state.pending_sample, state.refusals, state.step_refusals) = Default::default();
         }
     }
 }

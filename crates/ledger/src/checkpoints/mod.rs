@@ -3,6 +3,8 @@
 mod ancestry;
 mod divergence;
 mod expiry;
+mod loss_trend;
+mod refusals;
 mod rollback;
 #[cfg(test)]
 mod tests;
@@ -13,13 +15,14 @@ use serde::{Deserialize, Serialize};
 
 use self::ancestry::Ancestors;
 pub use self::divergence::Divergence;
-use self::divergence::LossTrend;
+use self::loss_trend::{LossSample, LossTrend};
+use self::refusals::{RefusalPairs, StepRefusals};
 pub use self::rollback::{Cancellation, Rollback};
 use crate::admission::{FounderAction, Proposal};
 use crate::amendments::{DataPosition, MAX_SKIPPED_POSITION};
 use crate::feature::Feature;
 use crate::version::{Position, Version};
-use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, SavedVersion};
+use crate::{Ledger, MAX_COUNTER, MemberId, Refusal, Save, SavedVersion};
 
 /// Bounds the disk space that founders can claim.
 const MAX_PINNED_COUNT: usize = 4;
@@ -93,8 +96,8 @@ pub struct CheckpointState {
     /// Step `n` trains on the batch that step `n + skipped_step_count` would have had.
     pub skipped_step_count: u64,
     loss_trend: Option<LossTrend>,
-    /// The reporters and senders of the tensors that were refused since the last saved step.
-    refusals: BTreeSet<(MemberId, MemberId)>,
+    /// Those since the last saved step, before [`Feature::SafetyRules`].
+    refusals: RefusalPairs,
     /// That of the saved version. Without scheduled changes it follows from the step and `skipped_step_count`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) data_position: Option<DataPosition>,
@@ -107,6 +110,14 @@ pub struct CheckpointState {
     /// Whether the run was paused when the founders ended it, so that a rollback must not restart training.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub(crate) is_paused_after_rollback: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    step_refusals: BTreeMap<u64, StepRefusals>,
+    /// The steps that have too few targets so far to be compared with `loss_trend`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pending_sample: Option<LossSample>,
+    /// The checkpoint that answers requests while spikes keep the smoothed loss above the limit, until the run pauses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallback_position: Option<Position>,
 }
 
 impl CheckpointState {
@@ -127,7 +138,7 @@ impl CheckpointState {
 
     /// The checkpoint that answers requests instead of a diverged saved version.
     pub fn get_served_checkpoint(&self) -> Option<&Checkpoint> {
-        self.find_checkpoint(self.divergence.as_ref()?.served_position?)
+        self.find_checkpoint(self.divergence.as_ref().map_or(self.fallback_position, |cause| cause.served_position)?)
     }
 
     pub(crate) fn is_well_formed(&self, stage_count: usize) -> bool {
@@ -260,6 +271,11 @@ impl Ledger {
 
     /// Converts the checkpoints of a run that began without [`Feature::SafetyRules`].
     pub(crate) fn convert_checkpoints(&mut self) {
+        let pairs = std::mem::take(&mut self.checkpoints.refusals);
+        if !pairs.is_empty() {
+            let refusals = StepRefusals { pairs, ..StepRefusals::default() };
+            self.checkpoints.step_refusals.insert(self.get_saved_step() + 1, refusals);
+        }
         self.checkpoints.infer_ancestors();
         self.checkpoints.record_skipped_batches(self.get_saved_step());
         let first_warmup_step = self.get_first_warmup_step();
@@ -269,14 +285,19 @@ impl Ledger {
     }
 
     /// Runs after the initial weights or an update were saved.
-    pub(crate) fn record_saved_step(&mut self, training_loss: Option<f32>) {
+    pub(crate) fn record_saved_step(&mut self, save: &Save) {
         if !self.is_active(Feature::Checkpoints) {
             return;
         }
         self.checkpoints.refusals.clear();
+        self.checkpoints.step_refusals.retain(|step, _| *step > save.position.step);
+        let has_safety_rules = self.is_active(Feature::SafetyRules);
         // A batch of conversations may have no target, and then has a loss of 0.
-        let training_loss = training_loss.filter(|loss| *loss != 0.0 || !self.is_active(Feature::ScheduledChanges));
-        let is_spike = training_loss.is_some_and(|loss| self.record_training_loss(loss));
+        let is_counted = |loss: &f32| *loss != 0.0 || has_safety_rules || !self.is_active(Feature::ScheduledChanges);
+        let ignored_count = save.ignored_target_count.filter(|_| has_safety_rules).unwrap_or(0);
+        let target_count = (self.get_config().training.batch_tokens as u64).saturating_sub(ignored_count);
+        let training_loss = save.training_loss.filter(is_counted);
+        let is_spike = training_loss.is_some_and(|loss| self.record_training_loss(loss, target_count));
         let interval = self.get_config().checkpoints.interval_steps.unwrap_or((self.total_steps / 10).clamp(10, 500));
         if !is_spike && self.get_saved_step().is_multiple_of(interval) {
             self.add_periodic_checkpoint();

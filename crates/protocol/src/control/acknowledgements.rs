@@ -45,6 +45,7 @@ mod tests {
                 seed_commitments: Vec::new(),
                 training_loss: None,
                 checksum: None,
+                ignored_target_count: None,
             };
             record.acknowledge(&SecretKey::from_bytes([1; 32]), 0)
         });

@@ -123,7 +123,8 @@ impl CertificatePool {
     fn build_save(&self, ledger: &Ledger, previous: Option<&Save>) -> Option<Save> {
         let quorums = (0..ledger.get_stage_count()).map(|index| self.find_successor(ledger, previous, index));
         let quorums: Vec<_> = quorums.collect::<Option<_>>()?;
-        let VersionRecord { version: Version { position, .. }, training_loss, .. } = *quorums.last()?.0;
+        let VersionRecord { version: Version { position, .. }, training_loss, ignored_target_count, .. } =
+            *quorums.last()?.0;
         if self.has_checksum_conflict(ledger, position.step, quorums.iter().map(|(record, _)| *record)) {
             return None;
         }
@@ -132,7 +133,8 @@ impl CertificatePool {
             digest: record.version.digest,
             holders,
         }));
-        Some(Save { position, attempt: ledger.attempt, ledger_index: ledger.index, stages, training_loss })
+        let (attempt, ledger_index) = (ledger.attempt, ledger.index);
+        Some(Save { position, attempt, ledger_index, stages, training_loss, ignored_target_count })
     }
 
     /// Returns the record of `stage_index` that follows `previous`, or else the saved version, with its quorum.

@@ -142,6 +142,7 @@ fn transient_statements_keep_their_signatures() {
         seed_commitments,
         training_loss: Some(0.5),
         checksum: None,
+        ignored_target_count: None,
     };
     let statements = (
         record.acknowledge(&key, 3).signature,

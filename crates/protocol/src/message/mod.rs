@@ -224,8 +224,15 @@ mod tests {
     fn refuse_oversized_lists() {
         let version = Version { position: Position { step: 0, epoch: 0 }, digest: Digest([0; 32]) };
         let seed_commitments = vec![version.digest; 1 << 18];
-        let record =
-            VersionRecord { version, parent: None, attempt: 0, seed_commitments, training_loss: None, checksum: None };
+        let record = VersionRecord {
+            version,
+            parent: None,
+            attempt: 0,
+            seed_commitments,
+            training_loss: None,
+            checksum: None,
+            ignored_target_count: None,
+        };
         let fold = OperationOffer::Fold { seeds: Vec::new(), is_frozen: false, is_boundary_only: true };
         for message in [
             Message::Control(ControlMessage::Proposals(vec![Command::Abort { attempt: u64::MAX }; 200_000])),

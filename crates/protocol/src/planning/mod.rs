@@ -94,7 +94,8 @@ impl Planner {
         let is_depleted = |plan: &Plan| {
             stage_indices().any(|index| {
                 let has_worker = plan.stages[index].get_active_shares().next().is_some();
-                !has_worker || 2 * get_active_members(&plan.stages[index]).len() < get_available(index).len()
+                let is_understaffed = 2 * get_active_members(&plan.stages[index]).len() < get_available(index).len();
+                !has_worker || (is_understaffed && !ledger.repeats_refused_work())
             })
         };
         // A plan that was proposed before a rollback and committed after it starts later than the next step.

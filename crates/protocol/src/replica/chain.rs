@@ -70,6 +70,7 @@ pub(super) struct Derivation {
     pub seed_commitments: Vec<Digest>,
     pub training_loss: Option<f32>,
     pub checksum: Option<u32>,
+    pub ignored_target_count: Option<u64>,
     /// What a peer claims the result to be.
     pub expected_digest: Option<Digest>,
 }
@@ -241,8 +242,15 @@ impl Chain {
         let job = ReplayJob { job, settings: context.ledger.genesis.derive_update_settings(&setting_changes) };
         self.start_job(context, derivation.position, job, move |derived| {
             let DerivedState { state, digest, bases, gradient, gradient_norm } = derived;
-            let Derivation { position, attempt, seed_commitments, training_loss, checksum, expected_digest } =
-                derivation;
+            let Derivation {
+                position,
+                attempt,
+                seed_commitments,
+                training_loss,
+                checksum,
+                ignored_target_count,
+                expected_digest,
+            } = derivation;
             let version = Version { position, digest: Digest(digest) };
             let create_update = |learning_rate_scale| Operation::Update {
                 learning_rate_scale,
@@ -253,7 +261,15 @@ impl Chain {
             if let Some(expected) = expected_digest.filter(|expected| *expected != version.digest) {
                 return Err(format!("a fetched operation gives {version:?}, not the digest {expected:?}"));
             }
-            let record = VersionRecord { version, parent, attempt, seed_commitments, training_loss, checksum };
+            let record = VersionRecord {
+                version,
+                parent,
+                attempt,
+                seed_commitments,
+                training_loss,
+                checksum,
+                ignored_target_count,
+            };
             Ok(HeldVersion {
                 version,
                 state,

@@ -231,6 +231,7 @@ impl SeedExchange {
             seed_commitments,
             training_loss: None,
             checksum: None,
+            ignored_target_count: None,
             expected_digest: None,
         };
         if !is_initial {

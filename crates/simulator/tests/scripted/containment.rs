@@ -58,7 +58,7 @@ fn false_reports_by_one_member_evict_at_most_one_replica() {
         for _ in 0..10 {
             ledger.set_availability(target, ledger.admission.is_active(target));
             ledger.index += 1;
-            ledger.record_invalid_tensor(byzantine_member, target, ledger.index);
+            ledger.record_invalid_tensor(byzantine_member, target, ledger.index, None);
         }
         ledger.set_availability(target, ledger.admission.is_active(target));
     }

@@ -159,6 +159,7 @@ impl LedgerDriver {
             ledger_index: ledger.index,
             stages,
             training_loss: None,
+            ignored_target_count: None,
         }));
         self.commit_commands(commands);
     }

@@ -42,7 +42,7 @@ fn open_reporters_cannot_evict_a_vetted_replica() {
     for reporter in reporters {
         ledger.set_availability(target, true);
         ledger.index += 1;
-        ledger.record_invalid_tensor(reporter, target, ledger.index);
+        ledger.record_invalid_tensor(reporter, target, ledger.index, None);
     }
     assert!(ledger.admission.is_active(target));
 }

@@ -30,6 +30,8 @@ pub struct SaveLog {
     pub session_start_time: f64,
     /// The position that the last rollback saved.
     timeline_start: Position,
+    /// The steps of the timelines that rollbacks have left, by their first epoch.
+    earlier_timelines: BTreeMap<u64, Vec<StepRecord>>,
     readers: BTreeMap<usize, HistoryReader>,
     file: RollingFile,
 }
@@ -38,7 +40,15 @@ impl SaveLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file = RollingFile::open(path, u64::MAX).with_context(|| format!("cannot open {}", path.display()))?;
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let (mut steps, mut timeline_start) = (Vec::new(), Position { step: 0, epoch: 0 });
+        let mut log = Self {
+            steps: Vec::new(),
+            timeline_start: Position { step: 0, epoch: 0 },
+            earlier_timelines: BTreeMap::new(),
+            training_start_time: None,
+            session_start_time: get_unix_seconds(),
+            readers: BTreeMap::new(),
+            file,
+        };
         // A line that is not JSON was torn by a crash or a full disk.
         for line in bytes.split(|byte| *byte == b'\n').filter_map(|line| serde_json::from_slice::<Value>(line).ok()) {
             let (version, path) = (&line["format_version"], path.display());
@@ -47,19 +57,20 @@ impl SaveLog {
                 "{path} has format_version {version}, but this build reads {FORMAT_VERSION}"
             );
             if let Ok(position) = serde_json::from_value::<Position>(line["rollback"].clone()) {
-                steps.retain(|record: &StepRecord| record.step <= position.step);
-                timeline_start = position;
+                log.begin_timeline(position, line["checkpoint_epoch"].as_u64());
             }
-            steps.extend(serde_json::from_value::<StepRecord>(line).ok());
+            log.steps.extend(serde_json::from_value::<StepRecord>(line).ok());
         }
-        Ok(Self {
-            steps,
-            timeline_start,
-            training_start_time: None,
-            session_start_time: get_unix_seconds(),
-            readers: BTreeMap::new(),
-            file,
-        })
+        Ok(log)
+    }
+
+    /// Continues at `position` from the timeline that contains `checkpoint_epoch`, or else from the present one.
+    fn begin_timeline(&mut self, position: Position, checkpoint_epoch: Option<u64>) {
+        self.earlier_timelines.insert(self.timeline_start.epoch, std::mem::take(&mut self.steps));
+        let source = self.earlier_timelines.range(..=checkpoint_epoch.unwrap_or(u64::MAX)).next_back();
+        let steps = source.into_iter().flat_map(|(_, steps)| steps);
+        self.steps = steps.filter(|record| record.step <= position.step).cloned().collect();
+        self.timeline_start = position;
     }
 
     pub fn get_saved_step(&self) -> u64 {
@@ -88,10 +99,11 @@ impl SaveLog {
             Event::StepStarted { .. } if time >= self.session_start_time => {
                 self.training_start_time.get_or_insert(time);
             }
-            Event::RolledBack { position, .. } if position > self.timeline_start => {
-                self.timeline_start = position;
-                self.steps.retain(|record| record.step <= position.step);
-                let line = serde_json::json!({ "format_version": FORMAT_VERSION, "rollback": position });
+            Event::RolledBack { position, checkpoint_epoch, .. } if position > self.timeline_start => {
+                self.begin_timeline(position, checkpoint_epoch);
+                let line = serde_json::json!({
+                    "format_version": FORMAT_VERSION, "rollback": position, "checkpoint_epoch": checkpoint_epoch,
+                });
                 let _ = self.file.write_all(format!("{line}\n").as_bytes());
             }
             Event::Saved { position, training_loss, .. }
@@ -164,6 +176,39 @@ mod tests {
         });
         log.handle_record(serde_json::from_value(record).unwrap());
         assert_eq!(Vec::from_iter(log.steps.iter().map(|record| record.loss)), [None, Some(0.5)]);
+    }
+
+    #[test]
+    fn undo_restores_the_steps_of_the_first_timeline() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut log = SaveLog::open(file.path()).unwrap();
+        feed_session(&mut log, 0.0, &[(1, 1.0), (2, 2.0), (3, 3.0)]);
+        let position = |step, epoch| Position { step, epoch };
+        let roll_back = |position, checkpoint_epoch| Event::RolledBack {
+            ledger_index: 0,
+            position,
+            checkpoint_epoch: Some(checkpoint_epoch),
+            digest: Digest([0; 32]),
+        };
+        let (saved, training_loss) = (Some(position(2, 5)), None);
+        let save = Event::Registered { stage_index: 0, incarnation: 0, ledger_index: 0, saved, training_loss };
+        for (event, expected_epochs) in [
+            (roll_back(position(1, 4), 0), vec![0]),
+            (save, vec![0, 5]),
+            (roll_back(position(3, 6), 3), vec![0, 0, 0]),
+            (roll_back(position(2, 8), 5), vec![0, 5]),
+        ] {
+            log.handle_record(HistoryRecord {
+                lost_event_count: None,
+                format_version: 1,
+                time: 0.0,
+                owner: None,
+                event,
+            });
+            for log in [&log, &SaveLog::open(file.path()).unwrap()] {
+                assert_eq!(Vec::from_iter(log.steps.iter().map(|record| record.epoch)), expected_epochs);
+            }
+        }
     }
 
     #[test]

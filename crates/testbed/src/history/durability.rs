@@ -31,7 +31,7 @@ pub fn check_durability(histories: &[History], findings: &mut Findings) -> Saved
             if let &Event::VersionDurable { version } = event {
                 copies.entry((stage_index, version)).or_default().insert(history.owner.identity);
             }
-            if let &Event::RolledBack { ledger_index, position, digest } = event {
+            if let &Event::RolledBack { ledger_index, position, digest, .. } = event {
                 rollbacks.insert((stage_index, ledger_index, position, digest));
             }
             let &Event::Saved { ledger_index, position, digest, ref holders, ref open_holders, replica_count, .. } =

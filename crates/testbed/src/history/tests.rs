@@ -32,6 +32,7 @@ fn build_history(node_index: usize) -> History {
             seed_commitments: boundaries.map(|boundary_index| Digest([boundary_index as u8; 32])).collect(),
             training_loss: None,
             checksum: None,
+            ignored_target_count: None,
         };
         let saved = Event::Saved {
             ledger_index: 10 * (save_index as u64 + 1),

@@ -1,5 +1,6 @@
 //! A ledger of two stages whose replicas hold every version and every checkpoint.
 
+mod divergence;
 mod model;
 mod rollbacks;
 
@@ -92,7 +93,14 @@ impl TestRun {
         let stages =
             ledger.replicas.iter().map(|ids| StageSave { parent_digest, digest, holders: ids.clone() }).collect();
         let position = transition.get_position();
-        Save { position, attempt: ledger.attempt, ledger_index: ledger.index, stages, training_loss }
+        Save {
+            position,
+            attempt: ledger.attempt,
+            ledger_index: ledger.index,
+            stages,
+            training_loss,
+            ignored_target_count: None,
+        }
     }
 
     fn apply_save(&mut self, save: Save) {

@@ -167,9 +167,18 @@ impl Backlog {
         let Some((operation, parent)) = self.operations.pop_front_if(is_ready).zip(chain.get_tip_state()) else {
             return;
         };
-        let VersionRecord { version, attempt, seed_commitments, training_loss, checksum, .. } = operation.record;
+        let VersionRecord { version, attempt, seed_commitments, training_loss, checksum, ignored_target_count, .. } =
+            operation.record;
         let (position, expected_digest) = (version.position, Some(version.digest));
-        let derivation = Derivation { position, attempt, seed_commitments, training_loss, checksum, expected_digest };
+        let derivation = Derivation {
+            position,
+            attempt,
+            seed_commitments,
+            training_loss,
+            checksum,
+            ignored_target_count,
+            expected_digest,
+        };
         self.deriving_version = Some(version);
         match operation.offer {
             OperationOffer::Update { learning_rate_scale, root, setting_changes, .. } => {
