@@ -136,6 +136,8 @@ impl Founders {
             "no account is named {member:?}, and names may not differ only in case or spacing; use {similar_names:?}"
         );
         ensure!(update.may_create_account(), "member={member:?}: {}", MeteringError::UnknownAccount);
+        let unreadable_count = ledger.metering.get_sealed_names().len() - names.len();
+        ensure!(unreadable_count == 0, MeteringError::OutdatedNames(unreadable_count));
         eprintln!("No account is named {member:?}, so this proposal creates one.");
         Ok(None)
     }

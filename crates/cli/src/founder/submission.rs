@@ -45,8 +45,9 @@ pub fn submit_action(
     validity: Duration,
 ) -> anyhow::Result<Execution> {
     let description = founders.describe_action(genesis, action)?;
+    let ledger = fetch_ledger(directory)?;
     let record = PendingProposal::find(directory, |pending| {
-        id.map_or_else(|| pending.terms.action.is_equivalent(action), |id| pending.terms.id == id)
+        id.map_or_else(|| ledger.is_repetition(pending, action), |id| pending.terms.id == id)
     })?;
     let reused_id = id.or(record.as_ref().map(|record| record.proposal.terms.id));
     let proposal = founders.create_proposal(genesis, action.clone(), reused_id, validity)?;
@@ -73,7 +74,8 @@ pub fn submit_proposal(directory: &Path, proposal: &Proposal) -> anyhow::Result<
     let record = PendingProposal::find(directory, |pending| pending.terms.id == proposal.terms.id)?;
     if record.is_none()
         && action.is_cumulative()
-        && let Some(earlier) = PendingProposal::find(directory, |pending| pending.terms.action.is_equivalent(action))?
+        && let ledger = fetch_ledger(directory)?
+        && let Some(earlier) = PendingProposal::find(directory, |pending| ledger.is_repetition(pending, action))?
     {
         let (id, path) = (hex::encode(earlier.proposal.terms.id), earlier.path.display());
         bail!(
@@ -115,7 +117,7 @@ fn execute_proposal(
     };
     let recorded_action = &record.proposal.terms.action;
     ensure!(
-        recorded_action.is_equivalent(&proposal.terms.action),
+        ledger.is_repetition(&record.proposal, &proposal.terms.action),
         "cannot {description}: the ID {id} belongs to the pending proposal to {recorded_action}"
     );
     // Even a refusal is not final now: a copy of the proposal may be in the log of a voter that is unreachable.

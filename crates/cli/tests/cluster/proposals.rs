@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -38,8 +39,9 @@ struct History {
 
 impl History {
     fn append_entry(&mut self, index_increment: u64, proposal: Option<Proposal>) {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
         let create_command =
-            |proposal| Command::Admission(AdmissionCommand::Execute { proposal: Box::new(proposal), unix_time: 0 });
+            |proposal| Command::Admission(AdmissionCommand::Execute { proposal: Box::new(proposal), unix_time });
         let bytes = self.ledger.encode_entry(&Vec::from_iter(proposal.map(create_command)));
         let results = self.ledger.apply_entry(self.ledger.index + index_increment, &bytes).unwrap();
         self.execution_count += results.iter().filter(|(_, result)| result.is_ok()).count();
@@ -165,6 +167,13 @@ impl MockRun {
         self.workspace.run_successfully(&format!("propose {action} {options}")).trim().parse().unwrap()
     }
 
+    /// Returns the arguments of `propose` that give the vote of `old_name`.key to a new key.
+    fn prepare_replacement(&self, old_name: &str) -> String {
+        let old_key = self.workspace.run_successfully(&format!("keygen --show {old_name}.key"));
+        let new_key = self.workspace.run_successfully(&format!("keygen --output successor-of-{old_name}.key"));
+        format!("replace-founder {old_key} {new_key}")
+    }
+
     /// Repeats `command` while its outcome is unknown. Returns whether it has succeeded, and its last messages.
     fn repeat_until_known(&self, command: &str) -> (bool, String) {
         let mut results = (0..10).map(|_| {
@@ -267,4 +276,45 @@ fn usage_has_a_notice_for_a_replaced_ledger_and_for_a_node_that_cannot_synchroni
     run.workspace.assert_exit_code(command, &[0], "Too few replicas confirm");
     run.node.lock().unwrap().can_synchronize = false;
     run.workspace.assert_exit_code(command, &[0], "has not compared its ledger");
+}
+
+const REMAINING_FOUNDER_OPTIONS: &str = "--data-dir node --key founder-1.key --key founder-2.key";
+
+#[test]
+fn account_that_was_sealed_for_earlier_founders_is_not_created() {
+    let run = MockRun::start();
+    let creation = "account carol --api-key-file carol";
+    let outdated_proposal = run.sign_offline(creation);
+    for action in [&run.prepare_replacement("founder-0"), "reseal-names"] {
+        run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
+    }
+    run.workspace.assert_failure(&format!("submit --data-dir node {outdated_proposal}"), "for earlier founders");
+    run.workspace.run_successfully(&format!("propose {creation} {REMAINING_FOUNDER_OPTIONS}"));
+    let usage = run.workspace.run_successfully("usage --data-dir node --key successor-of-founder-0.key");
+    assert!(["alice", "bob", "carol"].iter().all(|name| usage.matches(name).count() == 1), "{usage}");
+}
+
+#[test]
+fn second_replacement_of_a_founder_waits_until_the_names_are_resealed() {
+    let run = MockRun::start();
+    let [first, second] = ["founder-0", "founder-1"]
+        .map(|name| format!("propose {} {REMAINING_FOUNDER_OPTIONS}", run.prepare_replacement(name)));
+    run.workspace.run_successfully(&first);
+    run.workspace.assert_failure(&second, "propose reseal-names");
+    run.workspace.run_successfully(&format!("propose reseal-names {REMAINING_FOUNDER_OPTIONS}"));
+    run.workspace.run_successfully(&second);
+}
+
+#[test]
+fn retry_of_a_deposit_applies_nothing_after_the_names_were_resealed() {
+    let run = MockRun::start();
+    let deposit = format!("propose account alice --deposit 5 {REMAINING_FOUNDER_OPTIONS}");
+    run.inject_faults([Fault::LostReply]);
+    run.workspace.assert_failure(&deposit, "is unknown");
+    for action in [&run.prepare_replacement("founder-0"), "reseal-names"] {
+        run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
+    }
+    let expected_count = run.get_execution_count();
+    run.workspace.assert_exit_code(&deposit, &[0], "Nothing new was applied");
+    assert_eq!(run.get_execution_count(), expected_count);
 }

@@ -2,7 +2,9 @@
 
 use super::command::AdmissionRefusal;
 use super::proposal::{FounderAction, Proposal};
+use crate::feature::Feature;
 use crate::identity::PublicKey;
+use crate::metering::MeteringCommand;
 use crate::view::borrow_run_view;
 use crate::{Ledger, Refusal};
 
@@ -37,9 +39,10 @@ impl Ledger {
             FounderAction::SetLearningRate(change) => self.change_learning_rate(*change)?,
             FounderAction::Configure(settings) => self.change_settings(settings)?,
             FounderAction::ReplaceFounder { .. } => {
+                self.metering.check_founder_replacement(borrow_run_view!(self))?;
                 self.replace_founder(proposal).map(|()| self.metering.require_resealing())?
             }
-            FounderAction::ResealNames(names) => self.metering.reseal_names(&self.genesis, names)?,
+            FounderAction::ResealNames(names) => self.metering.reseal_names(borrow_run_view!(self), names)?,
             FounderAction::SetDataset(digest) => self.change_dataset(*digest)?,
             FounderAction::ScheduleChange(change) => self.schedule_change(change)?,
             FounderAction::SetBillingKey { billing_key, allowance } => {
@@ -73,6 +76,11 @@ impl Ledger {
             FounderAction::RemoveIdentity(identity) => self.remove_identity(*identity, proposal)?,
             FounderAction::AppointVetter(appointment) => self.appoint_vetter(appointment, proposal)?,
             FounderAction::RevokeMachine { operator, machine } => self.revoke_machine(*operator, *machine, proposal)?,
+            FounderAction::Metering(MeteringCommand::ClosePeriod { unix_time: label })
+                if self.is_active(Feature::SafetyRules) =>
+            {
+                self.metering.close_period(*label, Some(unix_time))?
+            }
             FounderAction::Metering(command) => self.metering.apply_command(borrow_run_view!(self), command)?,
             FounderAction::Recover { generation, voters } => self.begin_generation(proposal, *generation, voters)?,
         }

@@ -35,6 +35,14 @@ impl Ledger {
         })
     }
 
+    /// Whether `action` repeats `proposal`. Once that is executed, it also recognizes a name that has been resealed.
+    pub fn is_repetition(&self, proposal: &Proposal, action: &FounderAction) -> bool {
+        let executed_digests = self.admission.executed_actions.get(&proposal.terms.id);
+        proposal.terms.action.is_equivalent(action)
+            || (executed_digests == Some(&self.compute_action_digests(action))
+                && !self.has_executed_other_action(proposal))
+    }
+
     /// Records `proposal` after its action, which may have created its account.
     pub(super) fn record_execution(&mut self, proposal: &Proposal) {
         if self.is_active(Feature::SafetyRules) {

@@ -49,6 +49,29 @@ fn list_balances(ledger: &Ledger, founder_index: u8) -> BTreeMap<String, u64> {
     accounts.iter().map(|(account_id, account)| (decrypt_name(&names[account_id]), account.balance)).collect()
 }
 
+#[test]
+fn refuse_a_closing_from_the_future_and_continue_after_a_stored_one() {
+    let (mut metering, now, year) = (Metering::default(), 1_800_000_000, 365 * 86_400);
+    let expected = MeteringError::FutureClosing { unix_time: now + year, present_time: now };
+    assert_eq!(metering.close_period(now + year, Some(now)), Err(expected));
+    metering.close_period(now + year, None).unwrap();
+    assert_eq!(metering.close_period(now + 5, Some(now)), Ok(()));
+    assert!(matches!(metering.close_period(now - 5, Some(now)), Err(MeteringError::OutdatedClosing { .. })));
+}
+
+#[test]
+fn replace_the_key_of_an_account_in_a_full_ledger() {
+    let mut ledger = create_ledger();
+    apply_update(&mut ledger, 0, &create_update("alice", Some("old"))).unwrap();
+    let other_keys = (1..registry::MAX_KEY_COUNT).map(|index| (KeyHash::from_api_key(&index.to_string()), "id".into()));
+    Arc::make_mut(&mut ledger.metering.members_by_key).extend(other_keys);
+    let update = create_update("alice", Some("new"));
+    assert_eq!(apply_update(&mut ledger, 0, &update), Err(MeteringError::CapacityExceeded));
+    assert_eq!(apply_update(&mut ledger, 0, &AccountUpdate { revoke_keys: true, ..update }), Ok(()));
+    let has_key = |key| ledger.metering.members_by_key.contains_key(&KeyHash::from_api_key(key));
+    assert_eq!(["old", "new"].map(has_key), [false, true]);
+}
+
 fn contains_text(ledger: &Ledger, text: &str) -> bool {
     postcard::to_stdvec(&ledger.metering).unwrap().windows(text.len()).any(|bytes| bytes == text.as_bytes())
 }
@@ -147,7 +170,7 @@ fn statements_cover_one_period_and_their_number_is_bounded() {
         let excessive_payouts = [(VOLUNTEERS[0], 4), (VOLUNTEERS[1], 10 * period + 1)].into();
         assert!(matches!(metering.record_payouts(&excessive_payouts), Err(MeteringError::ExcessivePayout { .. })));
         metering.record_payouts(&[(VOLUNTEERS[0], 4)].into()).unwrap();
-        metering.close_period(period).unwrap();
+        metering.close_period(period, None).unwrap();
     }
     for period in 7..=30 {
         let statement = metering.create_statement(period).unwrap();
@@ -160,10 +183,13 @@ fn statements_cover_one_period_and_their_number_is_bounded() {
         let expected = MeteringError::UnknownPeriod { period, first_period: 7, open_period: 31 };
         assert_eq!(metering.create_statement(period), Err(expected));
     }
-    assert_eq!(metering.close_period(29), Err(MeteringError::OutdatedClosing { unix_time: 29, previous_time: 30 }));
+    assert_eq!(
+        metering.close_period(29, None),
+        Err(MeteringError::OutdatedClosing { unix_time: 29, previous_time: 30 })
+    );
 
     (0..5000).for_each(|index| metering.add_served_tokens(PublicKey(compute_digest("test", &index)), 0, 1));
-    (31..34).for_each(|unix_time| metering.close_period(unix_time).unwrap());
+    (31..34).for_each(|unix_time| metering.close_period(unix_time, None).unwrap());
     assert_eq!(metering.closings.len(), 2);
     assert_eq!(metering.create_statement(33).unwrap().volunteers.len(), 5003);
 }

@@ -163,7 +163,7 @@ impl Metering {
             (MeteringCommand::UpdateAccount(_), true) => return Err(MeteringError::PlaintextName),
             (_, false) => return Err(MeteringError::UpgradePending),
             (MeteringCommand::UpdateSealedAccount { update, has_checked_names }, true) => {
-                self.update_sealed_account(run.genesis, update, *has_checked_names)?
+                self.update_sealed_account(run, update, *has_checked_names)?
             }
             (MeteringCommand::GrantTopLogProbabilities { member, max_count }, true) => {
                 self.find_account_mut(member)?.max_top_count = *max_count;
@@ -171,7 +171,7 @@ impl Metering {
             (MeteringCommand::ReverseDeposit { member, amount }, true) => self.reverse_deposit(member, *amount)?,
             (MeteringCommand::ReversePayouts(payouts), true) => self.reverse_payouts(payouts)?,
             (MeteringCommand::RecordPayouts(payouts), true) => self.record_payouts(payouts)?,
-            (MeteringCommand::ClosePeriod { unix_time }, true) => self.close_period(*unix_time)?,
+            (MeteringCommand::ClosePeriod { unix_time }, true) => self.close_period(*unix_time, None)?,
         }
         Ok(())
     }

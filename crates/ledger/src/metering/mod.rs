@@ -110,6 +110,15 @@ pub enum MeteringError {
     /// A new name cannot be compared with those that are sealed for earlier founders.
     #[error("{0} account names are encrypted for earlier founders; run `shapeshift propose reseal-names` first")]
     OutdatedNames(usize),
+    /// A new founder could neither read the name nor find its account.
+    #[error(
+        "the proposal's account name is encrypted for earlier founders; create it again with this release, and with \
+         --data-dir or the present founder-changes.txt"
+    )]
+    OutdatedFounderSet,
+    /// The label would block every closing until that time.
+    #[error("the proposal is from Unix time {unix_time}, but it is {present_time}; correct the proposer's clock")]
+    FutureClosing { unix_time: u64, present_time: u64 },
 }
 
 /// Accounts, prices and credit.

@@ -10,10 +10,14 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 
 use super::MeteringError;
+use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::{PublicKey, SecretKey, compute_digest};
+use crate::view::RunView;
 
 pub(super) const MAX_MEMBER_NAME_LENGTH: usize = 64;
+/// The ephemeral key and the authenticator of a sealed box.
+const SEAL_OVERHEAD_BYTES: usize = 48;
 
 /// An account's name, encrypted for the founders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +25,8 @@ pub struct SealedName {
     author: PublicKey,
     /// In the order of the genesis's founders.
     slots: Vec<FounderSlot>,
-    /// A sealed box of the name, padded with zeros to the maximum length, and of the keys of all tags.
+    /// A sealed box of the name, padded with zeros to the maximum length, and of the keys of all tags. After a
+    /// replacement of a founder, [`encode_founder_set`] follows it, because the ledger cannot check the slots.
     #[serde(with = "serde_bytes")]
     ciphertext: Vec<u8>,
 }
@@ -61,11 +66,18 @@ fn derive_shared_key(genesis: &Genesis, secret_key: &SecretKey, peer: &PublicKey
     Some(compute_digest("shapeshift name key v1", &(genesis.nonce, secret_key.compute_shared_secret(peer)?)))
 }
 
+/// Returns the number of founders that have been replaced, or nothing for the first founders.
+fn encode_founder_set(genesis: &Genesis) -> Vec<u8> {
+    let replacement_count = genesis.list_founder_sets().count() as u32 - 1;
+    if replacement_count == 0 { Vec::new() } else { replacement_count.to_le_bytes().into() }
+}
+
 /// The keys that one author shares with the founders.
 pub struct NameSealer<'a> {
     author: PublicKey,
     founders: &'a [PublicKey],
     keys: Vec<[u8; 32]>,
+    founder_set: Vec<u8>,
 }
 
 impl<'a> NameSealer<'a> {
@@ -81,6 +93,7 @@ impl<'a> NameSealer<'a> {
             author: author.get_public_key(),
             founders: &genesis.founders,
             keys: genesis.founders.iter().map(derive_key).collect(),
+            founder_set: encode_founder_set(genesis),
         }
     }
 
@@ -100,7 +113,8 @@ impl<'a> NameSealer<'a> {
             normalized_tag: compute_tag("shapeshift normalized name v1", key, &normalize_name(name)),
         };
         let slots = self.founders.iter().zip(&self.keys).map(create_slot).collect();
-        Ok(SealedName { author: self.author, slots, ciphertext: seal_bytes(&content_key.get_public_key(), &plaintext) })
+        let ciphertext = [seal_bytes(&content_key.get_public_key(), &plaintext), self.founder_set.clone()].concat();
+        Ok(SealedName { author: self.author, slots, ciphertext })
     }
 }
 
@@ -110,12 +124,26 @@ impl SealedName {
     pub fn decrypt_name(&self, genesis: &Genesis, founder: &SecretKey) -> Option<String> {
         let founder_index = genesis.founders.iter().position(|key| *key == founder.get_public_key())?;
         let content_key = founder.unseal_bytes(&self.slots.get(founder_index)?.sealed_key)?;
-        let plaintext = SecretKey::from_bytes(content_key.try_into().ok()?).unseal_bytes(&self.ciphertext)?;
+        // Release 0.3.0 did not name the set of founders.
+        let (sealed_box, founder_set) =
+            self.split_ciphertext().filter(|(_, set)| set.is_empty() || *set == encode_founder_set(genesis))?;
+        let plaintext = SecretKey::from_bytes(content_key.try_into().ok()?).unseal_bytes(sealed_box)?;
         let (padded_name, keys) = plaintext.split_at_checked(MAX_MEMBER_NAME_LENGTH)?;
         let name = str::from_utf8(padded_name).ok()?.trim_end_matches('\0');
-        let sealer = NameSealer { author: self.author, founders: &genesis.founders, keys: keys.as_chunks().0.to_vec() };
+        let (keys, founder_set) = (keys.as_chunks().0.to_vec(), founder_set.to_vec());
+        let sealer = NameSealer { author: self.author, founders: &genesis.founders, keys, founder_set };
         let is_authentic = *sealer.keys.get(founder_index)? == derive_shared_key(genesis, founder, &self.author)?;
         (is_authentic && sealer.seal_name(name).ok()? == *self).then(|| name.to_owned())
+    }
+
+    fn split_ciphertext(&self) -> Option<(&[u8], &[u8])> {
+        self.ciphertext.split_at_checked(SEAL_OVERHEAD_BYTES + MAX_MEMBER_NAME_LENGTH + 32 * self.slots.len())
+    }
+
+    /// Checks that a name that is to be stored is not sealed for earlier founders.
+    pub(super) fn check_founder_set(&self, run: RunView) -> Result<(), MeteringError> {
+        let is_present = self.split_ciphertext().is_some_and(|(_, set)| set == encode_founder_set(run.genesis));
+        if is_present || !run.is_active(Feature::SafetyRules) { Ok(()) } else { Err(MeteringError::OutdatedFounderSet) }
     }
 
     /// Whether the tags are comparable with those of every founder.

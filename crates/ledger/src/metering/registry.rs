@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{Account, AccountUpdate, Metering, MeteringError, NameSealer, SealedName, validate_name};
+use crate::feature::Feature;
 use crate::genesis::Genesis;
 use crate::identity::SecretKey;
+use crate::view::RunView;
 
 pub(super) const MAX_ACCOUNT_COUNT: usize = 4096;
 pub(super) const MAX_KEY_COUNT: usize = 16_384;
@@ -63,13 +65,18 @@ impl Metering {
 
     pub(super) fn update_sealed_account(
         &mut self,
-        genesis: &Genesis,
+        run: RunView,
         update: &AccountUpdate<SealedName>,
         has_checked_names: bool,
     ) -> Result<(), MeteringError> {
         self.check_deposit(update.deposit)?;
-        let name = &update.member;
+        let (genesis, name) = (run.genesis, &update.member);
         if let Some(account_id) = self.find_account_id(name) {
+            // The revoked keys make room for the new one, even in a full ledger.
+            let is_new = |key_hash| !self.members_by_key.contains_key(&key_hash);
+            if run.is_active(Feature::SafetyRules) && update.revoke_keys && update.new_key.is_some_and(is_new) {
+                Arc::make_mut(&mut self.members_by_key).retain(|_, member| *member != account_id);
+            }
             return self.update_account(&update.replace_member(account_id));
         }
         if self.names.values().any(|existing| existing.is_similar_name(name)) {
@@ -84,6 +91,7 @@ impl Metering {
         if !update.may_create_account() || !name.is_sealed_by_founder(genesis) {
             return Err(MeteringError::UnknownAccount);
         }
+        name.check_founder_set(run)?;
         let account_id = name.derive_account_id();
         self.update_account(&update.replace_member(account_id.clone()))?;
         self.names.insert(account_id, name.clone());
@@ -95,14 +103,24 @@ impl Metering {
         self.outdated_name_ids = self.names.keys().cloned().collect();
     }
 
+    /// After a further replacement, too few founders might be able to read the names, and so to reseal them.
+    pub(crate) fn check_founder_replacement(&self, run: RunView) -> Result<(), MeteringError> {
+        let outdated_count = self.outdated_name_ids.len();
+        if outdated_count > 0 && run.is_active(Feature::SafetyRules) {
+            return Err(MeteringError::OutdatedNames(outdated_count));
+        }
+        Ok(())
+    }
+
     pub(crate) fn reseal_names(
         &mut self,
-        genesis: &Genesis,
+        run: RunView,
         names: &[(SealedName, SealedName)],
     ) -> Result<(), MeteringError> {
+        names.iter().try_for_each(|(_, new_name)| new_name.check_founder_set(run))?;
         let find_account = |(old_name, new_name): &(SealedName, SealedName)| {
             let (account_id, _) = self.names.iter().find(|(_, name)| *name == old_name)?;
-            new_name.is_sealed_by_founder(genesis).then(|| (account_id.clone(), new_name.clone()))
+            new_name.is_sealed_by_founder(run.genesis).then(|| (account_id.clone(), new_name.clone()))
         };
         let new_names: BTreeMap<_, _> =
             names.iter().map(find_account).collect::<Option<_>>().ok_or(MeteringError::UnknownAccount)?;

@@ -8,6 +8,7 @@ use super::{Account, Metering, MeteringError, format_unix_time};
 use crate::identity::PublicKey;
 
 /// The oldest closings are dropped while there are more, or while they have more rows in all.
+const MAX_CLOCK_SKEW_SECONDS: u64 = 600;
 pub(super) const MAX_CLOSING_COUNT: usize = 25;
 const MAX_CLOSING_ROW_COUNT: usize = 8192;
 /// The statement of the last closed period needs this many, whatever their size.
@@ -150,9 +151,15 @@ impl Metering {
         statement.ok_or(MeteringError::UnknownPeriod { period, first_period, open_period: present.period })
     }
 
-    pub(super) fn close_period(&mut self, unix_time: u64) -> Result<(), MeteringError> {
+    /// `unix_time` is the proposer's label. With the coordinator's `present_time`, a label from the future is refused,
+    /// and one that an earlier protocol version has accepted blocks nothing.
+    pub(crate) fn close_period(&mut self, unix_time: u64, present_time: Option<u64>) -> Result<(), MeteringError> {
+        let is_future = |time: u64| present_time.is_some_and(|now| time > now.saturating_add(MAX_CLOCK_SKEW_SECONDS));
+        if let Some(present_time) = present_time.filter(|_| is_future(unix_time)) {
+            return Err(MeteringError::FutureClosing { unix_time, present_time });
+        }
         let previous_time = self.closings.last().and_then(|closing| closing.unix_time).unwrap_or(0);
-        if unix_time < previous_time {
+        if unix_time < previous_time && !is_future(previous_time) {
             return Err(MeteringError::OutdatedClosing { unix_time, previous_time });
         }
         self.closings.push(self.create_closing(Some(unix_time)));
