@@ -3,10 +3,12 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# The dashboard is tested in Chromium, the API with curl and nginx, NAT traversal in namespaces, and the unit by systemd.
+# The dashboard is tested in Chromium, the API with curl and nginx, NAT traversal in namespaces, the unit by systemd, and
+# wrong clocks with faketime.
 export PATH=$PATH:/usr/sbin
 missing_packages=()
-for tool in chromium:chromium curl:curl ip:iproute2 nft:nftables nginx:nginx openssl:openssl systemd-analyze:systemd; do
+for tool in chromium:chromium curl:curl faketime:faketime ip:iproute2 nft:nftables nginx:nginx openssl:openssl \
+    systemd-analyze:systemd; do
     command -v "${tool%:*}" >/dev/null || missing_packages+=("${tool#*:}")
 done
 if ((${#missing_packages[@]} > 0)); then

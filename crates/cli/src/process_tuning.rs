@@ -67,11 +67,15 @@ pub async fn purge_heap_under_pressure() {
         tokio::time::sleep(10 * PURGE_INTERVAL).await;
     }
     loop {
-        if get_available_memory_bytes() < get_total_memory_bytes().map(|byte_count| byte_count / 4) {
+        if is_under_pressure(get_available_memory_bytes(), get_total_memory_bytes()) {
             let _ = tokio::task::spawn_blocking(crate::allocator::purge_freed_memory).await;
         }
         tokio::time::sleep(PURGE_INTERVAL).await;
     }
+}
+
+fn is_under_pressure(available_bytes: Option<u64>, total_bytes: Option<u64>) -> bool {
+    available_bytes.zip(total_bytes).is_some_and(|(available_bytes, total_bytes)| available_bytes < total_bytes / 4)
 }
 
 /// Keeps the calling thread, and the processes that it starts, from preempting others when they wake. On an
@@ -89,6 +93,12 @@ pub fn select_scheduling_policy(node_count: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn purge_only_if_little_memory_is_known_to_be_available() {
+        let available_counts = [Some(24), Some(25), None];
+        assert_eq!(available_counts.map(|count| is_under_pressure(count, Some(100))), [true, false, false]);
+    }
 
     #[test]
     fn option_index_is_that_of_the_purge_delay() {

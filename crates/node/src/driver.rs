@@ -69,6 +69,7 @@ pub(crate) struct Driver {
 pub(crate) struct DriverState {
     pub stage_zero: Option<StageZero>,
     pub failure: Option<NodeError>,
+    pub import_wait_reason: Option<String>,
     pub overview: OverviewState,
     /// The amended genesis that the transport and the memory budget follow.
     applied_genesis: Option<Arc<Genesis>>,
@@ -176,6 +177,7 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
+        self.node.set_unix_time(Duration::from_secs_f64(crate::history::get_unix_seconds()));
         if std::mem::take(&mut self.state.overview.needs_confirmation) {
             self.handle_input(Input::ConfirmLedger);
         }
@@ -299,6 +301,7 @@ impl Driver {
         if !status.is_registered {
             status.wait_reasons.extend(self.state.incompatibility.clone());
         }
+        status.wait_reasons.extend(self.state.import_wait_reason.clone());
         let stage_zero = self.state.stage_zero.as_ref();
         status.wait_reasons.extend(stage_zero.and_then(|stage_zero| consensus::get_wait_reason(&stage_zero.consensus)));
         let dataset = stage_zero.map(|stage_zero| stage_zero.datasets.get_status()).unwrap_or_default();

@@ -52,21 +52,27 @@ pub(crate) fn start_import(driver: &Driver, genesis: Arc<Genesis>, stage_index: 
     let (directory, handle) = (driver.settings.import_directory.clone(), driver.handle.clone());
     let mut exchange = ImportExchange { genesis, directory, channel, handle: handle.clone() };
     tokio::spawn(async move {
-        tokio::select! {
-            biased;
-            () = wait_for_initial_save(&handle) => {}
-            result = exchange.obtain_stage(stage_index) => match result {
-                Ok(bytes) => handle.send_input(Input::InitialWeights(InitialWeights::Imported(bytes))),
-                Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
-            },
+        if is_unsaved(&handle).await {
+            tokio::select! {
+                () = wait_for_initial_save(&handle) => {}
+                result = exchange.obtain_stage(stage_index) => match result {
+                    Ok(bytes) => handle.send_input(Input::InitialWeights(InitialWeights::Imported(bytes))),
+                    Err(error) => handle.post_call(|driver| driver.state.failure = Some(error)),
+                },
+            }
+            handle.post_call(|driver| driver.state.import_wait_reason = None);
         }
         exchange.serve_stages().await;
     });
 }
 
-async fn wait_for_initial_save(handle: &NodeHandle) {
+async fn is_unsaved(handle: &NodeHandle) -> bool {
     let is_unsaved = |driver: &mut Driver| driver.node.get_ledger().is_none_or(|ledger| ledger.saved.is_none());
-    while handle.call_driver(is_unsaved).await.unwrap_or(false) {
+    handle.call_driver(is_unsaved).await.unwrap_or(false)
+}
+
+async fn wait_for_initial_save(handle: &NodeHandle) {
+    while is_unsaved(handle).await {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
@@ -93,8 +99,14 @@ fn read_stage(directory: &Path, config: &RunConfig, stage_index: usize) -> Resul
 
 impl ImportExchange {
     async fn obtain_stage(&mut self, stage_index: usize) -> Result<Bytes, NodeError> {
-        if let Some((directory, genesis)) = self.directory.clone().zip(Some(self.genesis.clone())) {
-            return run_blocking(move || read_stage(&directory, &genesis.config, stage_index)).await;
+        while let Some((directory, genesis)) = self.directory.clone().zip(Some(self.genesis.clone())) {
+            // The directory may be deleted after the first save, of which a node with an empty disk has yet to learn.
+            let reason = match run_blocking(move || read_stage(&directory, &genesis.config, stage_index)).await {
+                Err(error @ NodeError::Io { .. }) => format!("this node cannot obtain its imported stage: {error}"),
+                result => return result,
+            };
+            self.handle.post_call(|driver| driver.state.import_wait_reason = Some(reason));
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         let value_count = Layout::new(&self.genesis.config.model, stage_index).get_value_count() as u64;
         let max_bytes = 2 * value_count * size_of::<f64>() as u64 + MAX_HEADER_BYTES;

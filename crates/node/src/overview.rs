@@ -13,6 +13,7 @@ use shapeshift_protocol::ledger::{Ledger, StageLoad};
 use shapeshift_protocol::status::{MemberStatus, StageStatus, Status};
 
 use crate::confirmed_progress::ConfirmedProgress;
+use crate::dataset::DATASET_WAIT_REASON;
 use crate::handle::NodeStatus;
 use crate::history::get_unix_seconds;
 
@@ -59,7 +60,10 @@ impl OverviewState {
 }
 
 /// Selects what anyone may see: no addresses, invitations, API keys or account names.
-fn describe_run(NodeStatus { identity, status, metrics, .. }: NodeStatus, ledger: Option<&Ledger>) -> Overview {
+fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
+    let NodeStatus { identity, addresses, mut status, metrics } = node_status;
+    let texts = status.wait_reasons.iter_mut().chain(&mut status.warnings).chain([&mut status.activity]);
+    texts.for_each(|text| remove_addresses(text, &addresses));
     let node = NodeCounters {
         uplink_bytes: metrics.uplink_bytes,
         downlink_bytes: metrics.downlink_bytes,
@@ -117,6 +121,14 @@ fn describe_run(NodeStatus { identity, status, metrics, .. }: NodeStatus, ledger
         wait_reasons: status.wait_reasons,
         warnings: status.warnings,
         node,
+    }
+}
+
+/// Removes the node's own `addresses` from `text`, and the cause of a dataset's failure, which may name its store.
+fn remove_addresses(text: &mut String, addresses: &[String]) {
+    *text = text.replace(&format!(" {addresses:?}"), "");
+    if let Some(index) = text.find(DATASET_WAIT_REASON) {
+        text.replace_range(index + DATASET_WAIT_REASON.len().., "; `shapeshift status` gives the cause");
     }
 }
 
@@ -225,6 +237,23 @@ fn list_contributors(ledger: &Ledger) -> Vec<Contributor> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn overview_has_neither_an_address_nor_the_url_of_the_dataset() {
+        let addresses = vec!["192.0.2.7:4000".to_owned(), "http://relay.example:3340".to_owned()];
+        let dataset_reason = format!("{DATASET_WAIT_REASON}: http://store.example/token/manifest.json: 503");
+        let status = Status {
+            activity: format!("waiting: {dataset_reason}"),
+            wait_reasons: vec![format!("check that its addresses {addresses:?} accept UDP"), dataset_reason.clone()],
+            warnings: vec![format!("for a scheduled dataset, {dataset_reason}")],
+            ..Status::default()
+        };
+        let identity = shapeshift_protocol::identity::PublicKey([1; 32]);
+        let overview = describe_run(NodeStatus { identity, addresses, status, metrics: Default::default() }, None);
+        assert_eq!(overview.wait_reasons[0], "check that its addresses accept UDP");
+        let text = serde_json::to_string(&overview).unwrap();
+        assert!(text.contains(DATASET_WAIT_REASON) && !text.contains("example") && !text.contains("192.0"), "{text}");
+    }
 
     #[test]
     fn blocked_stage_takes_precedence_over_the_slowest() {

@@ -143,6 +143,15 @@ impl StartedNode {
         async move { inference.stop_http().await }
     }
 
+    /// Returns a future that makes the node leave. A gateway first commits its charges, which needs its membership.
+    pub fn prepare_departure(&self) -> impl Future<Output = ()> + use<> {
+        let (inference, handle) = (self.0.inference.clone(), self.get_handle());
+        async move {
+            inference.stop_http_and_settle().await;
+            handle.send_input(shapeshift_protocol::Input::Leave);
+        }
+    }
+
     /// Runs the event loop until the node has left the run or fails, then closes its connections.
     pub async fn run_to_exit(self) -> Result<(), NodeError> {
         let (network, http_shutdown) = (self.0.transport.network.clone(), self.prepare_http_shutdown());

@@ -167,6 +167,11 @@ impl Node {
         }
     }
 
+    /// Follows the wall clock, which a correction or a suspension of the machine moves against the monotonic one.
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        self.environment.set_unix_time(unix_time);
+    }
+
     /// How long the driver may postpone the next `Input::Tick`, so that an idle node is woken less often.
     pub fn get_max_tick_interval(&self) -> Duration {
         let is_follower = self.participant.as_ref().is_some_and(|role| role.is_follower(&self.environment));

@@ -19,6 +19,8 @@ struct Inode {
     synced_byte_count: usize,
     /// The durable contents before an unsynced truncation, which a power loss may restore.
     bytes_before_truncation: Option<Vec<u8>>,
+    /// The number of further reads that fail as at a bad sector.
+    failing_read_count: usize,
 }
 
 impl Inode {
@@ -84,6 +86,11 @@ pub struct MemoryFileSystem {
 }
 
 impl MemoryFileSystem {
+    /// Makes the next `read_count` reads of the file `name` fail with `EIO`.
+    pub fn fail_reads(&self, name: &str, read_count: usize) -> io::Result<()> {
+        self.lock_disk().get_inode(name).map(|inode| inode.failing_read_count = read_count)
+    }
+
     /// Creates an empty disk of unlimited capacity.
     pub fn new() -> Self {
         Self::default()
@@ -155,7 +162,13 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
-        Ok(self.lock_disk().get_inode(name)?.bytes.clone())
+        let mut disk = self.lock_disk();
+        let inode = disk.get_inode(name)?;
+        if inode.failing_read_count > 0 {
+            inode.failing_read_count -= 1;
+            return Err(rustix::io::Errno::IO.into());
+        }
+        Ok(inode.bytes.clone())
     }
 
     fn count_file_bytes(&self, name: &str) -> io::Result<u64> {

@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
 use crate::log_format::{FORMAT_VERSION, UnsupportedVersion, decode_log, encode_records};
 use crate::{FileSystem, StorageError};
@@ -13,6 +14,8 @@ use crate::{FileSystem, StorageError};
 pub const ARCHIVE_SUFFIX: &str = ".archive";
 const LOG_SUFFIX: &str = ".log";
 const TEMPORARY_SUFFIX: &str = ".partial";
+/// A transient error must not discard a file.
+const MAX_READ_COUNT: usize = 3;
 
 /// Everything that a directory holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -104,7 +107,7 @@ fn scan_directory(file_system: &impl FileSystem) -> Result<(Contents, BTreeMap<S
             contents.archives.insert(name, byte_count);
             continue;
         }
-        let bytes = Bytes::from(file_system.read_file(&name).map_err(describe_read_error)?);
+        let bytes = Bytes::from(read_or_mark_corrupt(file_system, &name).map_err(describe_read_error)?);
         if !name.ends_with(LOG_SUFFIX) {
             contents.files.insert(name, bytes);
             continue;
@@ -120,6 +123,17 @@ fn scan_directory(file_system: &impl FileSystem) -> Result<(Contents, BTreeMap<S
         contents.logs.insert(name, log.records);
     }
     Ok((contents, states))
+}
+
+/// Returns the contents of `name`. A file with a bad sector reads as zeros, which its caller repairs like other damage.
+fn read_or_mark_corrupt(file_system: &impl FileSystem, name: &str) -> io::Result<Vec<u8>> {
+    for _ in 0..MAX_READ_COUNT {
+        match file_system.read_file(name) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
+            result => return result,
+        }
+    }
+    Ok(vec![0; file_system.count_file_bytes(name)? as usize])
 }
 
 fn validate_name(name: &str, is_log_expected: Option<bool>) -> Result<(), StorageError> {

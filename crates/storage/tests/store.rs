@@ -153,3 +153,19 @@ fn lock_and_reopen_private_directory() {
     let get_mode = |name| directory.join(name).metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!([get_mode(""), get_mode("state"), get_mode(LOG)], [0o700, 0o600, 0o600]);
 }
+
+#[test]
+fn file_with_a_bad_sector_is_corrupt_and_a_transient_error_loses_nothing() {
+    let disk = MemoryFileSystem::default();
+    let mut store = open_store(&disk);
+    (0..2).for_each(|index| run_operation(&mut store, index).unwrap());
+    let intact = read_contents(&disk).unwrap();
+    let read_after_errors = |read_count| {
+        ["state", LOG].iter().for_each(|name| disk.fail_reads(name, read_count).unwrap());
+        Store::open(disk.clone()).unwrap().1
+    };
+    assert_eq!(read_after_errors(1), intact);
+    let damaged = read_after_errors(usize::MAX);
+    assert_ne!(damaged.files["state"], intact.files["state"]);
+    assert!(damaged.logs[LOG].is_empty() && damaged.truncated_logs.contains(LOG), "{damaged:?}");
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use shapeshift_node::{NodeDirectory, NodeHandle, NodeSettings, StartOptions, StartedNode, write_json};
 use shapeshift_protocol::ledger::admission::InvitationToken;
-use shapeshift_protocol::{Genesis, Input, SecretKey};
+use shapeshift_protocol::{Genesis, SecretKey};
 use shapeshift_testbed::cluster::exit_with_supervisor;
 use shapeshift_testbed::units::{BitRate, ByteCount};
 
@@ -136,13 +136,11 @@ impl Arguments {
             settings.s3_config_path = Some(std::path::absolute(path)?);
         }
         settings.dataset_url = self.dataset_url.clone().or(settings.dataset_url.take());
-        if let Some(url) = &settings.dataset_url {
-            let s3_config_path = settings.s3_config_path.as_deref();
-            shapeshift_node::HttpSource::new(url, s3_config_path).map_err(|error| match s3_config_path {
-                // The file may be repaired before a restart.
-                Some(_) if url.starts_with("s3:") => anyhow::Error::new(error),
-                _ => InvalidOption(error.to_string()).into(),
-            })?;
+        let is_store_given = self.dataset_url.is_some() || self.s3_config.is_some();
+        if let Some(url) = settings.dataset_url.as_ref().filter(|_| is_store_given) {
+            let source = shapeshift_node::HttpSource::new(url, settings.s3_config_path.as_deref());
+            // The file of --s3-config may be repaired before a restart, so its error is not that of an option.
+            source.map_err(|error| InvalidOption(error.to_string()))?.check_request()?;
         }
         if let Some(path) = &self.import {
             ensure!(path.is_dir(), "--import {} is not a directory", path.display());
@@ -257,10 +255,11 @@ async fn run_node(options: StartOptions) -> anyhow::Result<()> {
     print_line(&format!("Identity {}", options.secret_key.get_public_key()));
     let node = StartedNode::start(options).await?;
     let (handle, http_shutdown) = (node.get_handle(), node.prepare_http_shutdown());
+    let leave_run = node.prepare_departure();
     let leave_on_signal = async {
         signals.wait_for_signal().await;
         tracing::info!("leaving");
-        handle.send_input(Input::Leave);
+        tokio::spawn(leave_run);
         tokio::select! {
             signal = signals.wait_for_signal() => format!("Stopped by a second {signal}."),
             () = tokio::time::sleep(LEAVE_TIMEOUT) => format!("Stopped after waiting {LEAVE_TIMEOUT:?} to hand over."),

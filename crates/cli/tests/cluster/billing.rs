@@ -1,13 +1,15 @@
 //! Accounts, deposits, revenue shares, statements and payouts.
 
-use std::net::{SocketAddr, TcpListener};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use shapeshift_network::LinkConditions;
 use shapeshift_node::control::{ControlClient, ControlRequest};
 
-use crate::harness::{Process, Workspace, send_signal, snapshot_directory, wait_for, wait_until};
+use crate::harness::{Process, Workspace, is_running, send_signal, snapshot_directory, wait_for, wait_until};
 use crate::released_data::{extract_fixture, request_completion, send_http_request};
 
 fn spawn_serving_cluster(workspace: &Workspace, options: &str) -> (Process, SocketAddr) {
@@ -301,4 +303,32 @@ fn upgrade_keeps_earnings_and_removes_names_from_ledger() {
     purchase_answer(&workspace, address);
     send_signal(local.get_id(), Signal::TERM);
     local.wait_for_exit();
+}
+
+#[test]
+fn gateway_that_leaves_charges_every_complete_answer() {
+    let workspace = Workspace::new();
+    let (_local, address) = spawn_serving_cluster(&workspace, "--config config.toml --steps 2 --link 100mbit,80ms");
+    workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100000 --data-dir cluster");
+    let body = r#"{"prompt": "The ", "max_tokens": 1}"#;
+    let (api_key, length) = (read_api_key(&workspace), body.len());
+    let request = format!(
+        "POST /v1/completions HTTP/1.0\r\nAuthorization: Bearer {api_key}\r\nContent-Length: {length}\r\n\r\n{body}"
+    );
+    let (gateway, answer_count) = (&workspace.read_nodes()[0], AtomicU64::new(0));
+    let request_answers = || {
+        while let Ok(mut stream) = TcpStream::connect(address) {
+            let mut response = String::new();
+            let result = stream.write_all(request.as_bytes()).and_then(|()| stream.read_to_string(&mut response));
+            answer_count.fetch_add(u64::from(result.is_ok() && response.contains("\"usage\"")), Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..30).for_each(|_| drop(scope.spawn(request_answers)));
+        wait_until("100 answers", || answer_count.load(Ordering::Relaxed) >= 100);
+        send_signal(gateway.pid, Signal::TERM);
+    });
+    wait_until("the gateway to exit", || !is_running(gateway.pid));
+    let account = find_row(&query_report(&workspace, "usage")["members"], "member", "alice").unwrap();
+    assert_eq!(account["request_count"], answer_count.into_inner());
 }

@@ -15,7 +15,8 @@ use crate::file_transfer::CHUNK_TIMEOUT;
 
 /// The value of `--dataset-url`.
 pub struct HttpSource {
-    client: Client,
+    /// It cannot be built without CA certificates, which a node with a local copy does not need.
+    client: Result<Client, String>,
     url: Url,
     s3_location: Option<S3Location>,
 }
@@ -28,7 +29,7 @@ fn convert_error(error: reqwest::Error) -> io::Error {
 }
 
 impl HttpSource {
-    /// Checks `url`, and the file of `--s3-config` if it needs one. No request is sent.
+    /// Checks only the form of `url`, so that a node starts although its store has become unusable.
     pub fn new(url: &str, s3_config_path: Option<&Path>) -> Result<Self, NodeError> {
         let refuse = |reason: String| NodeError::Refused(format!("--dataset-url: {reason}"));
         let url = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https" | "s3"));
@@ -41,10 +42,13 @@ impl HttpSource {
         // A redirect would lead to an address that no option names.
         let builder = Client::builder().redirect(Policy::none()).no_proxy();
         let client = builder.connect_timeout(CHUNK_TIMEOUT).read_timeout(CHUNK_TIMEOUT).build();
-        let client = client.map_err(|error| refuse(convert_error(error).to_string()))?;
-        let source = Self { client, url, s3_location };
-        source.locate_file("").map_err(NodeError::Refused)?;
-        Ok(source)
+        Ok(Self { client: client.map_err(|error| convert_error(error).to_string()), url, s3_location })
+    }
+
+    /// Checks that a request can be built, which may need the file of `--s3-config`. None is sent.
+    pub fn check_request(&self) -> Result<(), NodeError> {
+        self.client.as_ref().map_err(|reason| NodeError::Refused(format!("--dataset-url: {reason}")))?;
+        self.locate_file("").map(drop).map_err(NodeError::Refused)
     }
 
     /// Returns the URL without its credentials and query.
@@ -64,7 +68,8 @@ impl HttpSource {
 
     pub(super) async fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<FileRange> {
         let url = self.locate_file(name).map_err(io::Error::other)?;
-        let request = self.client.get(url).header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
+        let client = self.client.clone().map_err(io::Error::other)?;
+        let request = client.get(url).header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         let mut response = request.send().await.map_err(convert_error)?;
         let content_range = response.headers().get(CONTENT_RANGE).and_then(|value| value.to_str().ok());
         let file_byte_count = content_range.and_then(|value| value.rsplit_once('/')?.1.parse().ok());

@@ -34,6 +34,9 @@ use crate::file_transfer::{FileMessage, RETRY_DELAY};
 /// A dataset of up to this size is copied before the replica takes work, which takes about 20 s at 100 Mbit/s.
 const MAX_EAGER_BYTES: u64 = 256 << 20;
 
+/// The cause that follows this text may name the object store.
+pub(crate) const DATASET_WAIT_REASON: &str = "this node cannot obtain intact training data";
+
 /// What `status` shows about the dataset.
 #[derive(Clone, Default)]
 pub(crate) struct DatasetStatus {
@@ -93,7 +96,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> 
 }
 
 fn report_error(status: &watch::Sender<DatasetStatus>, error: Option<String>) {
-    let reason = error.map(|error| format!("this node cannot obtain intact training data: {error}"));
+    let reason = error.map(|error| format!("{DATASET_WAIT_REASON}: {error}"));
     if let Some(reason) = reason.as_ref().filter(|_| status.borrow().wait_reason.is_none()) {
         tracing::warn!(reason, "waiting for the dataset");
     }
@@ -108,15 +111,22 @@ impl DatasetLocations {
     /// Fails if `--dataset` names another dataset than the genesis. A later one need not be there.
     fn read_local_manifest(&self) -> Result<Option<DatasetManifest>, NodeError> {
         let expected_digest = self.digest;
-        let Some(directory) = self.given_directory.clone().filter(|_| self.name_prefix.is_empty()) else {
-            let mut manifests = self.list_directories().filter_map(|directory| DatasetManifest::read(directory).ok());
-            return Ok(manifests.find(|manifest| manifest.get_digest() == expected_digest));
-        };
-        let manifest = DatasetManifest::read(&directory)?;
-        match manifest.get_digest() {
-            digest if digest == expected_digest => Ok(Some(manifest)),
-            digest => Err(NodeError::WrongDataset { directory, digest, expected_digest }),
+        if let Some(directory) = self.given_directory.clone().filter(|_| self.name_prefix.is_empty()) {
+            match DatasetManifest::read(&directory).map(|manifest| (manifest.get_digest(), manifest)) {
+                Ok((digest, manifest)) if digest == expected_digest => return Ok(Some(manifest)),
+                // Once the node has a copy of the manifest, a wrong one in --dataset is damage rather than a mistake.
+                Ok((digest, _)) if self.find_manifest().is_none() => {
+                    return Err(NodeError::WrongDataset { directory, digest, expected_digest });
+                }
+                _ => {}
+            }
         }
+        Ok(self.find_manifest())
+    }
+
+    fn find_manifest(&self) -> Option<DatasetManifest> {
+        let mut manifests = self.list_directories().filter_map(|directory| DatasetManifest::read(directory).ok());
+        manifests.find(|manifest| manifest.get_digest() == self.digest)
     }
 }
 

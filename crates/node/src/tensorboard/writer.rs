@@ -13,18 +13,14 @@ use crate::history::get_unix_seconds;
 const MAX_QUEUED_RECORD_COUNT: usize = 1 << 14;
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Creates an event file in `output_directory`, and returns the queue of its records.
+/// Returns the queue of the records for the event files in `output_directory`.
 pub(super) fn start_writer(output_directory: PathBuf) -> Result<SyncSender<Vec<u8>>, NodeError> {
-    let file =
-        create_file(&output_directory).map_err(NodeError::describe_io("create an event file in", &output_directory))?;
     let (sender, records) = sync_channel(MAX_QUEUED_RECORD_COUNT);
     let write_files = move || {
-        let mut result = append_records(file, &records);
         // A reader stops at a partial record, so the log continues in a new file.
-        while let Err(error) = result {
+        while let Err(error) = create_file(&output_directory).and_then(|file| append_records(file, &records)) {
             tracing::warn!(%error, path = %output_directory.display(), "failed to write a TensorBoard event file");
             std::thread::sleep(RETRY_INTERVAL);
-            result = create_file(&output_directory).and_then(|file| append_records(file, &records));
         }
     };
     std::thread::Builder::new().name("tensorboard".into()).spawn(write_files).map_err(NodeError::Thread)?;

@@ -141,6 +141,10 @@ impl Environment {
         })
     }
 
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        self.start = (self.now, unix_time);
+    }
+
     pub fn get_unix_time(&self) -> Duration {
         self.start.1 + (self.now - self.start.0)
     }

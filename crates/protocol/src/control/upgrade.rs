@@ -46,9 +46,37 @@ impl Upgrade {
 }
 
 /// Returns the newest version that one more than a quorum of the stage's replicas support, or all of a smaller stage.
+/// A replica counts although it is not live: one that is suspended may need the new version to return.
 fn get_stage_version(ledger: &Ledger, stage_index: usize, get_version: impl Fn(MemberId) -> u32) -> u32 {
     let replicas = ledger.get_quorum_replicas(stage_index);
-    let mut versions: Vec<_> = replicas.map(|id| if ledger.is_live(id) { get_version(id) } else { 0 }).collect();
+    let mut versions: Vec<_> = replicas.map(get_version).collect();
     versions.sort_unstable();
     versions.into_iter().rev().take(ledger.get_quorum_size(stage_index) + 1).min().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION};
+    use crate::genesis::{Contact, Genesis, GenesisContents};
+    use crate::identity::PublicKey;
+
+    #[test]
+    fn count_the_version_of_a_replica_that_is_heard_but_not_live() {
+        let voters = (0..3).map(|index| Contact { public_key: PublicKey([index; 32]), addresses: Vec::new() });
+        let (config, founders, dataset_digest, nonce) = Default::default();
+        let contents = GenesisContents { config, founders, voters: voters.collect(), dataset_digest, nonce };
+        let mut ledger = Ledger::new(Genesis::with_protocol_version(contents, BASE_PROTOCOL_VERSION).into());
+        (0..2).for_each(|index| ledger.set_availability(MemberId(index), true));
+        let members = [0, 1, 2].map(|index| MemberSummary {
+            member_id: MemberId(index),
+            health: Default::default(),
+            holds_saved_version: true,
+            newer_protocol_version: Some(PROTOCOL_VERSION),
+            performance: Default::default(),
+        });
+        let decide_version =
+            |count| Upgrade::default().decide_version(&ledger, Instant::now(), members[..count].iter());
+        assert_eq!([2, 3].map(decide_version), [None, Some(PROTOCOL_VERSION)]);
+    }
 }

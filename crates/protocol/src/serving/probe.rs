@@ -43,7 +43,7 @@ impl RemoteProbes {
         let Some((&request_id, &start_time)) = self.start_times.first_key_value() else { return };
         // The incarnation keeps a result for an earlier process from answering this one's probe.
         let wire_id = request_id ^ context.incarnation;
-        let timeout = 2 * context.ledger.get_config().serving.progress_timeout;
+        let timeout = context.ledger.get_config().serving.progress_timeout.saturating_mul(2);
         if context.now - start_time > timeout {
             self.handle_result(context, wire_id, Err(ServingError::ProbeTimeout { timeout }));
         } else if self.send_time.is_none_or(|time| context.now - time >= RETRY_INTERVAL)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shapeshift_protocol::inference::ServingRequest;
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError};
 use shapeshift_protocol::ledger::amendments::LearningRateChange;
@@ -96,4 +97,16 @@ fn amendments_apply_from_their_step_and_survive_a_snapshot() {
         (&decoded.get_config().optimizer, decoded.genesis.get_run_id()),
         (&run.genesis.config.optimizer, run.genesis.get_run_id())
     );
+}
+
+#[test]
+fn probe_outside_stage_0_survives_the_longest_progress_timeout() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let setting = ("serving.progress_timeout".to_owned(), format!("{}s", u64::MAX));
+    cluster.execute_action(0, FounderAction::Configure([setting].into()));
+    cluster.wait_for_steps(2);
+    let index = cluster.list_replicas(1)[0];
+    cluster.handle_input(index, Input::Serving { request_id: 1, request: ServingRequest::Probe });
+    cluster.wait_for_steps(2);
+    assert!(cluster.is_serving(index));
 }
