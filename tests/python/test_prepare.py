@@ -188,6 +188,18 @@ def test_known_issue_recent_combining_marks_are_normalized_as_in_transformers(tm
     assert tokens[:-1] == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode(text)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tokenizer library rounds scores differently")
+def test_known_issue_unigram_ties_are_broken_as_in_transformers(tmp_path: Path) -> None:
+    scores = {"<pad>": 0.0, "</s>": 0.0, "<unk>": 0.0, "▁": -2.0122928619384766, "-": -5.129043102264404}
+    model = TOKENIZERS.models.Unigram([*scores.items(), ("---", -12.130167007446289)], 2)
+    tokenizer = TOKENIZERS.Tokenizer(model)
+    tokenizer.add_special_tokens(["<pad>", "</s>", "<unk>"])
+    save_tokenizer(tmp_path / "model", tokenizer, {"tokenizer_class": "T5Tokenizer", "extra_ids": 0})
+    write_files(tmp_path, {"a.txt": "-" * 7})
+    tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    assert tokens == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode("-" * 7)
+
+
 def test_unknown_tokenizer_class_is_named(tmp_path: Path) -> None:
     save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
     write_files(tmp_path, {"a.txt": PARAGRAPH})

@@ -170,7 +170,7 @@ impl Status {
             rotation_count: ledger.rotation_count,
             pending_epoch: ledger.rotation.as_ref().map(|rotation| rotation.epoch),
             is_paused: ledger.is_paused,
-            training_loss: ledger.saved.as_ref().and_then(|saved| saved.training_loss),
+            training_loss: ledger.saved.as_ref().and_then(|saved| omit_zero_loss(saved.training_loss)),
             checkpoints: list_checkpoints(ledger),
             learning_rate_factor: Some(ledger.get_learning_rate_factor(saved_step + 1)).filter(|factor| *factor != 1.0),
             changed_settings: ledger.get_setting_changes(),
@@ -273,4 +273,9 @@ pub struct ServingStatus {
     pub stream_count: usize,
     /// The memory set aside for those caches.
     pub cache_bytes: usize,
+}
+
+/// The ledger records a loss of 0 for a step without targets, because no loss stands for a rotation there.
+pub(crate) fn omit_zero_loss(training_loss: Option<f32>) -> Option<f32> {
+    training_loss.filter(|loss| *loss != 0.0)
 }

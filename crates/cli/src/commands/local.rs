@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use shapeshift_data::Dataset;
 use shapeshift_node::control::ControlRequest;
 use shapeshift_node::{AnswerPart, Prompt, PromptRequest};
 use shapeshift_protocol::Feature;
@@ -264,6 +265,15 @@ async fn generate_sample(directory: &Path) -> anyhow::Result<String> {
     Ok(escape_control_characters(&text) + if is_complete { "" } else { " [cut short]" })
 }
 
+/// Release 0.3.0 could hold out a part of one prompt, so that repeating the validation cannot help.
+fn lacks_validation_targets(cluster: &Cluster) -> bool {
+    let read_sequence =
+        |dataset: Dataset| dataset.read_validation_sequences(1, cluster.genesis.config.model.sequence_length);
+    Dataset::open(&cluster.directory.get_dataset_path())
+        .and_then(read_sequence)
+        .is_ok_and(|sequence| !sequence.has_targets())
+}
+
 /// A signal skips the validation and the sample, but not the report.
 async fn finish_training(
     supervisor: &mut Supervisor,
@@ -283,7 +293,9 @@ async fn finish_training(
         // Training has succeeded, so the report is written even if faults keep a stage away.
         match supervisor.supervise_during(signals.run_until_signal(validation)).await? {
             Some(Ok(scores)) => report.validation_loss = Some(scores.compute_loss()),
-            Some(Err(error)) if !arguments.keep_running => validation_result = Err(error),
+            Some(Err(error)) if !arguments.keep_running && !lacks_validation_targets(&supervisor.cluster) => {
+                validation_result = Err(error)
+            }
             Some(Err(error)) => supervisor.display.show_message(&format!("warning: no validation loss: {error:#}")),
             None => {}
         }

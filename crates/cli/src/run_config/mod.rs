@@ -114,6 +114,9 @@ impl RunOptions {
             let key_count = keys.len() - usize::from(genesis.get_protocol_version() == BASE_PROTOCOL_VERSION);
             settings.select_model_settings(&keys[..key_count]).override_config(&genesis.config)?
         };
+        // The file may be the output of another import of the same model.
+        config.imported_digests.clone_from(&genesis.config.imported_digests);
+        config.imported_model.clone_from(&genesis.config.imported_model);
         config.model.sequence_length = context_length.unwrap_or(config.model.sequence_length);
         config.validate()?;
         Ok(config)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shapeshift_data::{ChatMessage, StreamDecoder};
+use shapeshift_gateway::StopMatcher;
 use shapeshift_protocol::inference::{GenerationRequest, SampledToken, Sampling, ServingRequest, ServingResponse};
 
 use super::{Inference, PendingRequest};
@@ -54,6 +55,7 @@ struct Answer {
     pending: PendingRequest,
     decoder: StreamDecoder,
     stop_tokens: Vec<u32>,
+    stop_matcher: StopMatcher,
 }
 
 impl Inference {
@@ -88,6 +90,8 @@ impl Inference {
         };
         let free_token_count = run.sequence_length.lock().saturating_sub(prompt.len()).max(1);
         let context = if is_chat { &[] } else { &prompt[..] };
+        let stop_string = tokenizer.get_chat_stop_string().filter(|_| is_chat);
+        let stop_matcher = StopMatcher::new(Vec::from_iter(stop_string.map(str::to_owned)));
         let (stop_tokens, decoder) = (tokenizer.get_stop_tokens(), StreamDecoder::new(tokenizer, context));
         let pending = self.submit_request(ServingRequest::Generate(GenerationRequest {
             prompt,
@@ -99,24 +103,39 @@ impl Inference {
             options: Default::default(),
             payer: None,
         }));
-        Ok(Answer { pending, decoder, stop_tokens })
+        Ok(Answer { pending, decoder, stop_tokens, stop_matcher })
     }
 }
 
 impl Answer {
     async fn receive_part(&mut self) -> Result<AnswerPart, NodeError> {
         loop {
-            let ServingResponse::Tokens { position, tokens, is_final, .. } = self.pending.receive_response().await?
+            let ServingResponse::Tokens { position, mut tokens, is_final, .. } =
+                self.pending.receive_response().await?
             else {
                 continue;
             };
             let mut text = String::new();
-            for sample in tokens.iter().filter(|sample| !self.stop_tokens.contains(&sample.token)) {
-                text += &self.decoder.push_token(sample.token)?;
+            let mut append_text = |new_text: String, is_last| {
+                let (safe_text, is_stopped) = self.stop_matcher.push_token(&new_text, None, is_last);
+                text += &safe_text;
+                is_stopped
+            };
+            let mut stop_index = None;
+            for (index, sample) in tokens.iter().enumerate() {
+                if !self.stop_tokens.contains(&sample.token)
+                    && append_text(self.decoder.push_token(sample.token)?, false)
+                {
+                    stop_index = Some(index);
+                    break;
+                }
             }
-            if is_final {
-                text += &self.decoder.flush_text()?;
+            match stop_index {
+                Some(index) => tokens.truncate(index + 1),
+                None if is_final => _ = append_text(self.decoder.flush_text()?, true),
+                None => {}
             }
+            let is_final = is_final || stop_index.is_some();
             return Ok(AnswerPart { step: position.step, epoch: position.epoch, text, tokens, is_final });
         }
     }

@@ -193,7 +193,8 @@ impl Participant {
                 self.is_registered = true;
                 let Context { stage_index, incarnation, .. } = *context;
                 let (ledger_index, saved) = (ledger.index, ledger.get_saved_position());
-                let training_loss = ledger.saved.as_ref().and_then(|saved| saved.training_loss);
+                let training_loss =
+                    ledger.saved.as_ref().and_then(|saved| crate::status::omit_zero_loss(saved.training_loss));
                 context.emit_event(Event::Registered { stage_index, incarnation, ledger_index, saved, training_loss });
             }
             _ => {}

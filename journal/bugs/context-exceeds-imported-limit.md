@@ -1,0 +1,9 @@
+# A proposal raised the context above an imported model's limit
+
+- **Found by:** independent testing of 61933e7 (reports and imports).
+- **Symptom:** `propose configure model.sequence_length=1024` was committed for a model with 128 positions.
+- **Cause:** Only the import knew `max_position_embeddings`.
+- **Fix:** The genesis records it in `imported_model`, and every configuration is validated against it. A genesis of an
+  earlier protocol version has no such field, so its limit remains unknown.
+- **Test:** `test_proposal_cannot_exceed_the_context_limit` and
+  `test_genesis_of_an_earlier_protocol_version_has_no_new_setting` in `test_import_options.py`.

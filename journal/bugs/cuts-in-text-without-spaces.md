@@ -1,0 +1,11 @@
+# Cuts in long Chinese documents changed tokens
+
+- **Found by:** a lead from independent testing of 61933e7.
+- **Symptom:** With a tokenizer like Llama 3's, two of five generated documents differed from `transformers`.
+- **Cause:** Without spaces or single line breaks, a cut fell inside a word, or between punctuation and the line breaks
+  that merge with it.
+- **Fix:** Cuts respect Unicode whitespace, and otherwise follow a letter. Where both sides of a cut are unknown to a
+  Unigram tokenizer, they give two unknown tokens instead of one.
+- **Attempts:** The continuation after a letter first had a line break as its context, which gave XLM-RoBERTa a space
+  before it.
+- **Test:** `test_cuts_in_text_without_spaces_keep_the_tokens` in `test_prepare.py`.
