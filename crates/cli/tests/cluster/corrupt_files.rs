@@ -5,11 +5,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use shapeshift_data::DatasetManifest;
-use shapeshift_node::HistoryReader;
+use shapeshift_node::{HistoryReader, NodeDirectory, NodeSettings};
 use shapeshift_protocol::Event;
 
-use crate::harness::{Workspace, wait_for};
+use crate::harness::{NodeEntry, Workspace, wait_for};
 use crate::quorums::spawn_joiner;
+use crate::released_data::extract_fixture;
 
 fn has_detected_corruption(data_directory: &Path) -> bool {
     let records = HistoryReader::new(&data_directory.join("events.jsonl")).read_new_records();
@@ -71,4 +72,50 @@ fn training_waits_for_an_intact_copy_of_an_overwritten_token_shard() {
     local.wait_for_output("until SIGINT");
     workspace.assert_matches_reference(1);
     assert!(std::fs::read(path).unwrap() == wrong_tokens, "a node has written to its --dataset");
+}
+
+fn edit_settings(node: &NodeEntry, change: impl FnOnce(&mut NodeSettings)) {
+    let directory = NodeDirectory(node.data_dir.clone().into());
+    let mut settings = NodeSettings::read(&directory).unwrap();
+    change(&mut settings);
+    settings.write(&directory).unwrap();
+}
+
+#[test]
+fn voter_returns_although_the_files_of_its_stored_options_are_unusable() {
+    let workspace = Workspace::new();
+    let mut local = workspace.spawn_local("--stages 2 --steps 1000000 --link 100mbit,10ms");
+    local.wait_for_step(2);
+    let voter = &workspace.read_stage_nodes(0)[0];
+    workspace.write_file("truncated/manifest.json", "{");
+    let changes: [&dyn Fn(&mut NodeSettings); 4] = [
+        &|settings| settings.dataset_directory = Some(workspace.get_path("deleted")),
+        &|settings| settings.dataset_directory = Some(workspace.get_path("truncated")),
+        &|settings| settings.tensorboard_directory = Some(workspace.get_path("config.toml/events")),
+        &|settings| {
+            settings.dataset_url = Some("s3://bucket/corpus".into());
+            settings.s3_config_path = Some(workspace.get_path("deleted.toml"));
+        },
+    ];
+    voter.kill_process();
+    for change in changes {
+        edit_settings(voter, change);
+        let _process = workspace.restart_node(voter);
+        workspace.wait_for_available_replica(&voter.data_dir);
+    }
+}
+
+#[test]
+fn importing_voter_returns_with_an_empty_disk_after_its_import_directory_is_deleted() {
+    let (_lock, workspace) = extract_fixture("v1/imported");
+    let _local = workspace.spawn_process("local --data-dir cluster --keep-running");
+    let voter = &workspace.read_stage_nodes(0)[0];
+    workspace.read_nodes().iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    voter.kill_process();
+    edit_settings(voter, |settings| settings.import_directory = Some(workspace.get_path("deleted")));
+    std::fs::remove_dir_all(Path::new(&voter.data_dir).join("state")).unwrap();
+    let _process = workspace.restart_node(voter);
+    let status = workspace.wait_for_available_replica(&voter.data_dir);
+    workspace.wait_for_status(&voter.data_dir, |status| status["wait_reasons"] == serde_json::json!([]));
+    assert_eq!(status["is_initialized"], true);
 }

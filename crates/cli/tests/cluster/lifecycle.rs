@@ -60,3 +60,20 @@ fn sigterm_directly_after_the_last_step_is_a_success_with_a_report() {
     assert!(!local.read_output().contains("before the last step"));
     assert_eq!(workspace.read_json("report.json")["saved_step"], 2);
 }
+
+#[test]
+fn nodes_follow_a_wall_clock_that_is_corrected_after_their_start() {
+    let workspace = Workspace::new();
+    let library = std::process::Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output();
+    workspace.write_file("offset", "+30d");
+    let mut command = workspace.build_command(&format!("local --data-dir cluster --config config.toml {LONG_RUN}"));
+    command.env("LD_PRELOAD", String::from_utf8(library.unwrap().stdout).unwrap().trim());
+    command.env("FAKETIME_TIMESTAMP_FILE", workspace.get_path("offset"));
+    command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+    let mut local = workspace.spawn_command(command);
+    local.wait_for_step(1);
+    let unix_seconds = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    assert!(workspace.read_histories().iter().all(|records| records[0].time > unix_seconds + 29.0 * 86_400.0));
+    workspace.write_file("offset", "+0");
+    wait_until("a proposal to commit", || workspace.run_command("propose pause --data-dir cluster").status.success());
+}

@@ -21,7 +21,10 @@ pub fn extract_fixture(name: &str) -> (File, Workspace) {
     let archive_path = format!("{}/../../tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let exit_status = Command::new("tar").args(["xzpf", &archive_path]).current_dir(workspace.get_path(".")).status();
     assert!(exit_status.unwrap().success());
-    std::fs::remove_file(workspace.get_path("cluster/nodes.json")).unwrap();
+    let nodes_path = workspace.get_path("cluster/nodes.json");
+    if nodes_path.exists() {
+        std::fs::remove_file(nodes_path).unwrap();
+    }
     (lock, workspace)
 }
 
