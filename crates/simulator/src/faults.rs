@@ -13,6 +13,7 @@ use shapeshift_storage::MemoryFileSystem;
 
 use crate::machine::MachineIndex;
 use crate::recoveries::Recovery;
+use crate::recovery_crashes::VoterCrash;
 use crate::scenario::draw_milliseconds;
 use crate::setting_changes::draw_setting_change;
 use crate::voter::VoterDisk;
@@ -90,6 +91,7 @@ pub(crate) struct Faults {
     /// The processes that were asked to leave, by machine and generation.
     leaving_processes: Vec<(MachineIndex, u64)>,
     pub recovery: Option<Recovery>,
+    pub voter_crash: VoterCrash,
     /// The machines that stay dead, once the liveness phase has begun.
     pub dead_machines: Option<BTreeSet<MachineIndex>>,
 }
@@ -261,6 +263,7 @@ impl World {
             Repair::Overload(slowdowns) => return self.end_overload(slowdowns),
             Repair::OpenMembers => return self.wipe_open_members(),
             Repair::Machine(index) if self.faults.dead_machines.iter().any(|dead| dead.contains(&index)) => return,
+            Repair::Machine(index) if self.is_crashed_voter(index) => return,
             Repair::Machine(index)
                 if self.rollback.iter().any(|rollback| rollback.absent_machines.contains(&index)) =>
             {

@@ -31,6 +31,7 @@ mod overload;
 mod partial_partitions;
 mod planted_bug;
 mod recoveries;
+mod recovery_crashes;
 mod rollback;
 mod samples;
 mod scenario;
@@ -98,6 +99,8 @@ pub struct Statistics {
     /// Outages of a stage's vetted replicas in which open members were the majority of that stage.
     pub open_majority_count: u64,
     pub recovery_count: u64,
+    /// Crashes of a voter that a recovery has named.
+    pub recovery_crash_count: u64,
     pub checkpoint_rollback_count: u64,
     /// Saves of a stage in which a machine that its operator had invited held the vote.
     pub successor_vote_count: u64,
@@ -137,6 +140,7 @@ impl Statistics {
         self.checkpoint_rollback_count += other.checkpoint_rollback_count;
         self.successor_vote_count += other.successor_vote_count;
         self.recovery_count += other.recovery_count;
+        self.recovery_crash_count += other.recovery_crash_count;
     }
 }
 

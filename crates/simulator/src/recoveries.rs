@@ -12,6 +12,7 @@ use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Input, Ledger};
 
 use crate::machine::MachineIndex;
+use crate::recovery_crashes::VoterCrash;
 use crate::world::World;
 
 /// How often the founders repeat their proposal, or invite a volunteer for a stage that has a single survivor.
@@ -24,6 +25,8 @@ const SUBMISSION_COUNT: u32 = 6;
 pub(crate) struct Recovery {
     /// The newest save that a surviving replica has seen. `None` if no machine is lost.
     witnessed_position: Option<Position>,
+    /// The newest committed index when the founders first submitted a proposal.
+    start_index: u64,
     proposal: Option<Proposal>,
     submission_count: u32,
     founder_time: Duration,
@@ -42,10 +45,20 @@ impl World {
 
     /// Acts as the founders do.
     pub(crate) fn advance_recovery(&mut self) {
+        let proposal = self.faults.recovery.as_ref().and_then(|recovery| recovery.proposal.as_ref());
+        let voters = proposal.and_then(Proposal::get_recovery_voters).unwrap_or_default();
+        self.advance_voter_crash(&Vec::from_iter(voters.iter().map(|key| self.machine_indices[key])));
+        // The consensus model has one group a generation, so the founders wait for the voter that has started it.
+        if matches!(self.faults.voter_crash, VoterCrash::Down { has_new_generation: true, .. }) {
+            return;
+        }
         let Some(mut recovery) = self.faults.recovery.take_if(|recovery| self.now >= recovery.founder_time) else {
             return;
         };
         recovery.founder_time = self.now + FOUNDER_INTERVAL;
+        if recovery.submission_count == 0 {
+            (recovery.start_index, self.faults.voter_crash) = (self.consensus.ledger.index, self.draw_voter_crash());
+        }
         let is_recovered = self.consensus.ledger.get_generation_number() > 0;
         if !is_recovered && recovery.submission_count.is_multiple_of(SUBMISSION_COUNT) {
             recovery.proposal = Some(self.draw_recovery_proposal(recovery.submission_count / SUBMISSION_COUNT));
@@ -91,8 +104,13 @@ impl World {
         let Some((recovery, ledger)) = self.faults.recovery.as_ref().zip(self.get_node_ledger(index)) else { return };
         let generation_number = ledger.get_generation_number();
         if generation_number > self.consensus.ledger.get_generation_number() {
+            if self.faults.voter_crash == VoterCrash::AtGenerationStart {
+                return self.crash_voter(index, true);
+            }
             let witnessed_position = recovery.witnessed_position.or(self.checkers.reported_position);
-            self.begin_generation(ledger.clone());
+            let (recovered, start_index) = (ledger.clone(), recovery.start_index);
+            self.check_reported_entries(&recovered, start_index);
+            self.begin_generation(recovered);
             self.trace(index, format_args!("recovered {:?}", self.consensus.ledger.get_saved_position()));
             self.statistics.recovery_count += 1;
             self.check_recovery(witnessed_position);

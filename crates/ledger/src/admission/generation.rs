@@ -126,9 +126,13 @@ impl Ledger {
         }
     }
 
-    /// Follows every abort, so that a generation's first save is a fold into an epoch of its own.
+    /// Follows every abort, and thereby every change of the schedule, so that a fold into an epoch of this generation
+    /// precedes its first update.
     pub(crate) fn begin_generation_rotation(&mut self) {
-        if let Some(saved) = self.get_saved_position().filter(|saved| saved.epoch < self.generation_epoch) {
+        let has_updates = !self.is_paused && self.get_saved_step() < self.total_steps;
+        if let Some(saved) =
+            self.get_saved_position().filter(|saved| has_updates && saved.epoch < self.generation_epoch)
+        {
             self.begin_rotation(self.next_epoch, saved.step).expect("an abort leaves no unsaved rotation");
         }
     }

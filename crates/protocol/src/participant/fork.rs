@@ -15,9 +15,10 @@ use super::Participant;
 use super::fork_survey::{ForkSurvey, Verdict};
 use crate::context::{Context, Environment};
 use crate::event::Event;
+use crate::feature::Feature;
 use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
-use crate::io::{ConsensusRequest, ExitReason, StoredContents};
+use crate::io::{ConsensusRequest, ExitReason, StorageRequest, StoredContents};
 use crate::ledger::{DeliveredHistory, Ledger, Lineage, MemberId};
 use crate::message::{FeedMessage, Message, Snapshot};
 use crate::status::Status;
@@ -70,12 +71,14 @@ impl Fork {
             return;
         }
         self.notice_time = Some(context.now);
-        let voters = context.ledger.get_voter_ids().filter(|voter| *voter != context.member_id);
-        let Some(ForkRecord { generation_number, .. }) = self.record else {
+        let own_id = context.member_id;
+        let voters = context.ledger.get_voter_ids().filter(move |voter| *voter != own_id);
+        if self.record.is_none() || !context.ledger.is_active(Feature::SafetyRules) {
             // The survey needs the other history's present ledger.
-            let voter = voters.choose(&mut context.environment.rng);
-            return voter.into_iter().for_each(|id| context.send(id, Message::Feed(FeedMessage::SnapshotRequest)));
-        };
+            let voter = voters.clone().choose(&mut context.environment.rng);
+            voter.into_iter().for_each(|id| context.send(id, Message::Feed(FeedMessage::SnapshotRequest)));
+        }
+        let Some(ForkRecord { generation_number, .. }) = self.record else { return };
         self.running_peers.extend(voters.choose_multiple(&mut context.environment.rng, NOTIFIED_VOTER_COUNT));
         for recipient in std::mem::take(&mut self.running_peers) {
             context.send(recipient, Message::Feed(FeedMessage::ForkNotice { generation_number }));
@@ -147,8 +150,12 @@ impl Participant {
     ) {
         // Ledgers without overlapping lineages do not show where they have split.
         let has_known_split = other.ledger.get_lineage().conflicts_with(self.get_ledger().get_lineage());
-        if self.has_recorded_fork() || self.has_fork_notice || !has_known_split {
+        // Release 0.2.0 records and announces every conflict without a survey.
+        let is_surveyed = (self.has_recorded_fork() || self.has_fork_notice)
+            && [self.get_ledger(), &other.ledger].iter().all(|ledger| ledger.is_active(Feature::SafetyRules));
+        if is_surveyed || !has_known_split {
             self.record_fork(environment, other);
+            self.admission.accept_fork();
         } else if let Some(survey) = &mut self.fork_survey {
             survey.replace_ledger(other, environment.now);
         } else {
@@ -175,9 +182,7 @@ impl Participant {
 
     pub(super) fn advance_fork_survey(&mut self, environment: &mut Environment) {
         self.fork_survey.take_if(|survey| self.fork.is_none() && survey.is_expired(environment.now));
-        if self.has_recorded_fork() {
-            self.admission.accept_fork();
-        }
+        let has_recorded_fork = self.has_recorded_fork();
         let Some(survey) = &mut self.fork_survey else { return };
         let verdict = survey.poll_verdict(&mut self.process.get_context(environment));
         if survey.awaits_first_answers(environment.now) || survey.describe_refusal().is_some() {
@@ -189,6 +194,7 @@ impl Participant {
         let is_other_longer = survey.other.ledger.index > self.process.feed.get_ledger().index;
         let resolve_fork = match verdict {
             None | Some(Verdict::Undecided | Verdict::OtherMayBeConfirmed) => return,
+            Some(Verdict::BothConfirmed) if has_recorded_fork => return,
             Some(Verdict::BothConfirmed) => Self::record_fork,
             Some(Verdict::OnlyOtherConfirmed) if is_other_longer => Self::set_history_aside,
             Some(_) => return self.stop_at_fork(environment),
@@ -214,6 +220,9 @@ impl Participant {
     fn set_history_aside(&mut self, environment: &mut Environment, other: EndorsedLedger) {
         if let Err(error) = environment.check_ledger_version(&other.ledger) {
             return self.request_exit(environment, error.into());
+        }
+        if self.has_recorded_fork() {
+            environment.store(StorageRequest::Delete { name: FORK_LOG_NAME.to_owned() });
         }
         environment.outbox.request_consensus(ConsensusRequest::DiscardLog);
         self.stop_at_fork(environment);

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::context::Context;
+use crate::feature::Feature;
 use crate::feed::EndorsedLedger;
 use crate::ledger::{Ledger, Lineage, MemberId, SetSelection};
 use crate::message::FeedMessage;
@@ -98,9 +99,17 @@ impl ForkSurvey {
         let is_silent = |id| !self.lineages.contains_key(&id) && other.is_replica(id);
         let has_confirmed_own = confirmed_prefix.conflicts_with(other.get_lineage());
         let is_own_holder = |id| own_holders.contains(&id) || is_silent(id);
-        self.verdict = if !may_be_confirmed(other, &other_holders) {
+        let may_confirm_own = has_confirmed_own || may_be_confirmed(own, &own_holders);
+        // A node of release 0.2.0 never answers.
+        let has_silent_quorum = !own.is_active(Feature::SafetyRules)
+            && other.has_confirmation_quorum(
+                SetSelection::Oldest,
+                |id| other_holders.contains(&id) || is_silent(id),
+                0,
+            );
+        self.verdict = if !may_be_confirmed(other, &other_holders) && (may_confirm_own || !has_silent_quorum) {
             Verdict::Undecided
-        } else if has_confirmed_own || may_be_confirmed(own, &own_holders) {
+        } else if may_confirm_own {
             Verdict::BothConfirmed
         } else if !other.has_confirmation_quorum(SetSelection::All, |id| other_holders.contains(&id), 0) {
             Verdict::OtherMayBeConfirmed

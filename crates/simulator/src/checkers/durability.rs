@@ -9,7 +9,7 @@ use shapeshift_model::StageState;
 use shapeshift_protocol::io::StorageRequest;
 use shapeshift_protocol::ledger::Save;
 use shapeshift_protocol::version::{Digest, Position, Version};
-use shapeshift_protocol::{Feature, Input, StoredContents, restore_stored_version};
+use shapeshift_protocol::{Feature, Input, Ledger, StoredContents, restore_stored_version};
 use shapeshift_storage::{FileSystem, read_contents};
 
 use super::Promise;
@@ -132,6 +132,21 @@ impl World {
         if !has_copy {
             let description = format!("stage {stage_index} has no copy of {version:?} after {occasion}");
             self.report_violation(Promise::Durability, description);
+        }
+    }
+
+    /// The previous generation has confirmed nothing after `start_index` that `recovered` lacks.
+    pub(crate) fn check_reported_entries(&mut self, recovered: &Ledger, start_index: u64) {
+        let (ledger, reported_index) = (&self.consensus.ledger, self.checkers.reported_index);
+        let reported_entries = ledger.get_lineage().get_prefix(reported_index);
+        if reported_index > start_index
+            && ledger.is_active(Feature::SafetyRules)
+            && recovered.get_lineage().contains_history(&reported_entries) == Some(false)
+        {
+            self.report_violation(
+                Promise::Durability,
+                format!("the recovery lacks the reported index {reported_index}"),
+            );
         }
     }
 

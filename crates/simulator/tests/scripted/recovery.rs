@@ -329,6 +329,7 @@ fn first_save_of_a_generation_is_a_fold_even_after_an_abort() {
     submit_recovery(&mut cluster, &[0, 1]);
     cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
     cluster.execute_action(0, FounderAction::Resume);
+    cluster.execute_action(0, FounderAction::Extend { total_steps: 20_000 });
     cluster.interceptor = Box::new(|_, _, _| true);
     cluster.wait_until(|cluster| cluster.ledger.get_saved_position() != Some(base));
     assert!(cluster.ledger.get_saved_position().unwrap().epoch > base.epoch + 100);

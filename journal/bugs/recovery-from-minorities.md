@@ -1,0 +1,14 @@
+# A recovery from minorities gives up what only silent nodes confirmed (open)
+
+- **Found by:** a documented limit of 61933e7, reproduced by independent testing.
+- **Symptom:** The founders recover on the minority side of a partition. Saves, deposits and charges that the majority
+  has confirmed are lost.
+- **Cause:** The survivors' states are identical whether the silent nodes are destroyed or only cut off. A recovery that
+  never lost a confirmed entry would have to wait for a member of every confirmation quorum, and so could not continue
+  after the loss for which it exists.
+- **Fix:** Only the loss's silence is fixed. When the members without an answer could form a confirmation quorum, every
+  member's `status` and the submitting command warn. The recovery asks for promises only if it is still submitted 7 s
+  later, so an interrupted command leaves the run as it was. A node that returns with such entries keeps its ledger and
+  reports that.
+- **Test:** `recovery_that_may_lose_confirmed_entries_warns_and_can_be_interrupted`, and the expected failure
+  `known_issue_recovery_from_minorities_keeps_confirmed_entries`, in `simulator/tests/scripted/recovery.rs`.
