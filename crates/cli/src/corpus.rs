@@ -120,6 +120,7 @@ impl CorpusOptions {
 
     /// Prepares and opens the dataset, and widens the model's vocabulary to the tokenizer's.
     pub fn prepare_for_run(&self, config: &mut RunConfig, output_directory: &Path) -> anyhow::Result<Dataset> {
+        shapeshift_node::create_private_directory(output_directory)?;
         let manifest = self.prepare_dataset(output_directory)?;
         fit_config_to_dataset(config, &manifest, &self.describe_paths())?;
         if self.corpus.is_empty() && !config.imported_digests.is_empty() && config.training.steps > 0 {

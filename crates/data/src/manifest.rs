@@ -213,12 +213,22 @@ impl DatasetFile {
     }
 }
 
-/// Writes and syncs a temporary file, then renames it to `name`. The umask determines its mode.
+/// Writes a file that only its owner can read, as a node's copies are.
 pub(crate) fn write_atomically(directory: &Path, name: &str, contents: &[u8]) -> Result<(), DataError> {
+    write_with_mode(directory, name, contents, 0o600)
+}
+
+/// Writes a file of a preparation's output, whose mode the umask determines.
+pub(crate) fn write_output_file(directory: &Path, name: &str, contents: &[u8]) -> Result<(), DataError> {
+    write_with_mode(directory, name, contents, 0o666)
+}
+
+/// Writes and syncs a temporary file, then renames it to `name`.
+fn write_with_mode(directory: &Path, name: &str, contents: &[u8], mode: u32) -> Result<(), DataError> {
     let path = directory.join(name);
     fs::create_dir_all(directory).with_path(directory)?;
     let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(0o666))
+        .permissions(Permissions::from_mode(mode))
         .tempfile_in(directory)
         .with_path(directory)?;
     file.write_all(contents).and_then(|()| file.as_file().sync_data()).with_path(&path)?;

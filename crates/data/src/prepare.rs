@@ -8,7 +8,7 @@ use crate::error::{DataError, WithPath};
 use crate::holdout::{encode_with_block_holdout, encode_with_record_holdout};
 use crate::manifest::{
     CONVERSATION_FORMAT_VERSION, DISJOINT_TARGETS_FORMAT_VERSION, DatasetManifest, FORMAT_VERSION,
-    HuggingFaceTokenizer, TOKENIZER_FILE_NAME, write_atomically,
+    HuggingFaceTokenizer, TOKENIZER_FILE_NAME, write_output_file,
 };
 use crate::reader::starts_with_conversation;
 use crate::selection::select_files;
@@ -90,7 +90,7 @@ pub fn prepare_dataset_with_progress(
             return Err(refuse_file(TOKENIZER_FILE_NAME, "the file exists and differs from the dataset's tokenizer"));
         }
         let (manifest, summary) = preparation.write_files(output_directory)?;
-        manifest.write(output_directory)?;
+        write_output_file(output_directory, DatasetManifest::FILE_NAME, &manifest.to_json())?;
         return Ok((manifest, summary));
     }
     let stored = DatasetManifest::read(output_directory)
@@ -195,7 +195,7 @@ impl<'a> Preparation<'a> {
     fn write_files(&self, directory: &Path) -> Result<(DatasetManifest, CorpusSummary), DataError> {
         let (manifest, summary) = self.encode_corpus(Some(directory))?;
         if let Some(definition) = &self.tokenizer_definition {
-            write_atomically(directory, TOKENIZER_FILE_NAME, definition.as_bytes())?;
+            write_output_file(directory, TOKENIZER_FILE_NAME, definition.as_bytes())?;
         }
         if manifest.has_conversations() && self.tokenizer.get_config().chat_template.as_deref().is_some_and(uses_time) {
             write_template_time(directory, self.template_time)?;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::block_hashes::{encode_block_hashes, get_hash_file_name};
 use crate::error::DataError;
-use crate::manifest::{FORMAT_VERSION, Shard, write_atomically};
+use crate::manifest::{FORMAT_VERSION, Shard, write_output_file};
 
 /// The magic number, the format version and the token width take four bytes each.
 const HEADER_BYTES: usize = 12;
@@ -93,8 +93,8 @@ impl<'a> ShardWriter<'a> {
     fn write_shard(&mut self) -> Result<(), DataError> {
         let shard = self.describe_contents();
         if let Some(directory) = self.directory {
-            write_atomically(directory, &shard.get_file_name(), &self.contents)?;
-            write_atomically(directory, &get_hash_file_name(&shard.hash), &encode_block_hashes(&self.contents))?;
+            write_output_file(directory, &shard.get_file_name(), &self.contents)?;
+            write_output_file(directory, &get_hash_file_name(&shard.hash), &encode_block_hashes(&self.contents))?;
         }
         self.shards.push(shard);
         self.contents.truncate(HEADER_BYTES);

@@ -6,7 +6,7 @@ use std::path::Path;
 use chrono::{DateTime, FixedOffset, Local};
 
 use crate::error::{DataError, WithPath};
-use crate::manifest::{DatasetManifest, write_atomically};
+use crate::manifest::{DatasetManifest, write_output_file};
 
 const FILE_NAME: &str = "template-time.txt";
 
@@ -17,7 +17,7 @@ pub(crate) fn get_current_time() -> TemplateTime {
 }
 
 pub(crate) fn write_template_time(directory: &Path, time: TemplateTime) -> Result<(), DataError> {
-    write_atomically(directory, FILE_NAME, time.to_rfc3339().as_bytes())
+    write_output_file(directory, FILE_NAME, time.to_rfc3339().as_bytes())
 }
 
 /// Returns the recorded time. Release 0.3.0 recorded none, but wrote the manifest right after the last conversation.
