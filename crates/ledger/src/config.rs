@@ -288,9 +288,9 @@ impl RunConfig {
     }
 
     /// Bounds a microbatch's activations, gradients and targets: no codec needs over five bytes a value and a row's
-    /// scale and token ID, plus two frame headers.
+    /// scale and token ID, plus two frame headers. A quantized row is padded to 32 values.
     pub fn get_max_tensor_bytes(&self) -> usize {
-        self.get_microbatch_tokens() * (5 * self.model.get_boundary_width() + 16) + 32
+        self.get_microbatch_tokens() * (5 * self.model.get_boundary_width().next_multiple_of(32) + 16) + 32
     }
 
     pub fn get_sequences_per_step(&self) -> usize {

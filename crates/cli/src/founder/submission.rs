@@ -131,12 +131,6 @@ fn execute_proposal(
         record.remove()?;
         return Err(error);
     }
-    if proposal.terms.action.is_rollback()
-        && let Some(cancellation) = &ledger.checkpoints.cancellation
-    {
-        record.remove()?;
-        bail!("{cancellation}");
-    }
     if was_executed {
         let submitted_at = record.read_submission_time()?;
         let time = humantime::format_rfc3339_seconds(submitted_at);
@@ -147,7 +141,7 @@ fn execute_proposal(
     record.remove().map(|()| Execution::Committed)
 }
 
-/// Fails if `ledger` has executed the ID of `proposal` with another action.
+/// Fails if `ledger` has executed the ID of `proposal` with another action, or has cancelled its rollback.
 fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str) -> anyhow::Result<()> {
     ensure!(
         !ledger.has_executed_other_action(proposal),
@@ -155,7 +149,7 @@ fn check_executed_action(ledger: &Ledger, proposal: &Proposal, description: &str
          not been applied and needs another --id",
         hex::encode(proposal.terms.id)
     );
-    Ok(())
+    ledger.find_cancellation(proposal).map_or(Ok(()), |cancellation| bail!("{cancellation}"))
 }
 
 /// Returns a confirmed ledger that has executed the ID of `proposal`.

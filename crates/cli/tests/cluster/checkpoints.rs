@@ -124,3 +124,26 @@ fn run_that_reaches_a_containment_limit_continues_once_that_is_raised() {
     local.wait_for_step(60);
     workspace.check_history();
 }
+
+#[test]
+fn replaced_rollback_is_reported_as_cancelled() {
+    let workspace = Workspace::new();
+    workspace.append_config("[checkpoints]\ninterval_steps = 2");
+    let mut local = workspace.spawn_local("--stages 2 --steps 5 --keep-running");
+    local.wait_for_output("Rotating and serving");
+    workspace.wait_for_status("cluster", |status| has_checkpoint(status, 2, 3) && has_checkpoint(status, 4, 3));
+    propose_action(&workspace, "pause");
+    let suspended_nodes = &workspace.read_stage_nodes(1)[..2];
+    suspended_nodes.iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    let [mut first, mut second] = [4, 2].map(|step| {
+        let process = workspace.spawn_process(&format!("propose rollback --step {step} --data-dir cluster"));
+        let reason = format!("to load step {step}");
+        workspace.wait_for_status("cluster", |status| status["wait_reasons"].to_string().contains(&reason));
+        process
+    });
+    suspended_nodes.iter().for_each(|node| send_signal(node.pid, Signal::CONT));
+    second.wait_for_success();
+    assert_eq!(first.wait_for_exit().code(), Some(1));
+    assert!(first.read_output().contains("cancelled by a later rollback to step 2"), "{}", first.read_output());
+    workspace.wait_for_status("cluster", |status| get_saved_step(status) == 2);
+}

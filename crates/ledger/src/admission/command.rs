@@ -30,7 +30,14 @@ pub enum AdmissionCommand {
     /// Deactivates a learner that has been silent for the eviction timeout.
     ExpireLearner(MemberId),
     /// `reporter` has refused a tensor from `sender` when its ledger was at `ledger_index`.
-    ReportInvalidTensor { reporter: MemberId, sender: MemberId, ledger_index: u64 },
+    ReportInvalidTensor {
+        reporter: MemberId,
+        sender: MemberId,
+        ledger_index: u64,
+        /// The tensor's step. Needs `Feature::SafetyRules`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        step: Option<u64>,
+    },
     /// Executes a founder proposal that was submitted at `unix_time`.
     Execute { proposal: Box<Proposal>, unix_time: u64 },
 }
@@ -135,8 +142,8 @@ impl Ledger {
             AdmissionCommand::RequestAccess(member_id) => self.enqueue_member(member_id),
             AdmissionCommand::ExpireLearner(member_id) if self.is_replica(member_id) => {}
             AdmissionCommand::ExpireLearner(member_id) => self.deactivate_member(member_id, AdmissionStatus::Inactive),
-            AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index } => {
-                self.record_invalid_tensor(reporter, sender, ledger_index, None)
+            AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index, step } => {
+                self.record_invalid_tensor(reporter, sender, ledger_index, step)
             }
             // A recovery replaces consensus, so it is never an entry.
             AdmissionCommand::Execute { ref proposal, .. } if proposal.get_recovery_voters().is_some() => {}

@@ -182,7 +182,8 @@ impl ServingLedger {
                 metering.allocate_revenue();
             }
             let recorded_position = self.validation.map(|validation| validation.position);
-            if update.validation.is_some_and(|validation| Some(validation.position) >= recorded_position) {
+            let is_current = |position| Some(position) >= recorded_position && is_selectable(run, position);
+            if update.validation.is_some_and(|validation| is_current(validation.position)) {
                 self.validation = update.validation;
             }
         }

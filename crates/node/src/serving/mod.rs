@@ -90,11 +90,10 @@ impl Inference {
         });
         *run.dataset.lock() = dataset;
         *run.sequence_length.lock() = config.model.sequence_length;
-        let mut validated_step = 0;
         while !interval.is_zero() {
             tokio::time::sleep(interval).await;
             let Ok(status) = self.handle.get_status().await.map(|reply| reply.status) else { return };
-            validated_step = status.serving.validation.map_or(validated_step, |validation| validation.position.step);
+            let validated_step = status.serving.validation.map_or(0, |validation| validation.position.step);
             if status.is_coordinator
                 && status.saved_step != validated_step
                 && status.divergence.is_none()

@@ -290,10 +290,11 @@ impl Context<'_> {
     }
 
     /// Refuses a non-finite, outsized or malformed tensor, and asks the ledger to have its work redone elsewhere.
-    pub fn report_invalid_tensor(&mut self, sender: MemberId, reason: impl Display) {
+    pub fn report_invalid_tensor(&mut self, sender: MemberId, step: u64, reason: impl Display) {
         self.reject_message(sender, reason);
+        let step = self.ledger.is_active(crate::feature::Feature::SafetyRules).then_some(step);
         let (reporter, ledger_index) = (self.member_id, self.ledger.index);
-        self.propose(AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index }.into());
+        self.propose(AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index, step }.into());
     }
 
     pub fn get_link(&self, member_id: MemberId) -> Option<&LinkState> {

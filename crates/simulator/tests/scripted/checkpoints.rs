@@ -5,7 +5,7 @@ use std::time::Duration;
 use shapeshift_model::TrainingPrecision;
 use shapeshift_protocol::Message;
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::message::{CheckpointMessage, TransferMessage};
+use shapeshift_protocol::message::{CheckpointMessage, StepBody, TensorKind, TransferMessage};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 use shapeshift_storage::FileSystem;
 
@@ -222,4 +222,49 @@ fn rollback_does_not_wait_for_an_absent_sole_holder() {
     cluster.execute_action(0, FounderAction::RollBack { step: 0, skipped_step_count: 0 });
     cluster.wait_for_steps(2);
     assert!(cluster.ledger.checkpoints.cancellation.is_some());
+}
+
+#[test]
+fn narrow_quantized_boundary_trains() {
+    let mut config = create_config(2, 2);
+    (config.model.boundary_width, config.codec.activation_bits, config.codec.gradient_bits) = (Some(4), 16, 16);
+    TestCluster::form(config).wait_for_steps(2);
+}
+
+#[test]
+fn containment_limit_pauses_a_run_whose_open_members_have_the_work() {
+    let mut config = create_config(3, 3);
+    config.training.batch_tokens = config.get_microbatch_tokens();
+    let mut cluster = TestCluster::form(config);
+    let open_members = Vec::from_iter((0..6).map(|_| cluster.invite_node(false)));
+    cluster.wait_until(|cluster| open_members.iter().all(|index| cluster.is_serving(*index)));
+    cluster.wait_for_steps(5);
+    let setting = ("containment.max_activation_rms".into(), "1e-9".into());
+    cluster.execute_action(0, FounderAction::Configure([setting].into()));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.ledger.checkpoints.divergence.is_some());
+}
+
+#[test]
+fn report_of_an_invalid_tensor_names_its_step_with_overlapped_steps() {
+    let mut config = create_config(3, 4);
+    let training = &mut config.training;
+    (training.overlap_steps, training.min_steps_in_flight, training.max_steps_in_flight) = (true, 6, 6);
+    training.max_unsaved_steps = 8;
+    let mut cluster = TestCluster::form(config);
+    let bad_step = cluster.ledger.get_saved_step() + 20;
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Step(message) = message
+            && message.tag.position.step == bad_step
+            && let StepBody::Tensor { kind: TensorKind::Activation, bytes, .. } = &mut message.body
+        {
+            *bytes = [&1e9f32.to_le_bytes()[..], &bytes[4..]].concat().into();
+        }
+        true
+    });
+    cluster.wait_until(|cluster| cluster.ledger.is_paused);
+    let reasons = cluster.get_status(0).wait_reasons.concat();
+    assert!(reasons.contains(&format!("has diverged at step {bad_step} ")), "{reasons}");
+    assert!(cluster.ledger.get_saved_step() + 1 < bad_step, "the refused step was not the oldest one in flight");
+    assert_eq!(cluster.ledger.replicas.iter().flatten().count(), 12);
 }

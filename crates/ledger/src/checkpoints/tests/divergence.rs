@@ -15,7 +15,9 @@ impl TestRun {
     }
 
     fn report_tensor(&mut self, reporter: u32, sender: u32, step: u64) {
-        self.ledger.record_invalid_tensor(MemberId(reporter), MemberId(sender), self.ledger.index, Some(step));
+        let (reporter, sender, ledger_index) = (MemberId(reporter), MemberId(sender), self.ledger.index);
+        let command = AdmissionCommand::ReportInvalidTensor { reporter, sender, ledger_index, step: Some(step) };
+        self.apply_command(command.into()).unwrap();
     }
 
     /// Adds the members 6 to 8 to stage 1, and gives the first of them all microbatches of that stage.

@@ -222,6 +222,7 @@ impl Pipeline {
             let byte_count = bytes.len();
             return context.report_invalid_tensor(
                 sender,
+                scope.tag.position.step,
                 format_args!("microbatch {index} of {byte_count} bytes is out of range"),
             );
         }
@@ -415,7 +416,7 @@ impl Pipeline {
     fn finish_pass(&mut self, context: &mut Context, scope: &StepScope, index: u32, result: Result<(), JobError>) {
         self.running_pass_count -= 1;
         if let Err(error) = result {
-            self.handle_pass_error(context, index, &error);
+            self.handle_pass_error(context, scope, index, &error);
         }
         self.advance_microbatch(context, scope, index);
     }
@@ -455,7 +456,7 @@ impl Pipeline {
     }
 
     /// Drops an invalid tensor, so that it is requested again.
-    fn handle_pass_error(&mut self, context: &mut Context, index: u32, error: &JobError) {
+    fn handle_pass_error(&mut self, context: &mut Context, scope: &StepScope, index: u32, error: &JobError) {
         let batch = self.microbatches.entry(index).or_default();
         let invalid_tensor = match error {
             JobError::InvalidTensor(kind, _) => {
@@ -466,7 +467,7 @@ impl Pipeline {
         };
         batch.progress = if invalid_tensor.is_some() { Progress::Waiting } else { Progress::Failed };
         match invalid_tensor {
-            Some((sender, _)) => context.report_invalid_tensor(sender, error),
+            Some((sender, _)) => context.report_invalid_tensor(sender, scope.tag.position.step, error),
             None => context.reject_message(context.member_id, error),
         }
     }

@@ -264,7 +264,7 @@ impl Reduction {
                     && let Some(&sender) = shard.contributions.keys().nth(index)
                 {
                     shard.contributions.remove(&sender);
-                    context.report_invalid_tensor(sender, error);
+                    context.report_invalid_tensor(sender, scope.tag.position.step, error);
                 } else {
                     shard.contributions.clear();
                     context.reject_message(context.member_id, error);
@@ -274,13 +274,20 @@ impl Reduction {
     }
 
     /// Returns `part` if it names a shard of this reduction. One of another revision is merely obsolete.
-    fn check_part(&self, context: &mut Context, sender: MemberId, part: GradientPart) -> Option<GradientPart> {
+    fn check_part(
+        &self,
+        context: &mut Context,
+        scope: &StepScope,
+        sender: MemberId,
+        part: GradientPart,
+    ) -> Option<GradientPart> {
         let shard = self.shards.get(part.shard_index).filter(|_| part.revision == self.revision)?;
         let (expected, received, loss) =
             (self.codec.get_max_byte_count(shard.blocks.clone()), part.bytes.len(), part.loss.nats);
         if received > expected || !loss.is_finite() {
             context.report_invalid_tensor(
                 sender,
+                scope.tag.position.step,
                 format_args!("a gradient part has loss {loss} and {received} of {expected} bytes"),
             );
             return None;
@@ -295,7 +302,8 @@ impl Reduction {
         sender: MemberId,
         part: GradientPart,
     ) {
-        let Some(part) = self.check_part(context, sender, part).filter(|_| self.contributors.contains(&sender)) else {
+        let Some(part) = self.check_part(context, scope, sender, part).filter(|_| self.contributors.contains(&sender))
+        else {
             return;
         };
         let shard_index = part.shard_index;
@@ -347,7 +355,7 @@ impl Reduction {
         sender: MemberId,
         part: GradientPart,
     ) -> Option<VerifiedShard> {
-        let mut part = self.check_part(context, sender, part)?;
+        let mut part = self.check_part(context, scope, sender, part)?;
         let shard = &mut self.shards[part.shard_index];
         if shard.owner != sender
             || shard.get_sum(Some(part.parent_digest)).is_some()
@@ -369,14 +377,19 @@ impl Reduction {
         None
     }
 
-    pub fn accept_sum(&mut self, context: &mut Context, VerifiedShard { part, result }: VerifiedShard) {
+    pub fn accept_sum(
+        &mut self,
+        context: &mut Context,
+        scope: &StepScope,
+        VerifiedShard { part, result }: VerifiedShard,
+    ) {
         let Some(shard) = self.shards.get_mut(part.shard_index).filter(|_| part.revision == self.revision) else {
             return;
         };
         shard.is_verifying = false;
         match result {
             Ok(bytes) => (shard.sum, self.has_started) = (Some((GradientPart { bytes, ..part }, context.now)), true),
-            Err(error) => context.report_invalid_tensor(shard.owner, error),
+            Err(error) => context.report_invalid_tensor(shard.owner, scope.tag.position.step, error),
         }
     }
 

@@ -321,7 +321,7 @@ impl StepWork {
     fn accept_shard(&mut self, context: &mut Context, shard: VerifiedShard) {
         let Some(reduction) = &mut self.reduction else { return };
         self.last_shard_time = Some(context.now);
-        reduction.accept_sum(context, shard);
+        reduction.accept_sum(context, &self.scope, shard);
         if !self.is_update_known {
             reduction.update_finished_matrices(context, &self.scope);
         }
