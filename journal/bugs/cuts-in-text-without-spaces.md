@@ -9,3 +9,4 @@
 - **Attempts:** The continuation after a letter first had a line break as its context, which gave XLM-RoBERTa a space
   before it.
 - **Test:** `test_cuts_in_text_without_spaces_keep_the_tokens` in `test_prepare.py`.
+  The expected failure `test_known_issue_unknown_characters_around_a_cut_give_one_token` shows the remaining difference.

@@ -200,6 +200,15 @@ def test_known_issue_unigram_ties_are_broken_as_in_transformers(tmp_path: Path) 
     assert tokens == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode("-" * 7)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each part of a document fuses its own unknown tokens")
+def test_known_issue_unknown_characters_around_a_cut_give_one_token(tmp_path: Path) -> None:
+    save_unigram_tokenizer(tmp_path / "model", tokenizer_class="T5Tokenizer", extra_ids=0)
+    text = "训练、" * 5000
+    write_files(tmp_path, {"a.txt": text})
+    tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    assert tokens == TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode(text)
+
+
 def test_unknown_tokenizer_class_is_named(tmp_path: Path) -> None:
     save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
     write_files(tmp_path, {"a.txt": PARAGRAPH})
