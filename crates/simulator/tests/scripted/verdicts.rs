@@ -14,6 +14,7 @@ use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::checkpoints::roll_back;
 use super::scheduled_changes::create_change;
+use super::withholding::quarantine_node;
 
 const MAX_DETECTION_STEP_COUNT: u64 = 50;
 const WRONG_RESULTS: [FaultKind; 6] =
@@ -128,6 +129,31 @@ fn remove_a_producer_with_several_steps_in_flight() {
     for result in [ResultKind::Activation, ResultKind::InputGradient, ResultKind::WeightGradient, ResultKind::ShardSum]
     {
         check_removal(config.clone(), 1, FaultKind::Scale, result);
+    }
+}
+
+#[test]
+fn reach_a_verdict_in_a_stage_of_three_with_quarantined_replicas() {
+    for (quarantined_count, result) in [
+        (1, ResultKind::Activation),
+        (1, ResultKind::InputGradient),
+        (1, ResultKind::WeightGradient),
+        (1, ResultKind::ShardSum),
+        (2, ResultKind::Activation),
+        (2, ResultKind::WeightGradient),
+    ] {
+        println!("wrong {result} with {quarantined_count} quarantined replicas");
+        let mut cluster = TestCluster::form(create_config(3, 3));
+        let replicas = cluster.list_replicas(1);
+        replicas[1..=quarantined_count].iter().for_each(|index| quarantine_node(&mut cluster, *index));
+        let (faulty_id, first_step) = (cluster.get_member_id(replicas[0]).unwrap(), cluster.ledger.get_saved_step());
+        inject_fault(&mut cluster, replicas[0], ArithmeticFault { result: Some(result), ..FaultKind::SignFlip.into() });
+        cluster.wait_until(|cluster| {
+            !cluster.ledger.verdicts.is_empty()
+                || cluster.ledger.get_saved_step() > first_step + MAX_DETECTION_STEP_COUNT
+        });
+        assert_eq!(Vec::from_iter(cluster.ledger.verdicts.keys()), [&faulty_id]);
+        assert!(!cluster.is_serving(replicas[1]));
     }
 }
 

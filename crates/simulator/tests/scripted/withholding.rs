@@ -1,10 +1,17 @@
 //! Replicas that withhold results or proofs lose their work, and leads that misreport lose their role.
 
-use shapeshift_protocol::Message;
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use shapeshift_protocol::io::TICK_INTERVAL;
 use shapeshift_protocol::ledger::QuarantineCause;
 use shapeshift_protocol::message::{
-    ControlMessage, ResultItem, StageReport, StepBody, TensorKind, TransferMessage, VerificationMessage,
+    Challenge, ControlMessage, ResultId, ResultItem, StageReport, StepBody, TensorKind, TransferMessage,
+    VerificationMessage,
 };
+use shapeshift_protocol::version::Digest;
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 type MessageFilter = fn(&Message) -> bool;
@@ -12,6 +19,16 @@ type MessageFilter = fn(&Message) -> bool;
 fn list_quarantined_nodes(cluster: &TestCluster) -> Vec<(usize, QuarantineCause)> {
     let get_cause = |index| Some((index, cluster.ledger.get_quarantine_cause(cluster.get_member_id(index)?)?));
     (0..cluster.nodes.len()).filter_map(get_cause).collect()
+}
+
+/// Drops the evidence of node `index` until it is quarantined for that, and then delivers all messages again.
+pub(super) fn quarantine_node(cluster: &mut TestCluster, index: usize) {
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        sender != index || !matches!(message, Message::Verification(VerificationMessage::Evidence { .. }))
+    });
+    cluster.wait_until(|cluster| list_quarantined_nodes(cluster).contains(&(index, QuarantineCause::Withholding)));
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_for_steps(3);
 }
 
 /// Drops the messages of one replica of stage 1 that match `is_withheld`, while that replica claims to make progress.
@@ -75,9 +92,98 @@ fn quarantine_nobody_for_a_silent_checker() {
         cluster.wait_for_steps(1);
         assert_eq!(list_quarantined_nodes(&cluster), []);
     }
-    let timeout_counts =
-        cluster.list_replicas(2).into_iter().map(|index| cluster.get_status(index).verification.timeout_count);
-    assert!(timeout_counts.sum::<u64>() > 30);
+    assert!(count_timeouts(&cluster, 2) > 30);
+}
+
+#[test]
+fn quarantine_nobody_for_a_silent_checker_while_the_other_one_is_quarantined() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let [_, checker, absent] = cluster.list_replicas(1)[..] else { panic!("expected three replicas") };
+    quarantine_node(&mut cluster, absent);
+    let checker_ids = [checker, absent].map(|index| cluster.get_member_id(index).unwrap());
+    cluster.interceptor = Box::new(move |sender, _, message| match message {
+        Message::Verification(VerificationMessage::Approval { producer, result, .. }) => {
+            ![checker, absent].contains(&sender)
+                || checker_ids.contains(producer)
+                || !matches!(result.item, ResultItem::Tensor { .. })
+        }
+        _ => true,
+    });
+    let deadline = cluster.elapsed + Duration::from_secs(100);
+    while cluster.elapsed < deadline {
+        cluster.wait_for_steps(1);
+        assert_eq!(list_quarantined_nodes(&cluster), [(absent, QuarantineCause::Withholding)]);
+    }
+    assert!(count_timeouts(&cluster, 2) > 16, "{}", count_timeouts(&cluster, 2));
+}
+
+fn count_timeouts(cluster: &TestCluster, stage_index: usize) -> u64 {
+    let replicas = cluster.list_replicas(stage_index).into_iter();
+    replicas.map(|index| cluster.get_status(index).verification.timeout_count).sum()
+}
+
+/// The evidence of the fast replica arrives while its checkers still compute the weights of that step.
+#[test]
+fn approve_a_replica_that_starts_each_step_before_its_checkers() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    for index in cluster.list_replicas(0).into_iter().skip(1) {
+        cluster.set_job_duration(index, Duration::from_millis(400));
+    }
+    for _ in 0..100 {
+        cluster.wait_for_steps(1);
+        assert!(list_quarantined_nodes(&cluster).iter().all(|(_, cause)| *cause != QuarantineCause::Withholding));
+    }
+    assert_eq!(count_timeouts(&cluster, 1), 0);
+}
+
+#[test]
+fn prove_contributions_to_three_challengers_at_once() {
+    let mut config = create_config(3, 5);
+    (config.model.width, config.model.ffn_width) = (128, 256);
+    let mut cluster = TestCluster::form(config);
+    cluster.wait_for_steps(10);
+    let (producer, (message_sender, messages)) = (cluster.list_replicas(1)[0], mpsc::channel());
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        if sender == producer {
+            message_sender.send((recipient, message.clone())).unwrap();
+        }
+        true
+    });
+    let mut contributions = BTreeMap::new();
+    cluster.wait_until(|_| {
+        contributions.extend(messages.try_iter().filter_map(|(recipient, message)| {
+            let Message::Step(message) = message else { return None };
+            let (item, bytes) = message.body.get_result()?;
+            let result = ResultId { tag: message.tag, item, digest: Digest::from_content(bytes) };
+            matches!(item, ResultItem::Contribution { .. }).then_some((recipient, result))
+        }));
+        contributions.len() >= 3
+    });
+    cluster.set_job_duration(producer, TICK_INTERVAL / 5);
+    for (&challenger, &result) in &contributions {
+        let checker = cluster.get_member_id(challenger).unwrap();
+        let message = VerificationMessage::Challenge(Challenge { result, checker, seed: 1, is_urgent: true }).into();
+        cluster.handle_input(producer, Input::Message { peer: cluster.nodes[challenger].identity, message });
+    }
+    cluster.wait_for_steps(3);
+    let commitments = messages.try_iter().filter_map(|(recipient, message)| match message {
+        Message::Verification(VerificationMessage::Commitment { result, .. }) => Some((recipient, result)),
+        _ => None,
+    });
+    let commitments = commitments.filter(|(recipient, result)| contributions.get(recipient) == Some(result));
+    assert_eq!(BTreeMap::from_iter(commitments), contributions);
+}
+
+#[test]
+fn continue_a_quarantine_for_withholding_after_an_election() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let faulty = cluster.list_replicas(1)[1];
+    quarantine_node(&mut cluster, faulty);
+    let successor = cluster.list_replicas(0).into_iter().find(|index| cluster.leader != Some(*index));
+    (cluster.leader, cluster.term) = (successor, cluster.term + 1);
+    cluster.run_for(Duration::from_secs(120));
+    assert_eq!(list_quarantined_nodes(&cluster), [(faulty, QuarantineCause::Withholding)]);
+    cluster.wait_until(|cluster| cluster.is_serving(faulty));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 pub(super) use self::links::is_link_planned;
 pub(super) use self::prediction::StepTiming;
 use self::prediction::{PeakDelays, is_step_shorter_without};
+use self::withholding::MIN_INCIDENT_DURATION;
 pub(super) use self::withholding::{WithholdingIncidents, find_blocked_links};
 use super::responsiveness::CONFIRMATION_DURATION;
 use crate::ledger::{Ledger, MemberId, QuarantineCause};
@@ -61,7 +62,12 @@ impl Quarantines {
     pub fn from_ledger(ledger: &Ledger, now: Instant) -> Self {
         let mut quarantines = Self::default();
         for (member_id, cause) in ledger.members.iter().filter_map(|(id, member)| Some((*id, member.quarantine?))) {
-            quarantines.record_suspicion(now, member_id, cause, MIN_DURATION);
+            // Other causes are reported again while they last, whereas a member without work withholds nothing.
+            let min_duration = match cause {
+                QuarantineCause::Withholding => MIN_INCIDENT_DURATION + MIN_DURATION_AFTER_STALL,
+                _ => MIN_DURATION,
+            };
+            quarantines.record_suspicion(now, member_id, cause, min_duration);
         }
         quarantines
     }

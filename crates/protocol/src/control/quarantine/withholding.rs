@@ -13,7 +13,7 @@ use crate::ledger::{Ledger, MemberId};
 use crate::message::MemberSummary;
 
 /// A first incident keeps a link broken for this long, and each further one of the sender four times as long.
-const MIN_INCIDENT_DURATION: Duration = Duration::from_secs(120);
+pub(super) const MIN_INCIDENT_DURATION: Duration = Duration::from_secs(120);
 /// Incidents are forgotten this long after their end, and last at most this long.
 const RETENTION_DURATION: Duration = Duration::from_secs(86_400);
 

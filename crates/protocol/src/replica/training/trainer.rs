@@ -109,6 +109,7 @@ impl Trainer {
         for step in self.steps.keys().copied().collect::<Vec<_>>() {
             self.advance_step(context, chain, step);
         }
+        self.verifier.check_early_evidence(context, &self.steps);
     }
 
     fn open_step(&mut self, tag: StepTag, context: &Context) -> &mut StepWork {

@@ -26,6 +26,17 @@ struct PendingChallenge {
     challenge: Challenge,
     deadline: Deadline,
     transcript_digest: Option<Digest>,
+    /// Two operators that could check the producer have work, so one faulty checker cannot fail every challenge.
+    has_two_working_checkers: bool,
+    /// This node is the checker, and has found the result wrong.
+    is_disputed: bool,
+}
+
+impl PendingChallenge {
+    /// Whether a timeout counts against the producer.
+    fn blames_producer(&self) -> bool {
+        self.has_two_working_checkers || (is_reduction_part(self.challenge.result.item.get_kind()) && !self.is_disputed)
+    }
 }
 
 /// The sampling of one producer's results of one kind.
@@ -106,18 +117,30 @@ impl Challenger {
             return None;
         }
         let mut checkers = ledger.list_checkers(producer);
-        checkers.retain(|checker| ledger.is_available(*checker));
-        // Nobody could settle a dispute between only two operators.
+        // Nobody could settle a dispute between only two operators. A quarantined one votes.
         if ledger.count_operators(checkers.iter().copied()) < 2 {
             return None;
         }
+        let is_working = |checker: &MemberId| ledger.is_available(*checker);
+        let has_two_working_checkers = ledger.count_operators(checkers.iter().copied().filter(is_working)) >= 2;
         checkers
             .retain(|id| if is_reduction_part(key.1) { *id == member_id } else { Some(*id) != sampler.failed_checker });
-        let (rng, is_urgent) = (&mut context.environment.rng, self.omissions.get_score(key) >= URGENT_OMISSION_SCORE);
+        if checkers.iter().any(is_working) {
+            checkers.retain(is_working);
+        }
+        let is_urgent = self.omissions.get_score(key) >= URGENT_OMISSION_SCORE
+            || (!has_two_working_checkers && sampler.failed_checker.is_some());
+        let rng = &mut context.environment.rng;
         let challenge = Challenge { result, checker: *checkers.choose(rng)?, seed: rng.random(), is_urgent };
         context.send(producer, VerificationMessage::Challenge(challenge).into());
         let deadline = Deadline::new(context, result);
-        sampler.pending = Some(PendingChallenge { challenge, deadline, transcript_digest: None });
+        sampler.pending = Some(PendingChallenge {
+            challenge,
+            deadline,
+            transcript_digest: None,
+            has_two_working_checkers,
+            is_disputed: false,
+        });
         sampler.last_order = result.get_order();
         self.challenge_count += 1;
         Some(())
@@ -168,13 +191,17 @@ impl Challenger {
         Some(())
     }
 
+    pub fn record_dispute(&mut self, producer: MemberId, result: ResultId) {
+        self.find_pending(producer, result).into_iter().for_each(|pending| pending.is_disputed = true);
+    }
+
     pub fn expire_challenges(&mut self, context: &mut Context) {
         for (key, sampler) in &mut self.samplers {
             if let Some(pending) = sampler.pending.take_if(|pending| pending.deadline.has_passed(context)) {
                 sampler.schedule.draw_interval(context, true);
                 sampler.failed_checker = Some(pending.challenge.checker);
                 self.timeout_count += 1;
-                if pending.deadline.has_used_all_steps(context) {
+                if pending.deadline.has_used_all_steps(context) && pending.blames_producer() {
                     self.omissions.record_omission(*key);
                 }
             }

@@ -11,7 +11,7 @@ use super::{VerificationJobResult, submit_verification_job};
 use crate::context::Context;
 use crate::event::Event;
 use crate::ledger::{MemberId, Offense};
-use crate::message::{ResultItem, VerificationMessage};
+use crate::message::{ResultId, ResultItem, VerificationMessage};
 use crate::replica::training::record::StepRecord;
 
 /// Bounds the jobs of one sender that are running, or have finished since the last save or abort.
@@ -24,6 +24,14 @@ pub(crate) struct CheckOutput {
     sender: MemberId,
     evidence: Evidence,
     check: Result<Check, JobError>,
+}
+
+impl CheckOutput {
+    /// Returns the producer and the result of the claim, if the check contradicts it.
+    pub(super) fn find_disputed_result(&self) -> Option<(MemberId, ResultId)> {
+        let is_wrong = self.check.as_ref().is_ok_and(|check| check.finding == Finding::Wrong);
+        is_wrong.then_some((self.evidence.claim.producer, self.evidence.claim.result))
+    }
 }
 
 #[derive(Default)]

@@ -23,7 +23,7 @@ impl Deadline {
     pub fn new(context: &Context, ResultId { tag, item, .. }: ResultId) -> Self {
         let is_contribution = matches!(item, ResultItem::Contribution { .. });
         let step_count = if is_contribution { CONTRIBUTION_PROOF_STEP_COUNT } else { PROOF_STEP_COUNT };
-        Self { start_time: context.now, last_step: tag.position.step + step_count, attempt: tag.attempt }
+        Self { start_time: context.now, last_step: tag.position.step.saturating_add(step_count), attempt: tag.attempt }
     }
 
     /// Whether training has continued without an abort for all steps that the proof may take.

@@ -1,12 +1,14 @@
 //! Verifies samples of training results by recomputation (`docs/verification.md`, `journal/verified-work.md`).
 //!
-//! No step waits for anything here. A party that lacks a version, an input or an answer does nothing, which most
-//! functions express by returning `None`; the challenger then samples again.
+//! No step waits for anything here. A checker that is behind the sender holds the evidence until it has the step's
+//! weights. Otherwise a party that lacks a version, an input or an answer does nothing, which most functions express by
+//! returning `None`; the challenger then samples again.
 
 mod challenger;
 mod checker;
 mod claim;
 mod deadline;
+mod early_evidence;
 mod evidence;
 mod omissions;
 mod prover;
@@ -22,10 +24,13 @@ use shapeshift_model::compute::{Job, JobError};
 use self::challenger::Challenger;
 use self::checker::{CheckOutput, Checker};
 use self::claim::Statement;
+use self::deadline::Deadline;
+use self::early_evidence::{EarlyEvidence, ReceivedEvidence};
 use self::evidence::EvidenceAssembler;
 use self::prover::{Prover, SketchOutput};
 use self::retained_steps::RetainedSteps;
 use self::votes::VoteCollector;
+use super::record::StepRecord;
 use super::step::StepWork;
 use crate::context::Context;
 use crate::io::{JobLane, JobPriority};
@@ -62,6 +67,7 @@ pub(in crate::replica) struct Verifier {
     checker: Checker,
     votes: VoteCollector,
     assembler: EvidenceAssembler,
+    early_evidence: EarlyEvidence,
     retained_steps: RetainedSteps,
 }
 
@@ -99,6 +105,43 @@ impl Verifier {
         context.free_buffers(work);
     }
 
+    fn find_record(
+        &self,
+        context: &Context,
+        open_steps: &BTreeMap<u64, StepWork>,
+        tag: StepTag,
+    ) -> Option<Arc<StepRecord>> {
+        let work = open_steps.get(&tag.position.step).filter(|work| work.scope.tag == tag);
+        let record = work.and_then(|work| work.create_record(context));
+        record.map(Arc::new).or_else(|| self.retained_steps.find_record(tag).cloned())
+    }
+
+    /// Starts the check of `received`, or holds it while this node lacks weights that the check needs.
+    fn check_evidence(
+        &mut self,
+        context: &mut Context,
+        open_steps: &BTreeMap<u64, StepWork>,
+        received: ReceivedEvidence,
+    ) {
+        let claim = &received.evidence.claim;
+        // The passes of a stale stage start before the parent exists, which the check of a reduction part needs.
+        let needs_parent = !matches!(claim.result.item, ResultItem::Tensor { .. });
+        let record = self.find_record(context, open_steps, claim.result.tag);
+        let Some(record) = record.filter(|record| record.parent.is_some() || !needs_parent) else {
+            return self.early_evidence.add_evidence(received);
+        };
+        if received.sender == claim.producer {
+            self.challenger.sample_own_contribution(context, &record, claim);
+        }
+        self.checker.start_check(context, &record, (received.sender, received.is_urgent), received.evidence);
+    }
+
+    pub(super) fn check_early_evidence(&mut self, context: &mut Context, open_steps: &BTreeMap<u64, StepWork>) {
+        for received in self.early_evidence.take_unexpired(context) {
+            self.check_evidence(context, open_steps, received);
+        }
+    }
+
     pub(super) fn handle_message(
         &mut self,
         context: &mut Context,
@@ -106,15 +149,10 @@ impl Verifier {
         sender: MemberId,
         message: VerificationMessage,
     ) -> Option<()> {
-        let find_record = |context: &Context, tag: StepTag| {
-            let work = open_steps.get(&tag.position.step).filter(|work| work.scope.tag == tag);
-            let record = work.and_then(|work| work.create_record(context));
-            record.map(Arc::new).or_else(|| self.retained_steps.find_record(tag).cloned())
-        };
         match message {
             _ if !context.ledger.verifies_work() || !context.ledger.is_replica(sender) => {}
             VerificationMessage::Challenge(challenge) => {
-                let record = find_record(context, challenge.result.tag)?;
+                let record = self.find_record(context, open_steps, challenge.result.tag)?;
                 self.prover.accept_challenge(context, record, sender, challenge)?
             }
             VerificationMessage::Commitment { result, digest, norms } => {
@@ -124,7 +162,7 @@ impl Verifier {
                 self.prover.open_term(context, sender, result, term_index)?
             }
             VerificationMessage::SignatureRequest(result) => {
-                find_record(context, result.tag)?.find_own_result(context, result, sender)?;
+                self.find_record(context, open_steps, result.tag)?.find_own_result(context, result, sender)?;
                 let signature = Statement::Result(result).create_signature(context);
                 context.send(sender, VerificationMessage::ResultSignature { result, signature }.into());
             }
@@ -135,11 +173,8 @@ impl Verifier {
                 let stream =
                     context.ledger.replicas[context.stage_index].contains(&sender).then_some((sender, is_urgent))?;
                 let evidence = self.assembler.add_part(context, stream, (offset, byte_count), &bytes)?;
-                let record = find_record(context, evidence.claim.result.tag)?;
-                if sender == evidence.claim.producer {
-                    self.challenger.sample_own_contribution(context, &record, &evidence.claim);
-                }
-                self.checker.start_check(context, &record, stream, evidence)?
+                let deadline = Deadline::new(context, evidence.claim.result);
+                self.check_evidence(context, open_steps, ReceivedEvidence { sender, is_urgent, evidence, deadline })
             }
             VerificationMessage::Approval { producer, result, signature } if producer == context.member_id => {
                 self.prover.forward_approval(context, sender, result, signature)
@@ -156,8 +191,13 @@ impl Verifier {
 
     pub fn handle_job_result(&mut self, context: &mut Context, result: VerificationJobResult) {
         match result {
-            VerificationJobResult::Sketched(output) => _ = self.prover.add_sketch(context, output),
-            VerificationJobResult::Checked(output) => self.checker.finish_check(context, *output),
+            VerificationJobResult::Sketched(output) => self.prover.finish_sketch_job(context, output),
+            VerificationJobResult::Checked(output) => {
+                if let Some((producer, result)) = output.find_disputed_result() {
+                    self.challenger.record_dispute(producer, result);
+                }
+                self.checker.finish_check(context, *output)
+            }
         }
     }
 

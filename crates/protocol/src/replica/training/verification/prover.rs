@@ -19,8 +19,10 @@ use crate::message::{Challenge, ResultId, StepTag, VerificationMessage};
 use crate::replica::training::record::StepRecord;
 use crate::version::Digest;
 
-/// Bounds the contributions that are being proved, each of which has a gradient sum.
+/// Bounds the contributions that are being proved, each of which has a gradient sum. Further proofs wait.
 const MAX_SKETCH_JOB_COUNT: usize = 2;
+/// A busy processor starts no idle job, so these must leave room for an urgent proof.
+const MAX_IDLE_SKETCH_JOB_COUNT: usize = 1;
 /// Bound the rate at which one challenger can make this node repeat all passes of a step.
 const CONTRIBUTION_INTERVAL_STEPS: u64 = 3;
 const CONTRIBUTION_BURST_STEPS: u64 = 9;
@@ -38,6 +40,8 @@ struct Draft {
     record: Option<Arc<StepRecord>>,
     function_digest: Digest,
     output: Bytes,
+    /// The proof of a contribution has not submitted its first job yet.
+    is_queued: bool,
     /// For a contribution, the sketch of each microbatch so far.
     sketches: Vec<Sketch>,
     /// The sum of those microbatches and its sketch, until all are done.
@@ -55,6 +59,7 @@ struct Proof {
 pub(crate) struct SketchOutput {
     challenger: MemberId,
     result: ResultId,
+    is_urgent: bool,
     sum_sketch: Result<Sketch, JobError>,
 }
 
@@ -62,7 +67,8 @@ pub(crate) struct SketchOutput {
 pub(super) struct Prover {
     /// The last challenge of each challenger and kind.
     proofs: BTreeMap<(MemberId, ResultKind), Proof>,
-    sketch_job_count: usize,
+    /// The running jobs, by whether they are urgent.
+    sketch_job_counts: [usize; 2],
     /// The first step of which each challenger may challenge another contribution.
     contribution_due_steps: BTreeMap<MemberId, u64>,
     /// The signatures that urgent proofs have waited for in vain.
@@ -90,7 +96,7 @@ impl Proof {
             projection: ShardProjection { blocks: record.reduction.find_shard(result.item)?.1.clone(), seed },
         };
         submit_verification_job(context, is_urgent, job, move |sum_sketch| {
-            VerificationJobResult::Sketched(SketchOutput { challenger, result, sum_sketch })
+            VerificationJobResult::Sketched(SketchOutput { challenger, result, is_urgent, sum_sketch })
         });
         Some(true)
     }
@@ -151,7 +157,6 @@ impl Prover {
         let (result, key) = (challenge.result, (challenger, challenge.result.item.get_kind()));
         let is_contribution = key.1 == ResultKind::WeightGradient;
         if self.proofs.get(&key).is_some_and(|previous| previous.challenge.result.get_order() >= result.get_order())
-            || (is_contribution && self.sketch_job_count >= MAX_SKETCH_JOB_COUNT)
             || (is_contribution && challenger != challenge.checker)
             || !context.ledger.may_check_work(challenge.checker, context.member_id)
         {
@@ -166,34 +171,63 @@ impl Prover {
                 (*due_step).clamp(step.saturating_sub(CONTRIBUTION_BURST_STEPS), step + CONTRIBUTION_INTERVAL_STEPS);
             (*due_step <= step).then(|| *due_step += CONTRIBUTION_INTERVAL_STEPS)?;
         }
-        let partial_sum = is_contribution.then(Default::default);
         let draft = Some(Draft {
             record: Some(record),
             function_digest,
             output,
+            is_queued: is_contribution,
             sketches: Vec::new(),
-            partial_sum,
+            partial_sum: None,
             term_index: None,
             inputs: Vec::new(),
         });
         let proof = Proof { challenge, deadline: Deadline::new(context, result), draft };
         self.proofs.insert(key, proof).into_iter().for_each(|previous| self.drop_proof(context, previous));
-        let proof = self.proofs.get_mut(&key)?;
         if !is_contribution {
-            return proof.request_signatures(context);
+            return self.proofs.get_mut(&key)?.request_signatures(context);
         }
-        self.sketch_job_count += usize::from(proof.advance_sketches(context, challenger)?);
+        self.start_queued_proofs(context);
         Some(())
     }
 
-    pub fn add_sketch(&mut self, context: &mut Context, output: SketchOutput) -> Option<()> {
-        self.sketch_job_count -= 1;
-        let (proof, sum_sketch) = (self.find_proof(output.challenger, output.result)?, output.sum_sketch.ok()?);
+    /// Starts as many proofs of contributions as the job limits allow: urgent ones first, then those of older steps.
+    fn start_queued_proofs(&mut self, context: &mut Context) {
+        while self.sketch_job_counts.iter().sum::<usize>() < MAX_SKETCH_JOB_COUNT {
+            let allows_idle_job = self.sketch_job_counts[0] < MAX_IDLE_SKETCH_JOB_COUNT;
+            let queued_proofs = self.proofs.iter_mut().filter(|(_, proof)| {
+                proof.draft.as_ref().is_some_and(|draft| draft.is_queued)
+                    && (proof.challenge.is_urgent || allows_idle_job)
+            });
+            let Some((&(challenger, _), proof)) =
+                queued_proofs.min_by_key(|(_, proof)| (!proof.challenge.is_urgent, proof.challenge.result.get_order()))
+            else {
+                return;
+            };
+            if let Some(draft) = &mut proof.draft {
+                (draft.is_queued, draft.partial_sum) = (false, Some(Default::default()));
+            }
+            let has_job = proof.advance_sketches(context, challenger) == Some(true);
+            self.sketch_job_counts[usize::from(proof.challenge.is_urgent)] += usize::from(has_job);
+        }
+    }
+
+    pub fn finish_sketch_job(&mut self, context: &mut Context, output: SketchOutput) {
+        let count_index = usize::from(output.is_urgent);
+        if self.add_sketch(context, output) != Some(true) {
+            self.sketch_job_counts[count_index] -= 1;
+            self.start_queued_proofs(context);
+        }
+    }
+
+    /// Returns whether the proof has submitted another job.
+    fn add_sketch(&mut self, context: &mut Context, output: SketchOutput) -> Option<bool> {
+        let proof = self.find_proof(output.challenger, output.result);
+        let proof = proof.filter(|proof| proof.challenge.is_urgent == output.is_urgent)?;
+        let sum_sketch = output.sum_sketch.ok()?;
         let (draft, mut sketch) = (proof.draft.as_mut()?, sum_sketch.clone());
         sketch.add_multiple(-1.0, &std::mem::replace(&mut draft.partial_sum.as_mut()?.1, sum_sketch));
         draft.sketches.push(sketch);
-        self.sketch_job_count += usize::from(proof.advance_sketches(context, output.challenger)?);
-        Some(())
+        proof.advance_sketches(context, output.challenger)
     }
 
     pub fn open_term(

@@ -84,8 +84,9 @@ impl SampleSchedule {
         let owners = work.get_reduction_record().shards.iter().map(|(owner, _)| *owner);
         let mut checkers = BTreeSet::from_iter(ledger.list_checkers(producer));
         let has_owner = owners.clone().any(|owner| checkers.contains(&owner));
+        let recipients = BTreeSet::from_iter(ledger.get_update_recipients(stage_index));
         checkers
-            .retain(|id| if has_owner { owners.clone().any(|owner| owner == *id) } else { ledger.is_available(*id) });
+            .retain(|id| if has_owner { owners.clone().any(|owner| owner == *id) } else { recipients.contains(id) });
         let is_primary = checkers.range(producer..).chain(&checkers).next() == Some(&member_id);
         let factor = if is_primary || self.is_retry {
             1
