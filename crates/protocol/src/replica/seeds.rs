@@ -237,6 +237,8 @@ impl SeedExchange {
         if !is_initial {
             return chain.apply_fold(context, derivation, &seeds, kind);
         }
+        // The tip can only be the initial weights of an aborted attempt, which must not become an ancestor.
+        chain.clear(context);
         let weights = self.initial_weights.clone().unwrap_or(InitialWeights::Seed(seeds.remove(0)));
         let job = match weights {
             InitialWeights::Seed(seed) => DeriveJob::Initialize(seed),

@@ -201,3 +201,32 @@ fn resume_a_download_that_the_first_release_began() {
     assert_eq!(Vec::from_iter(requested_indices.try_iter()), expected_indices);
     assert!(!cluster.read_disk(index).logs.contains_key("download.log"));
 }
+
+/// A stale stage would take the aborted weights for the version of step 0, and run the passes of early steps on them.
+#[test]
+fn discard_initial_weights_that_are_finished_after_their_abort() {
+    let mut cluster = TestCluster::start(create_config(2, 3));
+    for _ in 0..cluster.run.count_formation_volunteers() {
+        cluster.invite_node(true);
+    }
+    let slow = 2;
+    cluster.interceptor =
+        Box::new(move |_, recipient, message| recipient != slow || !matches!(message, Message::Transfer(_)));
+    for index in 0..cluster.nodes.len() {
+        cluster.set_job_duration(index, Duration::from_secs(if index == slow { 30 } else { 2 }));
+    }
+    cluster
+        .wait_until(|cluster| cluster.ledger.rotation.as_ref().is_some_and(|it| !it.seed_commitments.contains(&None)));
+    cluster.run_for(Duration::from_millis(500));
+    cluster.set_job_duration(slow, Duration::ZERO);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.wait_until(|cluster| cluster.ledger.saved.is_some());
+    let saved_position = cluster.ledger.get_saved_position();
+    assert!(saved_position.is_some_and(|position| position.epoch > 0));
+    cluster.written_bytes = Some(Vec::new());
+    cluster.wait_until(|cluster| cluster.get_status(slow).held_position == saved_position);
+    let events = cluster.written_bytes.iter().flatten().map(|bytes| String::from_utf8_lossy(bytes));
+    let versions = Vec::from_iter(events.filter(|event| event.starts_with("VersionComputed")));
+    assert!(versions.iter().any(|event| event.contains("attempt: 0")), "{versions:?}");
+    assert!(versions.len() >= 2 && versions.iter().all(|event| event.contains("parent: None")), "{versions:?}");
+}
