@@ -59,6 +59,8 @@ impl Ledger {
             Feature::BoundaryFolds => self.abort_attempt(),
             Feature::SafetyRules => {
                 self.convert_checkpoints();
+                let member_ids: Vec<_> = self.members.keys().copied().collect();
+                member_ids.into_iter().for_each(|member_id| self.record_checkpoint_exposure(member_id));
                 // All replicas must sign the same record of an update, with or without its count of ignored targets.
                 self.abort_attempt();
             }

@@ -30,6 +30,15 @@ impl Contact {
     pub fn has_bounded_addresses(&self) -> bool {
         crate::are_addresses_bounded(&self.addresses)
     }
+
+    /// Appends those of `addresses` that the contact lacks.
+    pub fn add_addresses<'a>(&mut self, addresses: impl IntoIterator<Item = &'a String>) {
+        for address in addresses {
+            if !self.addresses.contains(address) {
+                self.addresses.push(address.clone());
+            }
+        }
+    }
 }
 
 /// Everything that is fixed when a run is created. It contains no weights and no secrets.

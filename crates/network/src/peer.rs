@@ -146,11 +146,13 @@ struct State {
 }
 
 impl State {
-    /// Returns the entry of `id`, for which a full table evicts its least recently used inactive entry.
+    /// Returns the entry of `id`, for which a full table evicts its least recently used inactive entry. Entries
+    /// with addresses go last, because nothing announces them again.
     fn get_or_insert_peer(&mut self, id: PeerId) -> Option<&mut Peer> {
         if self.peers.len() >= MAX_PEER_COUNT && !self.peers.contains_key(&id) {
             let inactive_peers = self.peers.iter().filter(|(id, _)| !self.active_peers.contains(*id));
-            let evicted = *inactive_peers.min_by_key(|(_, peer)| peer.last_request_time)?.0;
+            let evicted =
+                *inactive_peers.min_by_key(|(_, peer)| (!peer.addresses.is_empty(), peer.last_request_time))?.0;
             self.peers.remove(&evicted);
         }
         Some(self.peers.entry(id).or_default())

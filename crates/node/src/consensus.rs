@@ -49,7 +49,9 @@ pub(crate) fn start_consensus(driver: &Driver, genesis: Arc<Genesis>) -> Result<
         _ => Generation::from_genesis(genesis.voters.iter().map(|voter| voter.public_key.0)),
     };
     let directory = driver.directory.get_consensus_path(generation.number);
-    let witnessed_index = driver.node.get_ledger().map_or(0, |ledger| ledger.index);
+    // A first voter that has lost its ledger must not help to form the run a second time.
+    let min_index = u64::from(driver.contact_files.has_run_begun());
+    let witnessed_index = driver.node.get_ledger().map_or(0, |ledger| ledger.index).max(min_index);
     let config = ConsensusConfig { witnessed_index, ..ConsensusConfig::new(driver.identity.0, generation) };
     let file_system = driver.disk_emulator.wrap_file_system(OsFileSystem::open(directory)?);
     let (transport, handle) = (driver.transport.clone(), driver.handle.clone());

@@ -30,6 +30,11 @@ impl NodeDirectory {
         self.0.join("genesis.json")
     }
 
+    /// The addresses of the voters that the node last knew.
+    pub fn get_contacts_path(&self) -> PathBuf {
+        self.0.join("contacts.json")
+    }
+
     /// The stage's versions and the copy of the ledger.
     pub fn get_state_path(&self) -> PathBuf {
         self.0.join("state")

@@ -20,6 +20,7 @@ use crate::breakpoint::Breakpoints;
 use crate::capacity::{check_memory_limits, estimate_disk_bytes};
 use crate::compute::ComputePool;
 use crate::consensus;
+use crate::contacts::ContactFiles;
 use crate::directory::NodeDirectory;
 use crate::disk::StorageThread;
 use crate::error::NodeError;
@@ -61,6 +62,7 @@ pub(crate) struct Driver {
     pub recorder: Option<Recorder>,
     pub tensorboard: Option<TensorBoardLog>,
     pub addresses: Vec<String>,
+    pub contact_files: ContactFiles,
     pub state: DriverState,
 }
 
@@ -201,6 +203,7 @@ impl Driver {
             }
             if let Some(ledger) = self.node.get_ledger() {
                 self.transport.network.require_protocol_version(ledger.get_protocol_version());
+                self.contact_files.follow_ledger(ledger);
             }
             let addresses = self.transport.network.get_local_addresses();
             if addresses != self.addresses {
@@ -242,7 +245,13 @@ impl Driver {
                 }
             }
             Output::GenesisReceived(genesis) => {
-                self.node.set_machine_claim(build_machine_claim(&genesis.config, &self.settings, &self.directory.0)?);
+                let details = self.node.get_introduction_details();
+                self.node.set_machine_claim(build_machine_claim(
+                    &genesis,
+                    &details,
+                    &self.settings,
+                    &self.directory.0,
+                )?);
                 self.transport.configure_run(&genesis);
             }
             Output::Admitted { genesis, stage_index } => self.start_stage(genesis, stage_index)?,

@@ -9,6 +9,7 @@ mod capacity;
 mod compute;
 mod confirmed_progress;
 mod consensus;
+mod contacts;
 pub mod control;
 mod dataset;
 mod directory;

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use shapeshift_kernels::{MatrixView, MatrixViewMut, multiply_matrices};
 use shapeshift_model::get_encoded_byte_count;
-use shapeshift_protocol::RunConfig;
+use shapeshift_protocol::admission::IntroductionDetails;
+use shapeshift_protocol::feature::Feature;
 use shapeshift_protocol::ledger::admission::{InvitationToken, MachineClaim, compute_region_id};
+use shapeshift_protocol::{Genesis, RunConfig};
 
 use crate::capacity::check_capacity;
 use crate::error::NodeError;
@@ -19,25 +21,31 @@ const OPERATIONS_PER_PARAMETER: f64 = 6.0;
 /// The speed of the passes relative to that of a matrix product.
 const PASS_EFFICIENCY: f64 = 0.6;
 
-/// Fails if the machine cannot hold the smaller half of the stages that its invitation permits.
+/// Fails if the draw could give the machine a stage that it cannot hold.
 pub(crate) fn build_machine_claim(
-    config: &RunConfig,
+    genesis: &Genesis,
+    details: &IntroductionDetails,
     settings: &NodeSettings,
     directory: &Path,
 ) -> Result<MachineClaim, NodeError> {
+    let config = &genesis.config;
+    let permitted_stages = list_permitted_stages(config, details, settings.invitation.as_deref());
+    if genesis.get_protocol_version().max(details.protocol_version) < Feature::MachineClaims.get_protocol_version() {
+        // The draw ignores the claim.
+        check_capacity(config, settings, directory, &permitted_stages)?;
+    }
     Ok(MachineClaim {
-        max_parameter_count: find_parameter_limit(config, settings, directory)?,
+        max_parameter_count: find_parameter_limit(config, settings, directory, permitted_stages)?,
         tokens_per_second: Some(estimate_tokens_per_second(config, settings) as u32),
         region_id: settings.region.as_deref().map(compute_region_id),
         requested_stage: settings.supervision.as_ref().and_then(|supervision| supervision.requested_stage),
     })
 }
 
-fn list_permitted_stages(config: &RunConfig, invitation: Option<&str>) -> Vec<usize> {
-    let token = invitation.and_then(|text| text.parse::<InvitationToken>().ok());
-    let is_open = token.is_some_and(|token| !token.get_terms().is_vetted);
-    let stage_count = config.model.stage_count;
-    (0..stage_count).filter(|index| !is_open || !config.placement.is_guarded(*index, stage_count)).collect()
+fn list_permitted_stages(config: &RunConfig, details: &IntroductionDetails, invitation: Option<&str>) -> Vec<usize> {
+    let terms = invitation.and_then(|text| text.parse::<InvitationToken>().ok()).map(|token| token.get_terms());
+    let vetter_stages = terms.and_then(|terms| details.vetter_stages.get(&terms.get_vetter()?));
+    config.list_permitted_stages(terms.is_none_or(|terms| terms.is_vetted), vetter_stages)
 }
 
 /// Returns the highest limit under which every stage that the draw can give fits, or `None` if no limit is needed.
@@ -45,8 +53,8 @@ fn find_parameter_limit(
     config: &RunConfig,
     settings: &NodeSettings,
     directory: &Path,
+    permitted_stages: Vec<usize>,
 ) -> Result<Option<u64>, NodeError> {
-    let permitted_stages = list_permitted_stages(config, settings.invitation.as_deref());
     let (mut claim, mut stages) = (MachineClaim::default(), permitted_stages.clone());
     while let Err(error) = check_capacity(config, settings, directory, &stages) {
         let largest_count = stages.iter().map(|index| config.count_stage_parameters(*index)).max();
@@ -95,7 +103,7 @@ fn measure_core_speed() -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use shapeshift_protocol::{Genesis, GenesisContents};
+    use shapeshift_protocol::{GenesisContents, SecretKey};
 
     use super::*;
     use crate::settings::{Limits, Supervision};
@@ -106,8 +114,44 @@ mod tests {
         let genesis = Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce });
         let open_token = InvitationToken::new_open(&genesis, [1; 32], 0);
         let vetted_token = InvitationToken::new_vetted(&genesis, open_token.get_terms().key, 0);
-        assert_eq!(list_permitted_stages(&genesis.config, Some(&open_token.to_string())), [1]);
-        assert_eq!(list_permitted_stages(&genesis.config, Some(&vetted_token.to_string())).len(), 32);
+        assert_eq!(list_permitted_stages(&genesis.config, &Default::default(), Some(&open_token.to_string())), [1]);
+        assert_eq!(
+            list_permitted_stages(&genesis.config, &Default::default(), Some(&vetted_token.to_string())).len(),
+            32
+        );
+    }
+
+    /// Returns a run whose stages 0 and 3 are too large for the returned settings.
+    fn create_unequal_run(protocol_version: u32) -> (Genesis, NodeSettings) {
+        let (mut config, founders, voters, dataset_digest, nonce): (RunConfig, _, _, _, _) = Default::default();
+        (config.model.stage_count, config.model.vocabulary_size) = (4, 200_000);
+        let disk_bytes = Some(crate::estimate_disk_bytes(&config, 1) + (1 << 20));
+        let settings = NodeSettings { limits: Limits { disk_bytes, ..Limits::default() }, ..NodeSettings::default() };
+        let contents = GenesisContents { config, founders, voters, dataset_digest, nonce };
+        (Genesis::with_protocol_version(contents, protocol_version), settings)
+    }
+
+    #[test]
+    fn requires_every_stage_to_fit_until_the_draw_respects_claims() {
+        let protocol_version = Feature::MachineClaims.get_protocol_version();
+        let (genesis, settings) = create_unequal_run(protocol_version - 1);
+        let build_claim = |details| build_machine_claim(&genesis, &details, &settings, &std::env::temp_dir());
+        assert!(build_claim(IntroductionDetails::default()).is_err());
+        let claim = build_claim(IntroductionDetails { protocol_version, ..Default::default() }).unwrap();
+        assert_eq!(claim.list_holdable_stages(&genesis.config, vec![0, 1, 2, 3]), [1, 2]);
+    }
+
+    #[test]
+    fn checks_the_stages_of_the_vetter() {
+        let (genesis, mut settings) = create_unequal_run(shapeshift_protocol::feature::PROTOCOL_VERSION);
+        let [vetter, operator] = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
+        let token = InvitationToken::from_vetter(&genesis, &vetter, operator.get_public_key(), 0);
+        settings.invitation = Some(token.to_string());
+        for (stage_index, is_holdable) in [(1, true), (3, false)] {
+            let vetter_stages = [(vetter.get_public_key(), [stage_index].into())].into();
+            let details = IntroductionDetails { vetter_stages, ..Default::default() };
+            assert_eq!(build_machine_claim(&genesis, &details, &settings, &std::env::temp_dir()).is_ok(), is_holdable);
+        }
     }
 
     #[test]

@@ -22,7 +22,10 @@ const FORMAT_VERSION: u32 = 1;
 pub struct NodeSettings {
     /// The invitation token, kept so that a node whose state is lost can find its run again.
     pub invitation: Option<String>,
-    /// The UDP address to bind. `None` is a free port.
+    /// The text of a first voter's genesis, kept for the same purpose.
+    #[serde(skip)]
+    pub genesis: Option<String>,
+    /// The UDP address to bind. `None` is a port that follows from the identity, or else a free one.
     pub listen: Option<SocketAddr>,
     /// Addresses, as `HOST:PORT`, to publish instead of the bound ones.
     pub advertise: Vec<String>,
@@ -125,6 +128,9 @@ pub struct Supervision {
 struct SettingsFile<T> {
     format_version: u32,
     settings: T,
+    /// Earlier releases refuse an unknown field only within `settings`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    genesis: Option<String>,
 }
 
 impl NodeSettings {
@@ -135,16 +141,17 @@ impl NodeSettings {
     /// Reads the settings of the node in `directory`.
     pub fn read(directory: &NodeDirectory) -> Result<Self, NodeError> {
         let path = directory.get_settings_path();
-        let SettingsFile { format_version, settings } = read_json(&path)?;
+        let SettingsFile { format_version, settings, genesis } = read_json(&path)?;
         let settings = match format_version {
             FORMAT_VERSION => serde_json::from_value(settings).map_err(|error| error.to_string()),
             _ => Err(format!("format_version is {format_version}, expected {FORMAT_VERSION}")),
         };
-        settings.map_err(|reason| NodeError::InvalidFile { path, reason })
+        settings.map(|settings| Self { genesis, ..settings }).map_err(|reason| NodeError::InvalidFile { path, reason })
     }
 
     /// Replaces the settings of the node in `directory`.
     pub fn write(&self, directory: &NodeDirectory) -> Result<(), NodeError> {
-        write_json(&directory.get_settings_path(), &SettingsFile { format_version: FORMAT_VERSION, settings: self })
+        let file = SettingsFile { format_version: FORMAT_VERSION, settings: self, genesis: self.genesis.clone() };
+        write_json(&directory.get_settings_path(), &file)
     }
 }

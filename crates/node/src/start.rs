@@ -1,10 +1,12 @@
 //! Opens a node's directory and socket, and assembles its event loop.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shapeshift_network::{Network, NetworkConfig, is_emulated_address, is_relay_url};
+use shapeshift_network::{Incoming, Network, NetworkConfig, NetworkError, is_emulated_address, is_relay_url};
 use shapeshift_protocol::Node;
 use shapeshift_protocol::feature::BASE_PROTOCOL_VERSION;
 use shapeshift_protocol::genesis::{Contact, Genesis};
@@ -17,6 +19,7 @@ use tokio::sync::mpsc;
 use crate::backend::create_backend;
 use crate::capacity::check_capacity;
 use crate::compute::ComputePool;
+use crate::contacts::ContactFiles;
 use crate::control::{Listener, serve_control};
 use crate::directory::NodeDirectory;
 use crate::disk::{StorageThread, report_truncated_logs};
@@ -33,6 +36,8 @@ use crate::tensorboard::TensorBoardLog;
 use crate::transport::{Transport, list_addresses};
 
 const MESSAGE_QUEUE_CAPACITY: usize = 4096;
+/// Below the ports that Linux assigns to other programs.
+const DEFAULT_PORTS: Range<u16> = 16_384..32_768;
 
 /// Everything that a node starts from.
 pub struct StartOptions {
@@ -42,6 +47,8 @@ pub struct StartOptions {
     pub settings: NodeSettings,
     /// The node's identity.
     pub secret_key: SecretKey,
+    /// The file outside `directory` from which `secret_key` was read, if any.
+    pub key_path: Option<PathBuf>,
     /// Required by a first voter.
     pub genesis: Option<Genesis>,
     /// Required by every other node.
@@ -56,7 +63,8 @@ impl StartedNode {
     pub async fn start(options: StartOptions) -> Result<Self, NodeError> {
         let network_config = options.build_network_config()?;
         let contact_addresses = list_addresses(options.get_run_contacts()?.1);
-        let StartOptions { directory, settings, secret_key, genesis, invitation } = options;
+        let contact_files = ContactFiles::new(options.list_contact_paths());
+        let StartOptions { directory, settings, secret_key, genesis, invitation, .. } = options;
         if let Some(genesis) = genesis.as_ref().filter(|_| invitation.is_none() && !directory.get_state_path().exists())
         {
             check_capacity(&genesis.config, &settings, &directory.0, &[0])?;
@@ -78,7 +86,7 @@ impl StartedNode {
         let listener = Listener::bind(&directory.0);
         let listener = listener.map_err(NodeError::describe_io("create the control socket in", &directory.0))?;
 
-        let (network, incoming) = Network::bind(network_config).await?;
+        let (network, incoming) = bind_network(network_config, settings.listen.is_none()).await?;
         network.trust_addresses(contact_addresses.into_iter().chain(settings.allowed_relays.clone()));
         let addresses = network.get_local_addresses();
         let transport = Transport { network, stage_zero_routes: Arc::default(), import_route: Arc::default() };
@@ -97,7 +105,8 @@ impl StartedNode {
             max_protocol_version: get_max_protocol_version()?,
             unix_time: Duration::from_secs_f64(get_unix_seconds()),
         };
-        let node = Node::new(node_options, contents, Instant::now())?;
+        let mut node = Node::new(node_options, contents, Instant::now())?;
+        node.add_fallback_contacts(&contact_files.read_contacts());
         tokio::spawn(transport.clone().route_messages(incoming, message_sender));
         let inference = Inference::new(handle.clone());
         settings.http.map(|address| inference.start_http(address, directory.get_curves_path())).transpose()?;
@@ -128,6 +137,7 @@ impl StartedNode {
             memory_budget,
             history,
             addresses,
+            contact_files,
             state: Default::default(),
         }))
     }
@@ -176,6 +186,22 @@ impl StartOptions {
         }
     }
 
+    /// A first voter keeps a second copy beside its key, which outlasts a deleted directory.
+    fn list_contact_paths(&self) -> Vec<PathBuf> {
+        let identity = self.secret_key.get_public_key();
+        let genesis = self.genesis.as_ref().filter(|genesis| genesis.get_voter_keys().contains(&identity));
+        let copy_path = self.key_path.as_ref().zip(genesis).map(|(key_path, genesis)| {
+            key_path.with_added_extension(format!("contacts-{}.json", hex::encode(&genesis.get_run_id()[..8])))
+        });
+        [self.directory.get_contacts_path()].into_iter().chain(copy_path).collect()
+    }
+
+    /// Peers learn a new address only through other members, so every start of an identity uses the same port.
+    fn derive_default_port(&self) -> u16 {
+        let [low, high, ..] = self.secret_key.get_public_key().0;
+        DEFAULT_PORTS.start + u16::from_le_bytes([low, high]) % (DEFAULT_PORTS.end - DEFAULT_PORTS.start)
+    }
+
     /// Settings that the volunteer left open follow the contacts: their relay, their link emulation, and loopback if
     /// the whole run is on this machine.
     fn build_network_config(&self) -> Result<NetworkConfig, NodeError> {
@@ -186,7 +212,7 @@ impl StartOptions {
         let settings = &self.settings;
         let link = settings.supervision.as_ref().and_then(|supervision| supervision.link.clone());
         Ok(NetworkConfig {
-            listen: settings.listen.unwrap_or((choose_default_ip(&addresses), 0).into()),
+            listen: settings.listen.unwrap_or((choose_default_ip(&addresses), self.derive_default_port()).into()),
             advertise: settings.advertise.clone(),
             relay: settings.relay.clone().or(default_relay.map(ToString::to_string)),
             is_relay_only: settings.is_relay_only,
@@ -196,6 +222,21 @@ impl StartOptions {
             protocol_versions: BASE_PROTOCOL_VERSION..=get_max_protocol_version()?,
             ..NetworkConfig::new(self.secret_key.to_bytes(), run_id, BASE_PROTOCOL_VERSION)
         })
+    }
+}
+
+/// With `may_change_port`, binds a free port if that of `config` is in use.
+async fn bind_network(
+    mut config: NetworkConfig,
+    may_change_port: bool,
+) -> Result<(Network, mpsc::Receiver<Incoming>), NetworkError> {
+    match Network::bind(config.clone()).await {
+        Err(error @ NetworkError::Bind { .. }) if may_change_port => {
+            tracing::warn!(%error, "using a free port");
+            config.listen.set_port(0);
+            Network::bind(config).await
+        }
+        result => result,
     }
 }
 

@@ -6,14 +6,15 @@ use std::time::{Duration, Instant};
 use shapeshift_model::compute::StateId;
 
 use crate::admission::{
-    Applicant, read_stored_certificate, read_stored_invitation, read_stored_pledges, read_stored_promise,
-    store_invitation,
+    Applicant, IntroductionDetails, read_stored_certificate, read_stored_invitation, read_stored_pledges,
+    read_stored_promise, store_invitation,
 };
 use crate::context::Environment;
 use crate::control::read_stored_announcement;
 use crate::encoding::DecodeError;
 use crate::feature::UnsupportedProtocolVersion;
 use crate::feed::read_endorsed_ledger;
+use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::io::{
     ExitReason, FOLLOWER_TICK_INTERVAL, Input, JobResult, NodeOptions, Output, StoredContents, TICK_INTERVAL,
@@ -96,7 +97,8 @@ impl Node {
         let is_replaced = stored_terms.is_some_and(|terms| terms != redemption.terms);
         match ledger.filter(|stored| !is_replaced && stored.ledger.find_member_id(&identity).is_some()) {
             Some(ledger) => {
-                let participant = Participant::new(&mut environment, ledger, contents, Some(redemption));
+                let mut participant = Participant::new(&mut environment, ledger, contents, Some(redemption));
+                participant.iter_mut().for_each(|participant| participant.add_fallback_contacts(&invitation.contacts));
                 Ok(Self { environment, applicant: None, participant })
             }
             None => {
@@ -109,6 +111,17 @@ impl Node {
     /// Replaces the credit that each peer starts with. A simulation scales it down with the model.
     pub fn set_send_window(&mut self, byte_count: NonZeroUsize) {
         self.environment.outbox.set_window_bytes(byte_count.get());
+    }
+
+    /// Adds voters that an earlier process knew. The node asks them if those of its ledger or invitation do not answer.
+    pub fn add_fallback_contacts(&mut self, contacts: &[Contact]) {
+        self.participant.iter_mut().for_each(|participant| participant.add_fallback_contacts(contacts));
+        self.applicant.iter_mut().for_each(|(applicant, _)| applicant.fallback_contacts.extend_from_slice(contacts));
+    }
+
+    /// Returns what a member has told this applicant about the draw, along with `Output::GenesisReceived`.
+    pub fn get_introduction_details(&self) -> IntroductionDetails {
+        self.applicant.as_ref().map(|(applicant, _)| applicant.introduction_details.clone()).unwrap_or_default()
     }
 
     /// Describes this machine for the placement draw. The driver calls it on `Output::GenesisReceived`.
@@ -163,6 +176,7 @@ impl Node {
                     self.participant = Participant::new(environment, ledger, contents, Some(applicant.redemption));
                 }
             }
+            (None, Some((applicant, _)), Input::Message { peer, .. }) => applicant.recent_peers.record_peer(peer),
             _ => {}
         }
     }

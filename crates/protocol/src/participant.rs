@@ -1,24 +1,27 @@
 //! An admitted node: routes inputs to its roles (replica, stage group, coordinator) and tells them when the ledger
 //! changes.
 
+mod address_book;
 mod control_messages;
 mod departure;
 mod fork;
 mod fork_survey;
 mod ledger_updates;
 mod status;
+mod voter_search;
 
 use std::any::Any;
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
 use shapeshift_model::compute::StateId;
 
+use self::address_book::AddressBook;
 use self::departure::Departure;
 pub(crate) use self::fork::read_stored_fork;
 use self::fork::{Fork, SupersededHistory};
 use self::fork_survey::ForkSurvey;
+use self::voter_search::VoterSearch;
 use crate::admission::{AdmissionOutcome, AdmissionRole};
 use crate::context::{Context, Environment};
 use crate::control::{
@@ -76,8 +79,8 @@ pub(crate) struct Participant {
     registration: Option<Registration>,
     /// The process registers again until its `registration_count` has reached this.
     required_registration_count: u64,
-    /// The `registration_count` of each member when its addresses were last given to the transport.
-    announced_members: BTreeMap<MemberId, u64>,
+    announced_members: AddressBook,
+    voter_search: VoterSearch,
     witnessed_index: u64,
     witness_survey: Option<WitnessSurvey>,
     confirmer: LedgerConfirmer,
@@ -136,7 +139,8 @@ impl Participant {
             is_registered: false,
             registration: None,
             required_registration_count: 0,
-            announced_members: BTreeMap::new(),
+            announced_members: AddressBook::default(),
+            voter_search: VoterSearch::default(),
             witnessed_index: 0,
             witness_survey: None,
             confirmer: LedgerConfirmer::default(),
@@ -216,6 +220,7 @@ impl Participant {
                 self.delay_monitor.handle_tick(context, self.last_rotation.1, has_contact);
                 self.serving.handle_tick(context, |version| self.replica.find_state(version));
                 self.replica.handle_tick(context, self.group.is_established_lead(context.now));
+                self.advance_voter_search(environment);
                 self.advance_fork_survey(environment);
                 let context = &mut self.process.get_context(environment);
                 let outcome = self.admission.handle_tick(context, self.leave_deadline.is_some());
@@ -272,6 +277,8 @@ impl Participant {
         if AdmissionRole::refuse_removed_peer(context, peer, &message) {
             return;
         }
+        let Some(message) = self.handle_search_message(environment, peer, message) else { return };
+        let context = &mut self.process.get_context(environment);
         if let Message::Admission(message) = message {
             let outcome = self.admission.handle_message(context, peer, message);
             return self.handle_admission_outcome(environment, outcome);

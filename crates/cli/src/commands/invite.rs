@@ -74,15 +74,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn choose_contacts(arguments: &Arguments, genesis: &Genesis) -> Vec<Contact> {
+    let genesis_addresses = genesis.voters.iter().flat_map(|voter| &voter.addresses);
+    let genesis_relays: Vec<_> = genesis_addresses.filter(|address| is_relay_url(address)).collect();
     if !arguments.contacts.is_empty() {
-        return arguments.contacts.clone();
+        let mut contacts = arguments.contacts.clone();
+        for contact in contacts.iter_mut().filter(|it| !it.addresses.iter().any(|address| is_relay_url(address))) {
+            contact.add_addresses(genesis_relays.iter().copied());
+        }
+        return contacts;
     }
     let ledger = arguments.founder.data_dir.as_deref().and_then(|directory| fetch_ledger(directory).ok());
     let mut voters = ledger.map_or_else(|| genesis.voters.clone(), |ledger| ledger.get_voter_contacts());
     voters.truncate(CONTACT_COUNT);
     // The volunteer trusts the relays in its invitation, so a voter must not be able to add its own.
-    let genesis_addresses = genesis.voters.iter().flat_map(|voter| &voter.addresses);
-    let genesis_relays: Vec<_> = genesis_addresses.filter(|address| is_relay_url(address)).collect();
     for voter in &mut voters {
         voter.addresses.retain(|address| !is_relay_url(address) || genesis_relays.contains(&address));
     }

@@ -55,7 +55,7 @@ pub struct Arguments {
     /// The output of `import`. At least one first voter needs it, and sends each member only its own stage.
     #[arg(long, value_name = "DIR")]
     import: Option<PathBuf>,
-    /// The UDP address to bind. [default: a free port on IPv4 and IPv6]
+    /// The UDP address to bind. [default: a port that follows from the identity, on IPv4 and IPv6]
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     listen: Option<SocketAddr>,
     /// An address to publish instead of the detected ones. Repeatable.
@@ -169,6 +169,8 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
         exit_with_supervisor(&supervision.lock_path)?;
     }
     let stored_genesis = genesis_path.exists().then(|| read_genesis(&genesis_path)).transpose()?;
+    let parse_copy = |text| serde_json::from_str::<Genesis>(text).context("node.json has an invalid genesis");
+    let stored_genesis = stored_genesis.map(Ok).or_else(|| settings.genesis.as_deref().map(parse_copy)).transpose()?;
     let stored_invitation = settings.invitation.as_deref().and_then(|token| token.parse::<InvitationToken>().ok());
     let stored_run_id = stored_genesis.as_ref().map(Genesis::get_run_id).or(stored_invitation.map(|it| it.run_id));
     arguments.override_settings(&mut settings)?;
@@ -221,7 +223,16 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
         _ => {}
     }
 
-    let options = StartOptions { directory: directory.clone(), settings, secret_key, genesis, invitation };
+    settings.genesis = genesis.as_ref().map(|genesis| genesis.get_json().to_owned());
+    let given_key_path = arguments.key.clone().filter(|path| path.parent() != Some(&directory.0));
+    let options = StartOptions {
+        directory: directory.clone(),
+        settings,
+        secret_key,
+        key_path: given_key_path,
+        genesis,
+        invitation,
+    };
     options.validate()?;
     let lock = lock_directory(&directory.0)?;
     // A stored --http that cannot be bound would also fail every later start.
@@ -233,7 +244,7 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     if !key_path.exists() {
         write_key(&key_path, &options.secret_key)?;
     }
-    if let Some(genesis) = arguments.genesis.and(options.genesis.as_ref()) {
+    if let Some(genesis) = options.genesis.as_ref().filter(|_| arguments.genesis.is_some() || !genesis_path.exists()) {
         write_json(&genesis_path, genesis)?;
     }
     options.settings.write(&directory)?;

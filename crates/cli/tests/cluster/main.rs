@@ -27,6 +27,7 @@ mod planning;
 mod proposals;
 mod quorums;
 mod reachability;
+mod rejoining;
 mod released_data;
 mod restarts;
 mod resumption;

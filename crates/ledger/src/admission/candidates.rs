@@ -4,18 +4,32 @@ use std::collections::BTreeSet;
 
 use super::command::AdmissionRefusal;
 use super::draw::{Candidate, MAX_CANDIDATE_COUNT};
-use super::invitation::InvitationTerms;
+use super::invitation::{InvitationError, InvitationTerms};
 use super::state::{AdmissionStatus, MemberRecord};
+use crate::feature::Feature;
+use crate::identity::PublicKey;
 use crate::{Ledger, MemberId};
 
 impl Ledger {
+    /// Checks that `identity` may spend the invitation with `terms`. All vetted invitations for one key have the same
+    /// ID, so a member's own record does not spend its next one.
+    pub fn check_spendable(&self, identity: PublicKey, terms: &InvitationTerms) -> Result<(), InvitationError> {
+        let is_renewal = self.is_active(Feature::SafetyRules)
+            && terms.key == identity
+            && self.find_member_id(&identity).is_some_and(|id| self.admission.find_invitee(identity) == Some(id));
+        match self.admission.check_unspent(terms.key) {
+            Err(InvitationError::Spent(_)) if is_renewal => Ok(()),
+            result => result,
+        }
+    }
+
     pub(super) fn enqueue_candidates(&mut self, candidates: &[Candidate]) {
         for candidate in candidates {
             let (admission, identity) = (&self.admission, candidate.contact.public_key);
             if admission.candidates.len() < MAX_CANDIDATE_COUNT
                 && candidate.contact.has_bounded_addresses()
                 && admission.candidates.iter().all(|queued| queued.contact.public_key != identity)
-                && admission.check_unspent(candidate.terms.key).is_ok()
+                && self.check_spendable(identity, &candidate.terms).is_ok()
                 // The ledger has no time until the draw, which checks the expiry.
                 && self.check_operator(identity, &candidate.terms, 0).is_ok()
             {
@@ -53,7 +67,12 @@ impl Ledger {
         }
         let (config, is_restricted) = (&self.genesis.config, self.restricts_open_members());
         for (joiner, stage_index) in inputs.assign_stages(config, &self.admission, is_restricted, joiners, randomness) {
-            self.admit_candidate(joiner, stage_index);
+            // An earlier joiner of this draw may have bound one of the two keys to another operator.
+            if !self.is_active(Feature::SafetyRules)
+                || self.check_operator(joiner.contact.public_key, &joiner.terms, unix_time).is_ok()
+            {
+                self.admit_candidate(joiner, stage_index);
+            }
         }
         for machine in further_machines {
             let (identity, terms) = (machine.contact.public_key, machine.terms);
@@ -71,8 +90,9 @@ impl Ledger {
         let current = self.admission.records.get_mut(&member_id).and_then(|record| record.invitation.as_mut());
         let Some(current) = current.filter(|current| terms.is_vetted || !current.is_vetted) else { return };
         let previous = std::mem::replace(current, terms);
+        self.record_checkpoint_exposure(member_id);
         // Revoking the invitation for an operator's own key would revoke its vetting.
-        if terms.delegation.is_some_and(|delegation| delegation.operator == previous.key) {
+        if previous.key == terms.key || terms.delegation.is_some_and(|delegation| delegation.operator == previous.key) {
             return;
         }
         self.admission.revoked_invitations.insert(previous.key);
@@ -84,7 +104,9 @@ impl Ledger {
     fn admit_candidate(&mut self, Candidate { contact, terms, claim }: Candidate, stage_index: usize) {
         let member_id = self.add_member(contact.public_key, stage_index, contact.addresses);
         let (invitation, status) = (Some(terms), AdmissionStatus::Inactive);
-        self.admission.records.insert(member_id, MemberRecord { invitation, status, exposure: Vec::new(), claim });
+        let record =
+            MemberRecord { invitation, status, exposure: Vec::new(), claim, checkpoint_epochs: BTreeSet::new() };
+        self.admission.records.insert(member_id, record);
         self.enqueue_member(member_id);
     }
 }

@@ -49,6 +49,12 @@ impl Ledger {
         self.list_machines(operator).any(|member_id| self.admission.is_vetted(member_id))
     }
 
+    /// Whether `identity` is a vetted member, or else an operator's key, which would inherit the operator's stage.
+    pub fn requires_vetted_terms(&self, identity: PublicKey) -> bool {
+        let member_id = self.find_member_id(&identity);
+        member_id.map_or_else(|| self.has_vetted_machine(identity), |member_id| self.admission.is_vetted(member_id))
+    }
+
     fn is_operator_removed(&self, operator: PublicKey) -> bool {
         let is_removal = |proposal: &Proposal| proposal.terms.action == FounderAction::RemoveIdentity(operator);
         self.admission.removals.values().any(is_removal)
@@ -73,6 +79,9 @@ impl Ledger {
             if let Some(operator) = get_recorded_operator(identity).filter(|recorded| *recorded != operator) {
                 return Err(InvitationError::OperatorMismatch { identity, operator });
             }
+        }
+        if self.is_active(Feature::SafetyRules) && self.requires_vetted_terms(identity) && !terms.is_vetted {
+            return Err(InvitationError::VettingRequired);
         }
         if admission.revoked_invitations.contains(&operator)
             || self.is_operator_removed(operator)

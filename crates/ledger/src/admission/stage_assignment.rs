@@ -1,5 +1,7 @@
 //! Gives the joiners of one completed draw their stages.
 
+use std::collections::BTreeSet;
+
 use super::draw::{Candidate, DrawInputs};
 use super::placement::{Eligibility, compute_weights, draw_stage};
 use super::stage_capacities::Joiner;
@@ -11,20 +13,25 @@ fn read_random_value(digest: [u8; 32]) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| digest[index]))
 }
 
+impl RunConfig {
+    /// Returns the stages that an invitation permits. `vetter_stages` is present if a vetter has signed it.
+    pub fn list_permitted_stages(&self, is_vetted: bool, vetter_stages: Option<&BTreeSet<usize>>) -> Vec<usize> {
+        let stage_count = self.model.stage_count;
+        let stages = (0..stage_count).filter(|index| is_vetted || !self.placement.is_guarded(*index, stage_count));
+        stages.filter(|index| vetter_stages.is_none_or(|indices| indices.contains(index))).collect()
+    }
+}
+
 /// The stages that the joiner's invitation permits and that it claims to hold, or only the one that it may request.
 fn list_possible_stages(
     config: &RunConfig,
     admission: &AdmissionState,
     Candidate { terms, claim, .. }: &Candidate,
 ) -> Vec<usize> {
-    let (placement, stage_count) = (&config.placement, config.model.stage_count);
-    let permitted_stages =
-        (0..stage_count).filter(|index| terms.is_vetted || !placement.is_guarded(*index, stage_count));
     let appointment = terms.get_vetter().and_then(|vetter| admission.get_appointment(vetter));
-    let permitted_stages = permitted_stages
-        .filter(|index| appointment.is_none_or(|appointment| appointment.stage_indices.contains(index)));
-    let stages = claim.list_holdable_stages(config, permitted_stages.collect());
-    let request = claim.requested_stage.filter(|index| placement.allow_stage_requests && stages.contains(index));
+    let permitted_stages = config.list_permitted_stages(terms.is_vetted, appointment.map(|it| &it.stage_indices));
+    let stages = claim.list_holdable_stages(config, permitted_stages);
+    let request = claim.requested_stage.filter(|index| config.placement.allow_stage_requests && stages.contains(index));
     request.map_or(stages, |stage_index| vec![stage_index])
 }
 

@@ -12,6 +12,7 @@ use super::invitation::{InvitationError, InvitationTerms};
 use super::proposal::Proposal;
 use super::signatures::SignatureSet;
 use super::voter_chain::{VoterSet, VoterSetChange};
+use crate::feature::Feature;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::PublicKey;
 use crate::{Ledger, MemberId};
@@ -52,6 +53,9 @@ pub struct MemberRecord {
     pub exposure: Vec<ExposureInterval>,
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub claim: MachineClaim,
+    /// The epochs outside `exposure` whose checkpoints the member was allowed to receive.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub checkpoint_epochs: BTreeSet<u64>,
 }
 
 /// One row of the exposure record.
@@ -70,7 +74,7 @@ pub struct Exposure {
     /// Its present status.
     #[serde(rename = "standing")]
     pub status: AdmissionStatus,
-    /// When it was allowed to receive the stage.
+    /// The epochs of which it was allowed to receive the stage, also as a checkpoint, in ascending order.
     pub intervals: Vec<ExposureInterval>,
 }
 
@@ -128,6 +132,7 @@ impl AdmissionState {
             status: AdmissionStatus::Active,
             exposure,
             claim: MachineClaim::default(),
+            checkpoint_epochs: BTreeSet::new(),
         };
         Self {
             records: (0..).map(MemberId).zip(vec![record; genesis.voters.len()]).collect(),
@@ -165,6 +170,11 @@ impl AdmissionState {
     /// Whether `member_id` is a genesis voter or has a vetted invitation.
     pub fn is_vetted(&self, member_id: MemberId) -> bool {
         self.get_invitation(member_id).is_none_or(|terms| terms.is_vetted)
+    }
+
+    /// Whether `member_id` is an open member that counts toward the quorums of an upgraded run.
+    pub fn is_provisional(&self, member_id: MemberId) -> bool {
+        self.provisional_members.contains(&member_id) && !self.is_vetted(member_id)
     }
 
     /// Whether the founders have removed `member_id`.
@@ -217,7 +227,7 @@ impl Ledger {
                 stage_index: member.stage_index,
                 is_vetted: self.admission.is_vetted(*member_id),
                 status: record.status,
-                intervals: record.exposure.clone(),
+                intervals: record.list_intervals(),
             })
         };
         self.admission.records.iter().filter_map(get_exposure).collect()
@@ -237,9 +247,13 @@ impl Ledger {
         voters.into_iter().filter_map(|member_id| self.get_contact(member_id)).collect()
     }
 
+    /// A first voter keeps its addresses of the genesis, which it cannot detect if its port is forwarded.
     pub fn get_contact(&self, member_id: MemberId) -> Option<Contact> {
         let member = self.members.get(&member_id)?;
-        Some(Contact { public_key: member.public_key, addresses: member.addresses.clone() })
+        let mut contact = Contact { public_key: member.public_key, addresses: Vec::new() };
+        let first_voter = self.genesis.voters.iter().find(|voter| voter.public_key == member.public_key);
+        contact.add_addresses(first_voter.into_iter().flat_map(|voter| &voter.addresses).chain(&member.addresses));
+        Some(contact)
     }
 
     /// Returns what a certificate of `member_id` states. A genesis voter needs none.
@@ -277,7 +291,23 @@ impl Ledger {
         if let Some(record) = self.admission.records.get_mut(&member_id) {
             record.grant_access(epoch);
         }
+        self.record_checkpoint_exposure(member_id);
         self.admission.queue.retain(|queued| *queued != member_id);
+    }
+
+    /// Records that an active vetted member may copy the retained checkpoints, which can predate its admission.
+    pub(crate) fn record_checkpoint_exposure(&mut self, member_id: MemberId) {
+        if self.is_active(Feature::SafetyRules)
+            && self.admission.is_active(member_id)
+            && self.is_quorum_member(member_id)
+            && let Some(record) = self.admission.records.get_mut(&member_id)
+        {
+            let epochs = self.checkpoints.retained.iter().map(|checkpoint| checkpoint.saved.position.epoch);
+            let is_covered = |epoch: &u64| {
+                record.exposure.iter().any(|it| (it.first_epoch..=it.last_epoch.unwrap_or(u64::MAX)).contains(epoch))
+            };
+            record.checkpoint_epochs.extend(epochs.filter(|epoch| !is_covered(epoch)));
+        }
     }
 
     /// Activates the queued members that pacing allows. It runs after every entry.
@@ -307,6 +337,7 @@ impl Ledger {
             if let Some(record) = self.admission.records.get_mut(&member_id) {
                 record.grant_access(epoch);
             }
+            self.record_checkpoint_exposure(member_id);
         }
     }
 
@@ -324,6 +355,14 @@ impl Ledger {
 }
 
 impl MemberRecord {
+    fn list_intervals(&self) -> Vec<ExposureInterval> {
+        let create_interval = |&epoch| ExposureInterval { first_epoch: epoch, last_epoch: Some(epoch) };
+        let mut intervals: Vec<_> = self.checkpoint_epochs.iter().map(create_interval).collect();
+        intervals.extend(&self.exposure);
+        intervals.sort_by_key(|interval| interval.first_epoch);
+        intervals
+    }
+
     fn grant_access(&mut self, epoch: u64) {
         self.status = AdmissionStatus::Active;
         match self.exposure.last_mut() {

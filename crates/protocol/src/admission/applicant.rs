@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 
 use super::backoff::Backoff;
+use super::{IntroductionDetails, RecentPeers};
 use crate::context::Environment;
 use crate::feed::EndorsedLedger;
 use crate::genesis::{Contact, Genesis};
@@ -31,6 +32,8 @@ const MAX_SOURCE_REQUEST_COUNT: usize = 12;
 const MAX_CONTACT_COUNT: usize = 64;
 /// One contact's refusal is final if no other contact contradicts it for this long.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this long without progress the applicant also asks its fallback peers, and again at half this interval.
+const FALLBACK_DELAY: Duration = Duration::from_secs(10);
 
 /// Reads the invitation with which a node joined from its directory.
 pub fn read_stored_invitation(contents: &StoredContents) -> Result<Option<InvitationToken>, RecordError> {
@@ -56,8 +59,19 @@ pub(crate) struct Applicant {
     pub redemption: Redemption,
     pub claim: MachineClaim,
     genesis: Option<Arc<Genesis>>,
+    /// The advisory contents of the introduction that brought `genesis`.
+    pub introduction_details: IntroductionDetails,
     /// The first one is being asked.
     contacts: VecDeque<PublicKey>,
+    /// The voters that an earlier process knew.
+    pub fallback_contacts: Vec<Contact>,
+    /// The replicas of a returning member's stage still send it messages.
+    pub recent_peers: RecentPeers,
+    /// The fallback peers that were last asked for an introduction.
+    asked_peers: BTreeSet<PublicKey>,
+    fallback_time: Instant,
+    /// The contacts that the invitation does not lead to. Anybody can dial this node, so they cannot make it exit.
+    untrusted_contacts: BTreeSet<PublicKey>,
     /// The peers that were asked for the ledger.
     ledger_sources: BTreeSet<PublicKey>,
     progress: Progress,
@@ -74,7 +88,13 @@ impl Applicant {
             redemption,
             claim: MachineClaim::default(),
             genesis: None,
+            introduction_details: IntroductionDetails::default(),
             contacts: VecDeque::new(),
+            fallback_contacts: Vec::new(),
+            recent_peers: RecentPeers::default(),
+            asked_peers: BTreeSet::new(),
+            fallback_time: environment.now + FALLBACK_DELAY,
+            untrusted_contacts: BTreeSet::new(),
             ledger_sources: BTreeSet::new(),
             progress: Progress::Unanswered,
             request_deadline: environment.now,
@@ -127,7 +147,8 @@ impl Applicant {
     }
 
     pub fn handle_tick(&mut self, environment: &mut Environment) {
-        let version_check = environment.check_peer_versions(|peer| self.contacts.contains(peer));
+        self.ask_fallback_peers(environment);
+        let version_check = environment.check_peer_versions(|peer| self.is_trusted(peer));
         match self.progress {
             Progress::Exited => {}
             _ if let Err(error) = version_check => self.request_exit(environment, error.into()),
@@ -147,6 +168,28 @@ impl Applicant {
                     self.select_next_contact();
                 }
                 self.send_request(environment);
+            }
+        }
+    }
+
+    fn is_trusted(&self, peer: &PublicKey) -> bool {
+        self.contacts.contains(peer) && !self.untrusted_contacts.contains(peer)
+    }
+
+    /// A former voter can present an outdated voter chain, so other peers are asked only once the contacts have failed.
+    fn ask_fallback_peers(&mut self, environment: &mut Environment) {
+        let margin = environment.timeout_margin;
+        if !matches!(self.progress, Progress::Unanswered | Progress::Queued { position: None }) {
+            self.fallback_time = environment.now + FALLBACK_DELAY + margin;
+        } else if environment.now >= self.fallback_time {
+            self.fallback_time = environment.now + FALLBACK_DELAY / 2 + margin;
+            let mut contacts = self.fallback_contacts.clone();
+            // A voter's introduction has newer addresses.
+            contacts.retain(|contact| self.genesis.is_none() || !self.contacts.contains(&contact.public_key));
+            self.asked_peers = announce_contacts(environment, contacts).into_iter().collect();
+            self.asked_peers.extend(self.recent_peers.list_peers().filter(|peer| !self.contacts.contains(peer)));
+            for peer in &self.asked_peers {
+                environment.send_public_message(*peer, AdmissionMessage::IntroductionRequest);
             }
         }
     }
@@ -189,10 +232,13 @@ impl Applicant {
                     self.request_exit(environment, ExitReason::Removed);
                 }
             }
-            _ if !is_contact || is_fetching => {}
-            AdmissionMessage::Introduction { genesis, voters } if genesis.get_run_id() == self.run_id => {
-                self.handle_introduction(environment, peer, genesis, voters);
+            _ if is_fetching => {}
+            AdmissionMessage::Introduction { genesis, voters, details }
+                if genesis.get_run_id() == self.run_id && (is_contact || self.asked_peers.contains(&peer)) =>
+            {
+                self.handle_introduction(environment, peer, genesis, voters, *details);
             }
+            _ if !is_contact => {}
             AdmissionMessage::Queued { position } => {
                 (self.progress, self.is_request_answered) = (Progress::Queued { position }, true);
             }
@@ -200,7 +246,7 @@ impl Applicant {
                 // The request counts as unanswered, so the next one goes to another voter.
                 self.progress = Progress::NoVacancy { open_limit };
             }
-            AdmissionMessage::Refused(error) => self.handle_refusal(environment, peer, error),
+            AdmissionMessage::Refused(error) if self.is_trusted(&peer) => self.handle_refusal(environment, peer, error),
             AdmissionMessage::Assigned { mut sources } => {
                 sources.truncate(MAX_SOURCE_REQUEST_COUNT);
                 self.backoff = Backoff::new(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
@@ -218,10 +264,28 @@ impl Applicant {
         environment: &mut Environment,
         peer: PublicKey,
         genesis: Arc<Genesis>,
-        voters: Vec<Contact>,
+        mut voters: Vec<Contact>,
+        details: IntroductionDetails,
     ) {
         let is_voter = voters.iter().any(|voter| voter.public_key == peer);
+        let is_fallback = self.asked_peers.contains(&peer);
+        let is_stored = self.fallback_contacts.iter().any(|contact| contact.public_key == peer);
+        if is_stored || self.is_trusted(&peer) {
+            voters.iter().for_each(|voter| _ = self.untrusted_contacts.remove(&voter.public_key));
+        } else {
+            // An untrusted peer must not replace the addresses of the trusted contacts.
+            voters.retain(|voter| !self.is_trusted(&voter.public_key));
+            self.untrusted_contacts.extend(voters.iter().map(|voter| voter.public_key).chain([peer]));
+        }
         self.add_contacts(environment, voters);
+        if is_fallback {
+            // Any member can answer a returning one, and the voters may be waiting for it.
+            self.asked_peers.clear();
+            self.contacts.retain(|contact| *contact != peer);
+            self.contacts.push_front(peer);
+            self.is_join_request_due = true;
+        }
+        self.untrusted_contacts.retain(|peer| self.contacts.contains(peer));
         if let Some(index) = self.contacts.iter().position(|contact| is_voter && *contact == peer) {
             self.contacts.swap(0, index);
         }
@@ -229,7 +293,7 @@ impl Applicant {
         if self.genesis.is_none() {
             // Before the next tick spends the invitation, the driver checks the machine and sets the claim.
             environment.outbox.report_genesis(genesis.clone());
-            (self.genesis, self.is_join_request_due) = (Some(genesis), true);
+            (self.genesis, self.introduction_details, self.is_join_request_due) = (Some(genesis), details, true);
         }
     }
 
@@ -267,8 +331,12 @@ impl Applicant {
             Progress::Refused { error, .. } => format!("joining: refused, asking another voter: {error}"),
             Progress::Exited => "not admitted".to_owned(),
         };
+        let is_unanswered = matches!(self.progress, Progress::Unanswered) && self.genesis.is_none();
+        let advice =
+            "if the contacts have left the run, start the node with a new invitation that names current voters";
+        let wait_reasons = [activity.clone()].into_iter().chain(is_unanswered.then(|| advice.to_owned())).collect();
         let queue_position = if let Progress::Queued { position } = self.progress { position } else { None };
-        Status { wait_reasons: vec![activity.clone()], activity, queue_position, ..Status::default() }
+        Status { wait_reasons, activity, queue_position, ..Status::default() }
     }
 }
 

@@ -13,7 +13,6 @@ use crate::ledger::admission::{
 use crate::ledger::{Ledger, MemberId};
 use crate::message::AdmissionMessage;
 
-const MAX_INTRODUCED_VOTER_COUNT: usize = 16;
 /// While a run forms, each member of a stage passes the ledger on to this many later ones.
 const LEDGER_FANOUT: usize = 4;
 /// A candidate is not proposed again within this time, because its entry may still be in flight.
@@ -31,10 +30,7 @@ pub(super) struct Intake {
 
 impl Intake {
     pub fn send_introduction(context: &mut Context, peer: PublicKey) {
-        let mut voters = context.ledger.get_voter_contacts();
-        voters.truncate(MAX_INTRODUCED_VOTER_COUNT);
-        let message = AdmissionMessage::Introduction { genesis: context.ledger.genesis.clone(), voters };
-        context.environment.send_public_message(peer, message);
+        super::send_introduction(context, peer, Vec::new());
     }
 
     pub fn handle_join_request(
@@ -84,14 +80,14 @@ impl Intake {
         } else {
             redemption.verify(&ledger.genesis, identity)?;
         }
-        ledger.admission.check_unspent(terms.key)?;
+        ledger.check_spendable(identity, &terms)?;
         let unix_time = context.environment.get_unix_time().as_secs();
         terms.check_expiry(unix_time)?;
         ledger.check_operator(identity, &terms, unix_time)?;
         let stage_count = ledger.get_stage_count();
         let is_fully_guarded =
             (0..stage_count).all(|index| ledger.get_config().placement.is_guarded(index, stage_count));
-        if !terms.is_vetted && (is_fully_guarded || recorded_terms.is_some_and(|recorded| recorded.is_vetted)) {
+        if !terms.is_vetted && (is_fully_guarded || ledger.requires_vetted_terms(identity)) {
             return Err(InvitationError::VettingRequired);
         }
         if !terms.is_vetted && member_id.is_none() && !ledger.has_open_vacancy() {

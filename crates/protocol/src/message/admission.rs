@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Priority, Snapshot};
+use crate::admission::IntroductionDetails;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
 use crate::ledger::admission::{
@@ -17,12 +18,14 @@ use crate::version::Version;
 /// A message about joining, certificates or the draw.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdmissionMessage {
-    /// From an applicant to any member.
+    /// From an applicant, or a member that reaches no coordinator, to any member.
     IntroductionRequest,
     /// The genesis, and some current voters.
     Introduction {
         genesis: Arc<Genesis>,
         voters: Vec<Contact>,
+        #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+        details: Box<IntroductionDetails>,
     },
     /// From an applicant to a voter. It is repeated until the applicant is assigned or refused.
     JoinRequest {

@@ -1,7 +1,5 @@
 //! How a node follows the ledger, from consensus or from the feed, and tells its roles of each change.
 
-use std::collections::BTreeMap;
-
 use super::{Participant, Process};
 use crate::context::{Context, Environment};
 use crate::control::{Coordinator, WitnessSurvey};
@@ -199,7 +197,7 @@ impl Participant {
             }
             _ => {}
         }
-        announce_addresses(context, &mut self.announced_members);
+        self.announced_members.handle_ledger_change(context);
         let rotation_count = ledger.saved.as_ref().map(|_| ledger.rotation_count);
         if self.last_rotation.0 != rotation_count {
             self.last_rotation = (rotation_count, context.now);
@@ -230,22 +228,5 @@ impl Participant {
             context.environment.outbox.request_consensus(ConsensusRequest::ConfirmWitnessQuorum);
         }
         self.witness_survey.iter_mut().for_each(|survey| survey.send_requests(context));
-    }
-}
-
-/// Gives the transport the addresses of members that are new or have registered again.
-fn announce_addresses(context: &mut Context, announced_members: &mut BTreeMap<MemberId, u64>) {
-    let counts = context.ledger.members.iter().map(|(member_id, member)| (member_id, &member.registration_count));
-    if counts.eq(announced_members.iter()) {
-        return;
-    }
-    for (member_id, member) in &context.ledger.members {
-        if announced_members.insert(*member_id, member.registration_count) != Some(member.registration_count) {
-            context.environment.outbox.set_addresses(member.public_key, member.addresses.clone());
-            // A connection to the member's previous process loses its next message, which should not be a tensor.
-            if member.registration_count > 1 && context.get_link(*member_id).is_some() {
-                context.send(*member_id, AdmissionMessage::CertificateRequest.into());
-            }
-        }
     }
 }

@@ -21,7 +21,8 @@ pub(super) fn verifies_answers(ledger: &Ledger) -> bool {
 
 /// Returns the operator that vouches for `member_id`. All open members share `None`, since one person may run them.
 pub(super) fn get_vouching_operator(ledger: &Ledger, member_id: MemberId) -> Option<PublicKey> {
-    ledger.get_operator(member_id).filter(|_| ledger.is_quorum_member(member_id))
+    let is_vouching = ledger.is_quorum_member(member_id) && !ledger.admission.is_provisional(member_id);
+    ledger.get_operator(member_id).filter(|_| is_vouching)
 }
 
 /// Returns the available replicas of `stage_index`, and its quarantined ones too if an answer needs their operators.
@@ -86,4 +87,28 @@ pub(super) fn divide_replicas(
         }
     }
     lanes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::encode_versioned;
+    use crate::genesis::{Contact, Genesis, GenesisContents};
+    use crate::ledger::Command;
+    use crate::ledger::admission::InvitationTerms;
+
+    #[test]
+    fn provisional_members_count_as_one_operator() {
+        let (config, founders, dataset_digest, nonce) = Default::default();
+        let voters = (0..3).map(|byte| Contact { public_key: PublicKey([byte; 32]), addresses: Vec::new() }).collect();
+        let contents = GenesisContents { config, founders, voters, dataset_digest, nonce };
+        let mut ledger = Ledger::new(Genesis::with_protocol_version(contents, 1).into());
+        let record = ledger.admission.records.get_mut(&MemberId(0)).unwrap();
+        record.invitation = Some(InvitationTerms::new(PublicKey([9; 32]), false, 0));
+        let activation = Command::ActivateProtocolVersion(crate::feature::PROTOCOL_VERSION);
+        ledger.apply_entry(1, &encode_versioned(&vec![activation])).unwrap();
+        assert!(ledger.is_quorum_member(MemberId(0)));
+        assert_eq!(get_vouching_operator(&ledger, MemberId(0)), None);
+        assert!(get_vouching_operator(&ledger, MemberId(1)).is_some());
+    }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
+use shapeshift_protocol::genesis::Contact;
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::MemberId;
 use shapeshift_protocol::ledger::admission::{
-    Appointment, FounderAction, InvitationError, InvitationToken, Proposal, Vetting,
+    Appointment, Candidate, FounderAction, InvitationError, InvitationToken, Proposal, Vetting,
 };
 use shapeshift_protocol::{Input, PublicKey, SecretKey};
 use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, TestRun, create_config};
@@ -78,6 +79,44 @@ fn give_200_machines_of_one_operator_one_stage_and_one_vote() {
     let [stage_index] = Vec::from_iter(driver.get_stages(machines))[..] else { panic!("several stages were drawn") };
     assert_eq!(driver.ledger.get_quorum_replicas(stage_index).count(), 4);
     assert_eq!(driver.ledger.get_quorum_size(stage_index), 3);
+}
+
+fn create_candidate(identity: PublicKey, token: &InvitationToken) -> Candidate {
+    let contact = Contact { public_key: identity, addresses: Vec::new() };
+    Candidate { contact, terms: token.get_terms(), claim: Default::default() }
+}
+
+fn create_operator(run: &mut TestRun) -> (PublicKey, InvitationToken) {
+    let operator = run.create_key();
+    let vetting = run.invite_identity(operator.get_public_key(), true).get_vetting().unwrap();
+    (operator.get_public_key(), invite_machine(run, &operator, vetting))
+}
+
+#[test]
+fn refuse_an_open_invitation_for_the_key_of_an_operator() {
+    let mut driver = LedgerDriver::form(create_config(4, 3), 0);
+    let (operator, machine_token) = create_operator(&mut driver.run);
+    let open_token = driver.run.invite_identity(operator, false);
+    let candidates = [create_candidate(PublicKey([1; 32]), &machine_token), create_candidate(operator, &open_token)];
+    driver.draw_candidates(candidates.into(), [0, 0]);
+    assert!(driver.ledger.has_vetted_machine(operator));
+    assert_eq!(driver.ledger.find_member_id(&operator), None);
+    let result = driver.ledger.check_operator(operator, &open_token.get_terms(), 0);
+    assert_eq!(result, Err(InvitationError::VettingRequired));
+}
+
+#[test]
+fn admit_a_key_as_a_machine_or_as_an_operator_but_not_as_both_in_one_draw() {
+    for is_reversed in [false, true] {
+        let mut driver = LedgerDriver::form(create_config(4, 3), 0);
+        let [(_, first_token), (key, second_token)] = [(); 2].map(|()| create_operator(&mut driver.run));
+        let mut candidates =
+            vec![create_candidate(key, &first_token), create_candidate(PublicKey([1; 32]), &second_token)];
+        candidates.rotate_left(usize::from(is_reversed));
+        let member_count = driver.ledger.members.len();
+        driver.draw_candidates(candidates, [0, 0]);
+        assert_eq!(driver.ledger.members.len(), member_count + 1);
+    }
 }
 
 #[test]

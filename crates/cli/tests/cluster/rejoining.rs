@@ -1,0 +1,119 @@
+//! Members find their run again after addresses have changed, disks were lost, and the first voters have left.
+
+use std::net::UdpSocket;
+
+use rustix::process::Signal;
+use shapeshift_protocol::ledger::admission::InvitationToken;
+
+use crate::founders::{generate_genesis_keys, spawn_vetted_node};
+use crate::harness::{Process, Workspace, send_signal};
+
+/// Writes the genesis of a run with two stages, and returns the first voters' command lines.
+fn create_run(workspace: &Workspace, init_options: &str) -> [String; 3] {
+    workspace.append_config("[rotation]\ninterval = \"1s\"");
+    workspace.run_successfully("prepare --output dataset");
+    let (options, voters) = generate_genesis_keys(workspace);
+    let run_options = "--config config.toml --dataset dataset --stages 2 --steps 1000000";
+    workspace.run_successfully(&format!("init {run_options} {options} {init_options}"));
+    [0, 1, 2].map(|index| {
+        let options = format!("--genesis genesis.json --dataset dataset --listen {} --threads 1", voters[index].1);
+        format!("node --data-dir voter-{index} --key voter-{index}.key {options}")
+    })
+}
+
+/// Forms a run with three further voters, and lets the first voters leave. Returns the volunteers of each stage.
+fn replace_first_voters(workspace: &Workspace) -> ([String; 3], [Vec<(String, Process)>; 2]) {
+    workspace.append_config("[placement]\nformation_sizes = [6, 2]");
+    let commands = create_run(workspace, "");
+    let voters = commands.each_ref().map(|command| workspace.spawn_process(command));
+    let names = (0..5).map(|index| format!("vetted-{index}"));
+    let volunteers: Vec<_> = names.map(|name| (name.clone(), spawn_vetted_node(workspace, &name, ""))).collect();
+    let (later_voters, replicas) =
+        volunteers.into_iter().partition(|(name, _)| workspace.wait_for_available_replica(name)["stage_index"] == 0);
+    workspace.wait_for_progress("vetted-0");
+    for mut voter in voters {
+        send_signal(voter.get_id(), Signal::TERM);
+        voter.wait_for_success();
+    }
+    workspace.wait_for_progress("vetted-0");
+    (commands, [later_voters, replicas])
+}
+
+#[test]
+fn voters_that_all_change_their_ports_find_each_other_through_another_stage() {
+    let workspace = Workspace::new();
+    let (_, [later_voters, _replicas]) = replace_first_voters(&workspace);
+    let names: Vec<_> = later_voters.into_iter().map(|(name, _)| name).collect();
+    // Their stored --listen has port 0.
+    let _voters: Vec<_> =
+        names.iter().map(|name| workspace.spawn_process(&format!("node --data-dir {name}"))).collect();
+    workspace.wait_for_progress(&names[0]);
+    workspace.check_history();
+}
+
+#[test]
+fn members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left() {
+    let workspace = Workspace::new();
+    let (commands, [later_voters, mut replicas]) = replace_first_voters(&workspace);
+    let saved_step = workspace.wait_for_available_replica(&later_voters[0].0)["saved_step"].as_u64();
+    (0..3).for_each(|index| std::fs::remove_dir_all(workspace.get_path(&format!("voter-{index}"))).unwrap());
+    let _first_voters = commands.map(|command| workspace.spawn_process(&command));
+    // No peer can dial its new port, and its token names only the first voters.
+    let (name, _) = replicas.pop().map(|(name, process)| (name, drop(process))).unwrap();
+    std::fs::remove_dir_all(workspace.get_path(&format!("{name}/state"))).unwrap();
+    let _replica = workspace.spawn_process(&format!("node --data-dir {name}"));
+    for name in ["voter-0", "voter-1", "voter-2", &name] {
+        let status = workspace.wait_for_available_replica(name);
+        assert!(status["saved_step"].as_u64() >= saved_step, "{name} is in a second history: {status}");
+    }
+}
+
+#[test]
+fn first_voters_that_publish_private_addresses_restart_and_return_from_a_backup() {
+    let workspace = Workspace::new();
+    // This socket answers nothing, like the address of a machine behind a forwarded port.
+    let closed_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let options = format!("--advertise {}", closed_socket.local_addr().unwrap());
+    let commands = create_run(&workspace, "");
+    let spawn_voters = || commands.each_ref().map(|command| workspace.spawn_process(&format!("{command} {options}")));
+    let voters = spawn_voters();
+    (0..3).for_each(|index| _ = workspace.wait_for_available_replica(&format!("voter-{index}")));
+    drop(voters);
+    let [voter, _second, _third] = spawn_voters();
+    (0..3).for_each(|index| _ = workspace.wait_for_available_replica(&format!("voter-{index}")));
+
+    drop(voter);
+    std::fs::create_dir(workspace.get_path("restored")).unwrap();
+    for name in ["identity.key", "node.json"] {
+        let [source, copy] = ["voter-0", "restored"].map(|directory| workspace.get_path(directory).join(name));
+        std::fs::copy(source, copy).unwrap();
+    }
+    let mut voter = workspace.spawn_process("node --data-dir restored");
+    voter.wait_for_output("Identity");
+    workspace.wait_for_available_replica("restored");
+}
+
+#[test]
+fn default_port_survives_a_restart_unless_it_is_in_use() {
+    let workspace = Workspace::new();
+    create_run(&workspace, "");
+    let read_bound_address = || {
+        let _node = workspace.spawn_process("node --data-dir node --key voter-0.key --genesis genesis.json");
+        workspace.wait_for_status("node", |status| status["is_running"] == true)["addresses"][0].clone()
+    };
+    let address = read_bound_address();
+    assert_eq!(read_bound_address(), address);
+    let _socket = UdpSocket::bind(address.as_str().unwrap()).unwrap();
+    assert_ne!(read_bound_address(), address);
+}
+
+#[test]
+fn token_with_a_given_contact_names_the_relay() {
+    let workspace = Workspace::new();
+    let relay_url = "http://127.0.0.1:3340";
+    create_run(&workspace, &format!("--relay {relay_url}"));
+    let contact = format!("{}@127.0.0.1:7000", workspace.run_successfully("keygen --show voter-0.key").trim());
+    let token =
+        workspace.run_successfully(&format!("invite --genesis genesis.json --key founder-0.key --contact {contact}"));
+    assert_eq!(token.trim().parse::<InvitationToken>().unwrap().contacts[0].addresses, ["127.0.0.1:7000", relay_url]);
+}

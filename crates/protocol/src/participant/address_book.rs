@@ -1,0 +1,140 @@
+//! Chooses the addresses at which the transport dials each peer.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::admission::AddressRecord;
+use crate::context::Context;
+use crate::genesis::Contact;
+use crate::identity::PublicKey;
+use crate::ledger::admission::AdmissionStatus;
+use crate::ledger::{Ledger, Member, MemberId};
+use crate::message::AdmissionMessage;
+
+/// The ledger keeps every identity that the run has had, whereas the transport's peer table is bounded.
+const MAX_ABSENT_MEMBER_COUNT: usize = 4096;
+const MAX_FORWARDED_RECORD_COUNT: usize = 64;
+
+#[derive(Clone, Copy, PartialEq)]
+struct MemberState {
+    registration_count: u64,
+    is_present: bool,
+}
+
+#[derive(Default)]
+pub(super) struct AddressBook {
+    /// The state of every member at the last ledger change.
+    member_states: BTreeMap<MemberId, MemberState>,
+    /// The members whose addresses the transport has.
+    announced_members: BTreeSet<MemberId>,
+    /// The newest record of each member that has not registered since.
+    records: BTreeMap<PublicKey, AddressRecord>,
+    /// Addresses from outside the ledger, which may be older or newer than the ledger's.
+    fallback_addresses: BTreeMap<PublicKey, Vec<String>>,
+}
+
+fn get_member_state(ledger: &Ledger, member_id: MemberId, member: &Member) -> MemberState {
+    let status = ledger.admission.get_status(member_id);
+    let is_admitted = matches!(status, Some(AdmissionStatus::Active | AdmissionStatus::Waiting));
+    let is_present = is_admitted || ledger.replicas[member.stage_index].contains(&member_id);
+    MemberState { registration_count: member.registration_count, is_present }
+}
+
+impl AddressBook {
+    /// Forgets what was announced, because another history may give a member ID to another identity.
+    pub fn clear(&mut self) {
+        self.member_states.clear();
+        self.announced_members.clear();
+    }
+
+    /// Announces the members that are new, have returned or have registered again, and withdraws those that have been
+    /// absent for longest.
+    pub fn handle_ledger_change(&mut self, context: &mut Context) {
+        let ledger = context.ledger;
+        let states = ledger.members.iter().map(|(id, member)| (*id, get_member_state(ledger, *id, member)));
+        if states.clone().eq(self.member_states.iter().map(|(member_id, state)| (*member_id, *state))) {
+            return;
+        }
+        let previous_states = std::mem::replace(&mut self.member_states, states.collect());
+        let (mut member_ids, mut absent_ids): (Vec<MemberId>, Vec<_>) =
+            self.member_states.keys().partition(|member_id| self.member_states[member_id].is_present);
+        absent_ids.sort_by_cached_key(|id| Reverse((ledger.members[id].incarnation_index, *id)));
+        member_ids.extend(absent_ids.into_iter().take(MAX_ABSENT_MEMBER_COUNT));
+        let previous_ids = std::mem::replace(&mut self.announced_members, member_ids.into_iter().collect());
+        for member in previous_ids.difference(&self.announced_members).filter_map(|id| ledger.members.get(id)) {
+            self.records.remove(&member.public_key);
+            context.environment.outbox.set_addresses(member.public_key, Vec::new());
+        }
+        for member_id in &self.announced_members {
+            let Member { public_key, registration_count, .. } = ledger.members[member_id];
+            let previous_count = previous_states.get(member_id).map(|state| state.registration_count);
+            if previous_ids.contains(member_id) && previous_count == Some(registration_count) {
+                continue;
+            }
+            self.records.remove(&public_key);
+            self.announce_peer(context, public_key);
+            // A connection to the member's previous process loses its next message, which should not be a tensor.
+            if registration_count > 1 && context.get_link(*member_id).is_some() {
+                context.send(*member_id, AdmissionMessage::CertificateRequest.into());
+            }
+        }
+    }
+
+    /// Every source adds to the ledger's addresses, so that an outdated or replayed one cannot hide a peer.
+    fn announce_peer(&self, context: &mut Context, peer: PublicKey) {
+        let ledger = context.ledger;
+        let recorded = ledger.find_member_id(&peer).and_then(|member_id| ledger.get_contact(member_id));
+        let mut contact = Contact { public_key: peer, addresses: Vec::new() };
+        contact.add_addresses(self.records.get(&peer).into_iter().flat_map(|record| &record.contact.addresses));
+        contact.add_addresses(recorded.iter().flat_map(|recorded| &recorded.addresses));
+        contact.add_addresses(self.fallback_addresses.get(&peer).into_iter().flatten());
+        context.environment.outbox.set_addresses(peer, contact.addresses);
+    }
+
+    pub fn set_fallback_contacts(&mut self, context: &mut Context, contacts: &[Contact]) {
+        let previous_peers = std::mem::take(&mut self.fallback_addresses).into_keys();
+        for Contact { public_key, addresses } in contacts {
+            self.fallback_addresses.entry(*public_key).or_default().extend_from_slice(addresses);
+        }
+        for peer in previous_peers.chain(self.fallback_addresses.keys().copied()) {
+            self.announce_peer(context, peer);
+        }
+    }
+
+    /// Keeps the authentic `records` that are newer than the known ones.
+    pub fn insert_records(&mut self, context: &mut Context, records: Vec<AddressRecord>) {
+        let ledger = context.ledger;
+        for record in records.into_iter().take(MAX_FORWARDED_RECORD_COUNT + 1) {
+            let peer = record.contact.public_key;
+            if self.records.get(&peer).is_none_or(|known| known.sequence_number < record.sequence_number)
+                && ledger.find_member_id(&peer).is_some_and(|id| self.announced_members.contains(&id))
+                && record.contact.has_bounded_addresses()
+                && record.verify_signature(ledger)
+            {
+                self.records.insert(peer, record);
+                self.announce_peer(context, peer);
+            }
+        }
+    }
+
+    /// Returns the records of stage 0, whose voters must reach each other before an address can commit, and this node's
+    /// own record if the ledger has other addresses.
+    pub fn list_records(&mut self, context: &Context) -> Vec<AddressRecord> {
+        let (ledger, environment) = (context.ledger, &*context.environment);
+        let own_record = self.records.get(&environment.public_key);
+        let known_addresses =
+            own_record.map_or(&ledger.members[&context.member_id].addresses, |record| &record.contact.addresses);
+        if *known_addresses != environment.addresses {
+            // An earlier process may have signed a record with a clock that was ahead.
+            let minimum_number = own_record.map_or(0, |record| record.sequence_number.saturating_add(1));
+            let sequence_number = minimum_number.max(environment.get_unix_time().as_millis() as u64);
+            self.records.insert(environment.public_key, AddressRecord::new(environment, ledger, sequence_number));
+        }
+        let is_forwarded = |record: &&AddressRecord| {
+            let member_id = ledger.find_member_id(&record.contact.public_key);
+            member_id.is_some_and(|id| id != context.member_id && ledger.get_member_stage(id) == Some(0))
+        };
+        let forwarded = self.records.values().filter(is_forwarded).take(MAX_FORWARDED_RECORD_COUNT);
+        self.records.get(&environment.public_key).into_iter().chain(forwarded).cloned().collect()
+    }
+}

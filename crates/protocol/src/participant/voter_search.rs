@@ -1,0 +1,123 @@
+//! How a member without a coordinator finds the voters through any running peer.
+//!
+//! An address reaches the ledger only through the voters, so voters that have moved need another path. The member
+//! exchanges introductions with a few peers at a time. They carry signed addresses, and reveal a ledger that is newer.
+
+use std::time::{Duration, Instant};
+
+use super::Participant;
+use crate::admission::{RecentPeers, send_introduction};
+use crate::context::Environment;
+use crate::genesis::Contact;
+use crate::identity::PublicKey;
+use crate::message::{AdmissionMessage, Message};
+
+/// An election takes less time than this.
+const SEARCH_DELAY: Duration = Duration::from_secs(5);
+const ROUND_INTERVAL: Duration = Duration::from_secs(2);
+/// A copy of the ledger can be large, so the member requests at most one in this interval.
+const LEDGER_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+/// A prime, so that successive rounds visit every candidate, and neighbors in the ledger in distant rounds.
+const CANDIDATE_STRIDE: usize = 7919;
+
+#[derive(Default)]
+pub(super) struct VoterSearch {
+    /// The contacts of the invitation and of an earlier process.
+    fallback_contacts: Vec<Contact>,
+    recent_peers: RecentPeers,
+    /// Present while the search runs.
+    round_time: Option<Instant>,
+    round_count: usize,
+    ledger_request_time: Option<Instant>,
+    /// The peers that this search has asked for their ledger.
+    ledger_sources: RecentPeers,
+}
+
+impl VoterSearch {
+    /// Returns this round's peer among `candidates`. `offset` spreads the members over them.
+    fn select_peer(&self, mut candidates: impl Iterator<Item = PublicKey> + Clone, offset: usize) -> Option<PublicKey> {
+        let index =
+            (self.round_count + offset).wrapping_mul(CANDIDATE_STRIDE).checked_rem(candidates.clone().count())?;
+        candidates.nth(index)
+    }
+}
+
+impl Participant {
+    pub fn add_fallback_contacts(&mut self, contacts: &[Contact]) {
+        self.voter_search.fallback_contacts.extend_from_slice(contacts);
+    }
+
+    pub(super) fn advance_voter_search(&mut self, environment: &mut Environment) {
+        let (search, context) = (&mut self.voter_search, &mut self.process.get_context(environment));
+        let (ledger, now, margin) = (context.ledger, context.now, context.environment.timeout_margin);
+        if now - self.contact_time < SEARCH_DELAY + 2 * margin || self.fork.is_some() {
+            if search.round_time.take().is_some() {
+                search.ledger_sources = RecentPeers::default();
+                self.announced_members.set_fallback_contacts(context, &[]);
+            }
+            return;
+        }
+        match search.round_time {
+            Some(time) if now - time < ROUND_INTERVAL + margin => return,
+            Some(_) => {}
+            None => self.announced_members.set_fallback_contacts(context, &search.fallback_contacts),
+        }
+        (search.round_time, search.round_count) = (Some(now), search.round_count + 1);
+        let get_key = |member_id| ledger.members.get(&member_id).map(|member| member.public_key);
+        let offset = context.member_id.0 as usize;
+        let peers = [
+            search.select_peer(ledger.get_voter_ids().filter_map(get_key), offset),
+            search.select_peer(ledger.replicas[1..].iter().flatten().copied().filter_map(get_key), offset),
+            search.select_peer(search.fallback_contacts.iter().map(|contact| contact.public_key), offset),
+            search.select_peer(search.recent_peers.list_peers(), offset),
+        ];
+        let (records, own_key) = (self.announced_members.list_records(context), context.environment.public_key);
+        let is_removed = |peer| ledger.find_member_id(&peer).is_some_and(|id| ledger.admission.is_removed(id));
+        for peer in peers.into_iter().flatten().filter(|peer| *peer != own_key && !is_removed(*peer)) {
+            if !records.is_empty() {
+                send_introduction(context, peer, records.clone());
+            }
+            context.environment.send_public_message(peer, AdmissionMessage::IntroductionRequest);
+        }
+    }
+
+    /// Returns `message` unless it belongs to a search. The ledger need not name `peer`, which may have joined later.
+    pub(super) fn handle_search_message(
+        &mut self,
+        environment: &mut Environment,
+        peer: PublicKey,
+        message: Message,
+    ) -> Option<Message> {
+        let (search, context) = (&mut self.voter_search, &mut self.process.get_context(environment));
+        let (ledger, now) = (context.ledger, context.now);
+        if search.round_time.is_some() && peer != context.environment.public_key {
+            search.recent_peers.record_peer(peer);
+        }
+        match message {
+            Message::Admission(AdmissionMessage::IntroductionRequest) if ledger.find_member_id(&peer).is_some() => {
+                let records = self.announced_members.list_records(context);
+                send_introduction(context, peer, records);
+            }
+            Message::Admission(AdmissionMessage::Introduction { voters, details, .. }) => {
+                self.announced_members.insert_records(context, details.address_records);
+                // With the same voters at the same addresses, the feed brings the missing entries.
+                let known_voters = ledger.get_voter_contacts();
+                let has_newer_voters =
+                    details.ledger_index > ledger.index && voters.iter().any(|voter| !known_voters.contains(voter));
+                let is_due = search.ledger_request_time.is_none_or(|time| now - time >= LEDGER_REQUEST_INTERVAL);
+                if has_newer_voters && is_due && search.round_time.is_some() {
+                    search.ledger_request_time = Some(now);
+                    search.ledger_sources.record_peer(peer);
+                    context.environment.send_public_message(peer, AdmissionMessage::LedgerRequest);
+                }
+            }
+            Message::Admission(AdmissionMessage::Ledger(snapshot))
+                if search.ledger_sources.list_peers().any(|source| source == peer) =>
+            {
+                self.install_snapshot(environment, peer, *snapshot)
+            }
+            message => return Some(message),
+        }
+        None
+    }
+}

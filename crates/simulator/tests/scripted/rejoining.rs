@@ -1,0 +1,81 @@
+//! Members return after the contacts of their invitation have left.
+
+use std::time::Duration;
+
+use shapeshift_protocol::genesis::Contact;
+use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError};
+use shapeshift_protocol::message::AdmissionMessage;
+use shapeshift_protocol::{Message, PublicKey};
+use shapeshift_simulator::scripted::{DEFAULT_EXPIRY, TestCluster, create_config};
+
+fn replace_contacts_with_absent_one(cluster: &mut TestCluster, index: usize) {
+    let contact = Contact { public_key: PublicKey([7; 32]), addresses: Vec::new() };
+    cluster.nodes[index].invitation.as_mut().unwrap().contacts = vec![contact];
+}
+
+fn restart_with_empty_disk(cluster: &mut TestCluster, index: usize) {
+    cluster.stop_node(index);
+    cluster.wipe_disk(index);
+    cluster.restart_node(index);
+}
+
+#[test]
+fn member_with_an_empty_disk_asks_the_replicas_that_contact_it() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let index = cluster.list_replicas(1)[2];
+    replace_contacts_with_absent_one(&mut cluster, index);
+    restart_with_empty_disk(&mut cluster, index);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+}
+
+#[test]
+fn peer_that_dials_an_applicant_cannot_refuse_it() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let [index, peers @ ..] = &cluster.list_replicas(1)[..] else { unreachable!() };
+    let index = *index;
+    replace_contacts_with_absent_one(&mut cluster, index);
+    cluster.interceptor = Box::new(move |_, recipient, message| {
+        if recipient == index && matches!(message, Message::Admission(AdmissionMessage::Assigned { .. })) {
+            *message = AdmissionMessage::Refused(InvitationError::VettingRequired).into();
+        }
+        true
+    });
+    restart_with_empty_disk(&mut cluster, index);
+    peers.iter().for_each(|peer| cluster.inject_message(*peer, index, AdmissionMessage::CertificateRequest));
+    cluster.run_for(Duration::from_secs(40));
+    assert_eq!(cluster.nodes[index].exit_reason, None);
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+}
+
+#[test]
+fn evicted_member_returns_with_a_new_vetted_invitation() {
+    let mut cluster = TestCluster::form(create_config(2, 4));
+    let index = cluster.list_replicas(1)[3];
+    let (identity, member_id) = (cluster.nodes[index].identity, cluster.get_member_id(index).unwrap());
+    cluster.stop_node(index);
+    cluster.wait_until(|cluster| !cluster.ledger.admission.is_active(member_id));
+    let invitation = cluster.run.create_invitation(Some(identity), DEFAULT_EXPIRY + 1, 2);
+    cluster.nodes[index].invitation = Some(invitation.clone());
+    restart_with_empty_disk(&mut cluster, index);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    assert_eq!(cluster.nodes[index].stage_index, Some(1));
+    assert_eq!(cluster.ledger.admission.get_invitation(member_id), Some(invitation.get_terms()));
+    // The operator can still add machines.
+    crate::operators::add_siblings::<1>(&mut cluster, index);
+}
+
+#[test]
+fn exposure_record_has_the_epochs_of_the_checkpoints_that_a_vetted_joiner_copies() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    cluster.execute_action(0, FounderAction::SetRotationInterval(Duration::from_secs(1)));
+    cluster.wait_until(|cluster| cluster.ledger.rotation_count >= 3);
+    let joiners = [true, false].map(|is_vetted| cluster.invite_node(is_vetted));
+    cluster.wait_until(|cluster| joiners.iter().all(|joiner| cluster.is_serving(*joiner)));
+    assert_eq!(cluster.ledger.checkpoints.retained[0].saved.position.epoch, 0);
+    let record = cluster.ledger.get_exposure_record();
+    let [vetted, open] = joiners
+        .map(|joiner| &record.iter().find(|row| row.identity == cluster.nodes[joiner].identity).unwrap().intervals);
+    assert_eq!((vetted[0].first_epoch, vetted[0].last_epoch), (0, Some(0)));
+    assert!(vetted[1].first_epoch >= 3 && open[0].first_epoch >= 3, "{vetted:?} {open:?}");
+}
