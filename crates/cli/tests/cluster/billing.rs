@@ -308,15 +308,15 @@ fn upgrade_keeps_earnings_and_removes_names_from_ledger() {
 #[test]
 fn gateway_that_leaves_charges_every_complete_answer() {
     let workspace = Workspace::new();
-    let (_local, address) = spawn_serving_cluster(&workspace, "--config config.toml --steps 2 --link 100mbit,80ms");
+    let (_local, address) =
+        spawn_serving_cluster(&workspace, "--config config.toml --steps 100000 --link 100mbit,80ms");
     workspace.run_successfully("propose account alice --api-key-file alice.key --deposit 100000 --data-dir cluster");
-    let body = r#"{"prompt": "The ", "max_tokens": 1}"#;
-    let (api_key, length) = (read_api_key(&workspace), body.len());
-    let request = format!(
-        "POST /v1/completions HTTP/1.0\r\nAuthorization: Bearer {api_key}\r\nContent-Length: {length}\r\n\r\n{body}"
-    );
-    let (gateway, answer_count) = (&workspace.read_nodes()[0], AtomicU64::new(0));
-    let request_answers = || {
+    let (api_key, gateway, answer_count) = (read_api_key(&workspace), &workspace.read_nodes()[0], AtomicU64::new(0));
+    // Answers of different lengths end at different times, so some charge is always uncommitted.
+    let request_answers = |max_token_count: usize| {
+        let body = format!(r#"{{"prompt": "The ", "max_tokens": {max_token_count}}}"#);
+        let headers = format!("Authorization: Bearer {api_key}\r\nContent-Length: {}", body.len());
+        let request = format!("POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}");
         while let Ok(mut stream) = TcpStream::connect(address) {
             let mut response = String::new();
             let result = stream.write_all(request.as_bytes()).and_then(|()| stream.read_to_string(&mut response));
@@ -324,7 +324,7 @@ fn gateway_that_leaves_charges_every_complete_answer() {
         }
     };
     std::thread::scope(|scope| {
-        (0..30).for_each(|_| drop(scope.spawn(request_answers)));
+        (0..40).for_each(|index| drop(scope.spawn(move || request_answers(1 + index % 8))));
         wait_until("100 answers", || answer_count.load(Ordering::Relaxed) >= 100);
         send_signal(gateway.pid, Signal::TERM);
     });
