@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use shapeshift_model::Seed;
 use shapeshift_model::compute::StateId;
 
+use super::chain::Operation;
 use crate::version::{Position, Version};
 
 #[derive(Default)]
@@ -18,12 +19,14 @@ pub(super) struct Ancestors {
 }
 
 impl Ancestors {
-    pub fn record_update(&mut self, parent: Version, state: StateId) {
-        self.parents.push_back((parent, state));
-    }
-
-    pub fn record_fold(&mut self, position: Position, seeds: Vec<Seed>) {
-        self.saved_folds.insert(position, seeds);
+    /// Records that the base has moved from `parent` to `position`.
+    pub fn record_operation(&mut self, parent: (Version, StateId), position: Position, operation: Option<&Operation>) {
+        match operation {
+            Some(Operation::Update { .. }) => self.parents.push_back(parent),
+            Some(Operation::Fold { seeds, .. }) => drop(self.saved_folds.insert(position, seeds.clone())),
+            // Initial weights do not descend from those of an aborted attempt, which a slow job may have delivered.
+            None => {}
+        }
     }
 
     /// Drops the versions of the steps before `oldest_step`, and the seeds that only they need.
@@ -43,5 +46,24 @@ impl Ancestors {
         folds.retain(|position, _| (source.epoch + 1..=epoch).contains(&position.epoch));
         let last_epoch = folds.last_key_value().map_or(source.epoch, |(position, _)| position.epoch);
         (last_epoch == epoch).then(|| folds.into_values().cloned().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::blob::Blob;
+    use crate::version::Digest;
+
+    #[test]
+    fn aborted_initial_weights_are_no_source_of_stale_weights() {
+        let [aborted, initial, updated] = [(0, 0), (0, 2), (1, 2)]
+            .map(|(step, epoch)| Version { position: Position { step, epoch }, digest: Digest([0; 32]) });
+        let gradient = Blob::new(updated, bytes::Bytes::new());
+        let update = Operation::Update { learning_rate_scale: 1.0, gradient, setting_changes: Default::default() };
+        let mut ancestors = Ancestors::default();
+        ancestors.record_operation((aborted, StateId::default()), initial.position, None);
+        ancestors.record_operation((initial, StateId::default()), updated.position, Some(&update));
+        assert_eq!(ancestors.find_version(0).map(|(version, _)| *version), Some(initial));
     }
 }

@@ -182,10 +182,8 @@ impl Chain {
             for _ in 0..index.min(self.versions.len().saturating_sub(1)) {
                 let parent = self.versions.pop_front();
                 let base = &mut self.versions[0];
-                if let Some(Operation::Fold { seeds, .. }) = &base.operation {
-                    self.ancestors.record_fold(base.version.position, seeds.clone());
-                } else if let Some(parent) = parent {
-                    self.ancestors.record_update(parent.version, parent.state);
+                if let Some(HeldVersion { version, state, .. }) = parent {
+                    self.ancestors.record_operation((version, state), base.version.position, base.operation.as_ref());
                 }
                 confirmed.extend(base.record.clone().zip(base.operation.clone()));
             }
