@@ -39,6 +39,13 @@ impl Idempotency {
     }
 }
 
+/// A choice other than the first of a request with an idempotency key. All choices share the first one's receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterChoice {
+    pub first_choice: Idempotency,
+    pub index: u8,
+}
+
 /// Token counts of one request or of a sum of requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenCounts {
@@ -110,6 +117,9 @@ pub struct Account {
     /// The most top log-probabilities a token that the member may request.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub max_top_count: u8,
+    /// The rollbacks since the account's creation and `Feature::SafetyRules`. After one, a step has other weights.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub(super) rollback_count: u64,
     pub(super) receipts: Receipts,
     /// By idempotency key, for the keys that have attempts in progress.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
@@ -122,6 +132,19 @@ pub(super) struct Receipts {
     /// Every endorsement serializes all receipts, and a `ByteArray` is written at once instead of byte by byte.
     by_key: BTreeMap<ByteArray<16>, Receipt>,
     insertion_order: VecDeque<ByteArray<16>>,
+    /// By the key of the first choice, which is in `by_key`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    later_choices: BTreeMap<ByteArray<16>, ChoiceCharges>,
+}
+
+/// What the later choices of one request have paid at the newest step that has answered any of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct ChoiceCharges {
+    step: Option<u64>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    rollback_count: u64,
+    /// By choice index. A choice with a token has also paid for its prompt.
+    completion_tokens: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,6 +155,9 @@ pub struct Receipt {
     /// The step that produced the charged answer. `None` before `Feature::StepBoundReceipts`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub step: Option<u64>,
+    /// The account's `rollback_count` when that answer began.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub rollback_count: u64,
 }
 
 impl Receipts {
@@ -139,23 +165,65 @@ impl Receipts {
         self.by_key.len()
     }
 
-    pub fn get_receipt(&self, idempotency: &Idempotency) -> Option<&Receipt> {
-        self.by_key.get(&idempotency.key)
+    /// Returns the receipt of a request whose prompt has `prompt_tokens`. Before `Feature::SafetyRules`, a later choice
+    /// had one of its own.
+    pub fn find_receipt(
+        &self,
+        idempotency: &Idempotency,
+        later_choice: Option<LaterChoice>,
+        prompt_tokens: u64,
+    ) -> Option<Receipt> {
+        let read_choice = |choice: LaterChoice| {
+            let charges = self.later_choices.get(&choice.first_choice.key).filter(|_| !self.conflicts_with(choice))?;
+            let completion = *charges.completion_tokens.get(usize::from(choice.index)).filter(|count| **count > 0)?;
+            Some(Receipt {
+                fingerprint: idempotency.fingerprint,
+                charged_tokens: TokenCounts { prompt: prompt_tokens, completion: completion.into() },
+                step: charges.step,
+                rollback_count: charges.rollback_count,
+            })
+        };
+        later_choice.and_then(read_choice).or(self.by_key.get(&idempotency.key).copied())
     }
 
-    /// Replaces the receipt of `idempotency`, and returns whether it had none.
-    pub fn set_receipt(&mut self, idempotency: Idempotency, step: Option<u64>, charged_tokens: TokenCounts) -> bool {
-        let receipt = Receipt { fingerprint: idempotency.fingerprint, charged_tokens, step };
-        let is_new = self.by_key.insert(idempotency.key.into(), receipt).is_none();
+    /// Whether the key of the choice's request has been charged for another request.
+    pub fn conflicts_with(&self, LaterChoice { first_choice, .. }: LaterChoice) -> bool {
+        self.by_key.get(&first_choice.key).is_some_and(|receipt| receipt.fingerprint != first_choice.fingerprint)
+    }
+
+    /// Replaces the receipt of `key`, and returns whether it had none.
+    pub fn set_receipt(&mut self, key: [u8; 16], receipt: Receipt) -> bool {
+        let is_new = self.by_key.insert(key.into(), receipt).is_none();
         if is_new {
-            self.insertion_order.push_back(idempotency.key.into());
+            self.insertion_order.push_back(key.into());
         }
         is_new
+    }
+
+    /// Adds `receipt` to that of the first choice, and returns whether that had none.
+    pub fn set_choice_receipt(&mut self, choice: LaterChoice, receipt: Receipt) -> bool {
+        if self.conflicts_with(choice) {
+            return false;
+        }
+        let (Idempotency { key, fingerprint }, Receipt { step, rollback_count, .. }) = (choice.first_choice, receipt);
+        let charges = self.later_choices.entry(key.into()).or_default();
+        if (rollback_count, step) > (charges.rollback_count, charges.step) {
+            *charges = ChoiceCharges { step, rollback_count, completion_tokens: Vec::new() };
+        }
+        if (rollback_count, step) == (charges.rollback_count, charges.step) {
+            let (counts, index) = (&mut charges.completion_tokens, usize::from(choice.index));
+            counts.resize(counts.len().max(index + 1), 0);
+            counts[index] = receipt.charged_tokens.completion.try_into().unwrap_or(u32::MAX);
+        }
+        let empty_receipt =
+            Receipt { fingerprint, charged_tokens: TokenCounts::default(), step: None, rollback_count: 0 };
+        !self.by_key.contains_key(&key) && self.set_receipt(key, empty_receipt)
     }
 
     pub fn remove_oldest(&mut self) {
         if let Some(key) = self.insertion_order.pop_front() {
             self.by_key.remove(&key);
+            self.later_choices.remove(&key);
         }
     }
 }

@@ -1,13 +1,15 @@
 //! Reservations and charges for answers.
 //!
 //! An answer is a function of its request and its step. The attempts under one idempotency key therefore pay once for
-//! each step that answers them, and concurrent attempts share one step and one hold.
+//! each step that answers them, and concurrent attempts share one step and one hold. A rollback gives the steps other
+//! weights, so earlier charges do not count after it.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Account, Idempotency, KeyHash, Metering, MeteringError, Prices, TokenCounts};
+use super::account::Receipt;
+use super::{Account, Idempotency, KeyHash, LaterChoice, Metering, MeteringError, Prices, TokenCounts};
 use crate::version::Position;
 
 /// Idempotency keys that the ledger remembers, over all members.
@@ -24,6 +26,9 @@ pub struct ReservationRequest {
     pub limit: TokenCounts,
     /// Present if the client sent an `Idempotency-Key`.
     pub idempotency: Option<Idempotency>,
+    /// `None` before `Feature::SafetyRules`.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub later_choice: Option<LaterChoice>,
 }
 
 /// Quota and balance held for one answer.
@@ -38,6 +43,11 @@ pub struct Reservation {
     /// The version that must compute the answer. `None` before `Feature::StepBoundReceipts`.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub position: Option<Position>,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    later_choice: Option<LaterChoice>,
+    /// The account's `rollback_count` when `position` was selected.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    rollback_count: u64,
 }
 
 /// The versions that a new reservation can get.
@@ -58,6 +68,8 @@ pub(super) struct SharedHold {
     held_tokens: TokenCounts,
     attempt_count: u64,
     settled_count: u64,
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    rollback_count: u64,
 }
 
 impl Reservation {
@@ -72,8 +84,8 @@ impl Reservation {
 
 impl SharedHold {
     /// Returns the version for one more attempt.
-    fn select_position(&self, versions: &AvailableVersions) -> Result<Position, MeteringError> {
-        if versions.newest.step == self.position.step {
+    fn select_position(&self, versions: &AvailableVersions, rollback_count: u64) -> Result<Position, MeteringError> {
+        if (versions.newest.step, rollback_count) == (self.position.step, self.rollback_count) {
             Ok(versions.newest)
         } else if versions.pinned.contains(&self.position) && self.attempt_count < MAX_PINNING_ATTEMPT_COUNT {
             Ok(self.position)
@@ -142,7 +154,13 @@ impl Metering {
 
     /// Returns the step of the answer that has last been charged under the idempotency key of `request`.
     pub fn get_charged_step(&self, request: &ReservationRequest) -> Option<u64> {
-        self.find_account(&request.key_hash)?.receipts.get_receipt(&request.idempotency?)?.step
+        let receipts = &self.find_account(&request.key_hash)?.receipts;
+        receipts.find_receipt(&request.idempotency?, request.later_choice, request.limit.prompt)?.step
+    }
+
+    /// Keeps the existing receipts and holds from paying for answers of the steps that a rollback replaces.
+    pub fn record_rollback(&mut self) {
+        self.accounts.values_mut().for_each(|account| account.rollback_count += 1);
     }
 
     /// Returns the reservation for `request`, and the account that must fund it unless it shares another attempt's hold.
@@ -151,26 +169,36 @@ impl Metering {
         request: &ReservationRequest,
         versions: Option<&AvailableVersions>,
     ) -> Result<(Reservation, Option<&Account>), MeteringError> {
-        let ReservationRequest { key_hash, limit, idempotency } = *request;
+        let ReservationRequest { key_hash, limit, idempotency, later_choice } = *request;
         let member = self.get_member(&key_hash)?.to_owned();
         let account = self.accounts.get(&member).ok_or(MeteringError::UnknownKey)?;
-        let receipt = idempotency.and_then(|idempotency| account.receipts.get_receipt(&idempotency));
+        let receipt = idempotency.and_then(|own| account.receipts.find_receipt(&own, later_choice, limit.prompt));
         let hold = idempotency.and_then(|idempotency| account.shared_holds.get(&idempotency.key));
         let fingerprint = hold.map(|hold| hold.fingerprint).or(receipt.map(|receipt| receipt.fingerprint));
-        if idempotency.zip(fingerprint).is_some_and(|(own, expected)| own.fingerprint != expected) {
+        if idempotency.zip(fingerprint).is_some_and(|(own, expected)| own.fingerprint != expected)
+            || later_choice.is_some_and(|choice| account.receipts.conflicts_with(choice))
+        {
             return Err(MeteringError::IdempotencyKeyReused);
         }
+        let rollback_count = hold.map_or(account.rollback_count, |hold| hold.rollback_count);
         let (prices, held_tokens, position) = match hold.zip(versions) {
-            Some((hold, versions)) => (hold.prices, hold.held_tokens, Some(hold.select_position(versions)?)),
+            Some((hold, versions)) => {
+                (hold.prices, hold.held_tokens, Some(hold.select_position(versions, account.rollback_count)?))
+            }
             None => {
                 let position = versions.map(|versions| versions.newest);
-                let receipt = receipt.filter(|receipt| receipt.step == position.map(|position| position.step));
+                let step = position.map(|position| position.step);
+                let receipt =
+                    receipt.filter(|receipt| (receipt.step, receipt.rollback_count) == (step, rollback_count));
                 let held_tokens = receipt.map_or(limit, |receipt| limit.get_excess(receipt.charged_tokens));
                 (self.prices, held_tokens, position)
             }
         };
         let payer = hold.zip(versions).is_none().then_some(account);
-        Ok((Reservation { member, prices, held_tokens, limit, idempotency, position }, payer))
+        Ok((
+            Reservation { member, prices, held_tokens, limit, idempotency, position, later_choice, rollback_count },
+            payer,
+        ))
     }
 
     /// Holds quota and balance until the result is passed to [`Metering::settle_reservation`]. `versions` is `None`
@@ -181,11 +209,18 @@ impl Metering {
         versions: Option<&AvailableVersions>,
     ) -> Result<Reservation, MeteringError> {
         let reservation = self.check_reservation(request, versions)?;
-        let Reservation { prices, held_tokens, idempotency, position, .. } = reservation;
+        let Reservation { prices, held_tokens, idempotency, position, rollback_count, .. } = reservation;
         let account = self.accounts.get_mut(&reservation.member).ok_or(MeteringError::UnknownKey)?;
         if let Some((Idempotency { key, fingerprint }, position)) = idempotency.zip(position) {
-            let new_hold =
-                SharedHold { fingerprint, position, prices, held_tokens, attempt_count: 0, settled_count: 0 };
+            let new_hold = SharedHold {
+                fingerprint,
+                position,
+                prices,
+                held_tokens,
+                attempt_count: 0,
+                settled_count: 0,
+                rollback_count,
+            };
             let hold = account.shared_holds.entry(key).or_insert(new_hold);
             (hold.position, hold.attempt_count) = (position, hold.attempt_count + 1);
             if hold.attempt_count > 1 {
@@ -223,12 +258,13 @@ impl Metering {
 
     /// Charges for what no earlier attempt has paid, up to `reservation.held_tokens`, and returns those tokens.
     fn charge_tokens(&mut self, reservation: &Reservation, completion_tokens: u64) -> Option<TokenCounts> {
-        let Reservation { prices, held_tokens, limit, idempotency, position, .. } = *reservation;
+        let Reservation { prices, held_tokens, limit, idempotency, position, later_choice, rollback_count, .. } =
+            *reservation;
         let account = self.accounts.get_mut(&reservation.member)?;
         let step = position.map(|position| position.step);
         let used_tokens = TokenCounts { prompt: limit.prompt, completion: completion_tokens.min(limit.completion) };
-        let receipt = idempotency.and_then(|idempotency| account.receipts.get_receipt(&idempotency).copied());
-        let receipt = receipt.filter(|receipt| receipt.step == step);
+        let receipt = idempotency.and_then(|own| account.receipts.find_receipt(&own, later_choice, limit.prompt));
+        let receipt = receipt.filter(|receipt| (receipt.step, receipt.rollback_count) == (step, rollback_count));
         let (idempotency, mut paid_tokens) = match (idempotency, receipt) {
             // Before `Feature::StepBoundReceipts`, two different requests could run concurrently under one key.
             (Some(own), Some(receipt)) if own.fingerprint != receipt.fingerprint => (None, TokenCounts::default()),
@@ -245,7 +281,14 @@ impl Metering {
         account.charged_amount = account.charged_amount.saturating_add(cost);
         paid_tokens.add_counts(charged_tokens);
         let recorded_tokens = if receipt.is_some() { paid_tokens } else { used_tokens };
-        if idempotency.is_some_and(|idempotency| account.receipts.set_receipt(idempotency, step, recorded_tokens)) {
+        let record_charge = |Idempotency { key, fingerprint }| {
+            let receipt = Receipt { fingerprint, charged_tokens: recorded_tokens, step, rollback_count };
+            match later_choice {
+                Some(choice) => account.receipts.set_choice_receipt(choice, receipt),
+                None => account.receipts.set_receipt(key, receipt),
+            }
+        };
+        if idempotency.is_some_and(record_charge) {
             self.count_new_receipt();
         }
         Some(charged_tokens)

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-pub use account::{Account, Idempotency, KeyHash, Prices, TokenCounts};
+pub use account::{Account, Idempotency, KeyHash, LaterChoice, Prices, TokenCounts};
 pub use charge::{AvailableVersions, Reservation, ReservationRequest};
 pub use command::{AccountUpdate, MeteringCommand, format_unix_time};
 pub use credit::Credit;

@@ -24,6 +24,7 @@ fn create_request(member: &str, prompt: u64, completion: u64, idempotency_key: O
         key_hash: KeyHash::from_api_key(member),
         limit: TokenCounts { prompt, completion },
         idempotency: idempotency_key.map(|key| Idempotency::new(&KeyHash::from_api_key(key).0, &prompt.to_le_bytes())),
+        later_choice: None,
     }
 }
 
@@ -133,6 +134,67 @@ fn evict_receipts_of_busiest_member() {
     }
     assert_eq!(metering.accounts["bob"].receipts.get_count(), MAX_RECEIPT_COUNT - 1);
     assert_eq!(charge_request(&mut metering, &request, Some(1)), 0);
+}
+
+/// Returns a choice of the request with `key`, whose prompt has `prompt` tokens.
+fn create_choice(key: &str, prompt: u64, index: u8) -> ReservationRequest {
+    let first = create_request("alice", prompt, 500, Some(key));
+    let later_choice = first.idempotency.map(|first_choice| LaterChoice { first_choice, index });
+    let later =
+        ReservationRequest { later_choice, ..create_request("alice", prompt, 500, Some(&format!("{key}/{index}"))) };
+    if index == 0 { first } else { later }
+}
+
+#[test]
+fn count_all_choices_of_a_request_as_one_key() {
+    let mut metering = create_metering(u64::MAX, None);
+    let charge_choices = |metering: &mut Metering, key: &str, completion_tokens| {
+        let charge_choice = |index| charge_request(metering, &create_choice(key, 1, index), Some(completion_tokens));
+        (0..3).rev().map(charge_choice).sum::<u64>()
+    };
+    (0..MAX_RECEIPT_COUNT).for_each(|index| assert_eq!(charge_choices(&mut metering, &index.to_string(), 1), 6));
+    assert_eq!([1, 3, 2].map(|completion_tokens| charge_choices(&mut metering, "0", completion_tokens)), [0, 6, 0]);
+    assert_eq!(["new", "0"].map(|key| charge_choices(&mut metering, key, 1)), [6, 6]);
+    assert_eq!(metering.accounts["alice"].receipts.get_count(), MAX_RECEIPT_COUNT);
+}
+
+#[test]
+fn bind_later_choice_to_its_request_and_step() {
+    let mut metering = create_metering(u64::MAX, None);
+    let charges = [(1, 2), (1, 2), (1, 1), (1, 0), (2, 2), (2, 1), (2, 2)].map(|(step, index)| {
+        let reservation = metering.reserve_at_step(step, &create_choice("a", 10, index)).unwrap();
+        let other_choices = [0, 1].map(|index| create_choice("a", 11, index));
+        let charge = metering.settle_reservation(reservation, Some(5));
+        for choice in other_choices {
+            assert_eq!(metering.reserve_at_step(step, &choice), Err(MeteringError::IdempotencyKeyReused));
+        }
+        charge
+    });
+    assert_eq!(charges, [15, 0, 15, 15, 15, 15, 0]);
+}
+
+#[test]
+fn accept_receipt_that_later_choice_got_before_safety_rules() {
+    let mut metering = create_metering(u64::MAX, None);
+    let choice = create_choice("a", 10, 1);
+    assert_eq!(
+        charge_request(&mut metering, &ReservationRequest { later_choice: None, ..choice.clone() }, Some(5)),
+        15
+    );
+    assert_eq!([7, 7].map(|count| charge_request(&mut metering, &choice, Some(count))), [2, 0]);
+}
+
+#[test]
+fn charge_step_again_after_rollback() {
+    let mut metering = create_metering(u64::MAX, None);
+    let requests = [create_choice("a", 10, 0), create_choice("a", 10, 1), create_choice("b", 10, 0)];
+    requests[..2].iter().for_each(|request| assert_eq!(charge_request(&mut metering, request, Some(5)), 15));
+    let unsettled = metering.reserve_at_step(0, &requests[2]).unwrap();
+    metering.record_rollback();
+    assert_eq!(metering.settle_reservation(unsettled, Some(5)), 15);
+    for request in &requests {
+        assert_eq!([5, 5].map(|count| charge_request(&mut metering, request, Some(count))), [15, 0]);
+    }
 }
 
 #[test]

@@ -20,7 +20,7 @@ use shapeshift_protocol::version::Position;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 
-use super::generations::Generations;
+use super::generations::{Generations, NewChoice};
 use super::{Inference, SETTLEMENT_TIMEOUT};
 use crate::driver::Driver;
 use crate::error::NodeError;
@@ -197,13 +197,14 @@ impl Backend for ClusterBackend {
 }
 
 pub(super) fn convert_requests(
-    requests: Vec<(usize, GenerationRequest)>,
+    requests: Vec<NewChoice>,
     ngrams: &Arc<NgramModel>,
 ) -> Vec<inference::GenerationRequest> {
-    let convert_request = |(_, request): (usize, GenerationRequest)| inference::GenerationRequest {
+    let convert_request = |(request, later_choice): NewChoice| inference::GenerationRequest {
         payer: Some(Payer {
             key_hash: KeyHash::from_api_key(&request.api_key),
             idempotency: compute_idempotency(&request),
+            later_choice,
         }),
         prompt: request.prompt,
         max_token_count: request.max_token_count,

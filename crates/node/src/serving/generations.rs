@@ -8,7 +8,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use shapeshift_gateway::{GeneratedToken, GenerationEvent, GenerationRequest, Outcome, Refusal, TokenSource};
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
-use shapeshift_protocol::metering::{Idempotency, KeyHash};
+use shapeshift_protocol::metering::{Idempotency, KeyHash, LaterChoice};
 use tokio::sync::{mpsc, watch};
 
 use super::backend::{compute_idempotency, convert_error, convert_requests, convert_tokens};
@@ -17,6 +17,9 @@ use super::{Inference, PendingRequest};
 
 /// A part of the gateway's capacity for an attempt that computes nothing, or the refusal of it.
 type ReplaySlot = Shared<BoxFuture<'static, Result<Arc<PendingRequest>, Refusal>>>;
+
+/// A choice that has to be computed.
+pub(super) type NewChoice = (GenerationRequest, Option<LaterChoice>);
 
 /// The answers that this gateway's clients are reading.
 #[derive(Default)]
@@ -69,7 +72,8 @@ impl Generations {
     /// Starts those of `requests` that have neither a stored answer nor a generation in progress.
     pub fn start_attempts(&mut self, inference: &Arc<Inference>, requests: Vec<GenerationRequest>) -> Vec<TokenSource> {
         let (mut sources, mut new_requests, mut producers) = (Vec::new(), Vec::new(), Vec::new());
-        for (choice_index, request) in requests.into_iter().enumerate() {
+        let first_choice = requests.first().and_then(compute_idempotency);
+        for (request, index) in requests.into_iter().zip(0..=u8::MAX) {
             let (generation_id, idempotency) = (request.generation_id, compute_idempotency(&request));
             let stored_answer = idempotency.and_then(|idempotency| self.replay_cache.get_answer(&idempotency));
             let running = idempotency.and_then(|idempotency| self.by_idempotency.get(&idempotency));
@@ -81,7 +85,8 @@ impl Generations {
                 let generation = running.unwrap_or_else(|| {
                     let (generation, producer) = Generation::new(idempotency, request.max_token_count);
                     self.by_idempotency.extend(idempotency.map(|idempotency| (idempotency, Arc::clone(&generation))));
-                    new_requests.push((choice_index, request));
+                    let later_choice = first_choice.map(|first_choice| LaterChoice { first_choice, index });
+                    new_requests.push((request, later_choice.filter(|_| index > 0)));
                     producers.push(producer);
                     generation
                 });
@@ -175,8 +180,8 @@ fn acquire_slot(inference: &Arc<Inference>, request: &GenerationRequest) -> Repl
 }
 
 impl Inference {
-    /// Submits choices of one HTTP request, each with its index, and runs them until their settlement.
-    async fn run_generations(self: Arc<Self>, requests: Vec<(usize, GenerationRequest)>, producers: Vec<Producer>) {
+    /// Submits choices of one HTTP request and runs them until their settlement.
+    async fn run_generations(self: Arc<Self>, requests: Vec<NewChoice>, producers: Vec<Producer>) {
         let Ok(run) = self.get_run() else { return };
         let requests = convert_requests(requests, &run.get_ngrams().await);
         let pending_requests = self.submit_requests(requests.len(), ServingRequest::GenerateChoices(requests));

@@ -13,7 +13,7 @@ pub use shapeshift_model::sampler::{SampledToken, Sampling, compute_log_probabil
 pub(crate) use self::ngram::Candidates;
 pub use self::ngram::NgramModel;
 use crate::ledger::MemberId;
-use crate::metering::{Idempotency, KeyHash, MeteringError};
+use crate::metering::{Idempotency, KeyHash, LaterChoice, MeteringError};
 use crate::version::Position;
 
 /// A request. The caller numbers its requests from zero, and never reuses a number within a process.
@@ -143,6 +143,7 @@ pub struct GenerationRequest {
 pub struct Payer {
     pub key_hash: KeyHash,
     pub idempotency: Option<Idempotency>,
+    pub later_choice: Option<LaterChoice>,
 }
 
 /// Why a request was refused or abandoned.

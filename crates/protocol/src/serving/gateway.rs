@@ -160,6 +160,7 @@ impl Gateway {
             key_hash: payer.key_hash,
             limit,
             idempotency: payer.idempotency,
+            later_choice: payer.later_choice.filter(|_| context.ledger.is_active(Feature::SafetyRules)),
         });
         Ok((Task::from_generation(request, context.ledger.get_config())?, reservation))
     }
