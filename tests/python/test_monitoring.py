@@ -129,7 +129,7 @@ def test_tensorboard_and_metrics_follow_rollback_and_learning_rate(cluster: Loca
     cluster.wait_until("a validation", lambda: fetch_values(cluster, "validation_loss", tokens="2048"))
     submit_proposal(cluster, "pause")
     cluster.wait_until("the pause", lambda: cluster.fetch_overview()["is_paused"])
-    last_step = cluster.fetch_overview()["saved_step"]
+    last_step = query_status(cluster.directory)["saved_step"]
     norm_tags = [f"gradient_norm/stage_{stage_index}" for stage_index in range(3)]
 
     def has_logged_last_step() -> bool:

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::checkpoints::CheckpointStatus;
-use self::checkpoints::{describe_failed_rollback, describe_rollback_wait, list_checkpoints};
+use self::checkpoints::{describe_failed_rollback, describe_fallback, describe_rollback_wait, list_checkpoints};
 pub use self::verification::{VerdictStatus, VerificationStatus};
 use crate::event::QuarantineCause;
 use crate::identity::PublicKey;
@@ -182,7 +182,12 @@ impl Status {
             pending_changes: ledger.list_pending_changes().map(ToString::to_string).collect(),
             wait_reasons: reasons.chain(stages.iter().filter_map(|stage| get_wait_reason(ledger, stage))).collect(),
             divergence,
-            warnings: ledger.get_admission_warnings().into_iter().chain(describe_failed_rollback(ledger)).collect(),
+            warnings: ledger
+                .get_admission_warnings()
+                .into_iter()
+                .chain(describe_failed_rollback(ledger))
+                .chain(describe_fallback(ledger))
+                .collect(),
             stages,
             verification: VerificationStatus::from_ledger(ledger),
             ..Self::default()

@@ -5,6 +5,7 @@ mod divergence;
 mod expiry;
 mod loss_trend;
 mod refusals;
+mod replaced_version;
 mod rollback;
 #[cfg(test)]
 mod tests;
@@ -118,6 +119,9 @@ pub struct CheckpointState {
     /// The checkpoint that answers requests while spikes keep the smoothed loss above the limit, until the run pauses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fallback_position: Option<Position>,
+    /// The ledger index at which the last checkpoint was taken.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    last_checkpoint_index: u64,
 }
 
 impl CheckpointState {
@@ -265,6 +269,7 @@ impl Ledger {
     pub(crate) fn cancel_impossible_rollback(&mut self) {
         self.cancel_sourceless_rollback();
         if self.is_active(Feature::SafetyRules) {
+            self.renew_replaced_checkpoint();
             self.expire_checkpoints();
         }
     }
@@ -320,6 +325,7 @@ impl Ledger {
         saved.stages.iter_mut().for_each(|stage| stage.holders.clear());
         let CheckpointState { skipped_step_count, loss_trend, .. } = self.checkpoints;
         let is_recorded = self.is_active(Feature::SafetyRules);
+        self.checkpoints.last_checkpoint_index = if is_recorded { self.index } else { 0 };
         self.checkpoints.retained.push(Checkpoint {
             ancestors: if is_recorded { self.checkpoints.collect_saved_ancestors() } else { Ancestors::new() },
             first_warmup_step: self.get_first_warmup_step().filter(|step| is_recorded && *step <= saved.position.step),

@@ -190,7 +190,7 @@ impl Ledger {
     }
 
     /// Drops the checkpoint of the saved version that an unfinished rollback has added, unless it is at `kept_position`.
-    fn drop_unused_superseded_checkpoint(&mut self, kept_position: Option<Position>) {
+    pub(super) fn drop_unused_superseded_checkpoint(&mut self, kept_position: Option<Position>) {
         let saved_step = self.get_saved_step();
         self.checkpoints.retained.retain(|Checkpoint { saved, kind, is_abandoned, .. }| {
             let is_unused = *kind == CheckpointKind::Superseded && !is_abandoned && saved.position.step == saved_step;
@@ -204,14 +204,15 @@ impl Ledger {
         rollback.prepared_members.iter().copied().filter(is_holder).collect()
     }
 
-    /// A stage needs a quorum, as for any save. One that has lost the saved version has no available replicas, and
-    /// continues from a single holder.
+    /// A stage needs a quorum, as for any save, and a checkpoint of the saved version. One that has lost that version has
+    /// no available replicas, and continues from a single holder.
     pub fn find_unprepared_stage(&self, rollback: &Rollback) -> Option<usize> {
         (0..self.get_stage_count()).find(|&stage_index| {
             let members = self.list_prepared_members(rollback, stage_index);
-            let has_saved_version = self.count_available_quorum_replicas(stage_index) > 0;
-            let required_count = if has_saved_version { self.get_quorum_size(stage_index) } else { 0 };
+            let required_count =
+                if self.holds_saved_version(stage_index) { self.get_quorum_size(stage_index) } else { 0 };
             members.is_empty()
+                || self.lacks_replaced_checkpoint(stage_index)
                 || self.count_quorum_members(members.intersection(&self.replicas[stage_index])) < required_count
         })
     }

@@ -51,7 +51,16 @@ pub(super) fn list_checkpoints(ledger: &Ledger) -> Vec<CheckpointStatus> {
 pub(super) fn describe_rollback_wait(ledger: &Ledger) -> Option<String> {
     let rollback = ledger.checkpoints.rollback.as_ref()?;
     let (step, stage_index) = (rollback.position.step, ledger.find_unprepared_stage(rollback)?);
-    Some(format!("the rollback waits for stage {stage_index} to load step {step}; `propose resume` cancels it"))
+    let write = format!(" and to write a checkpoint of step {}", ledger.get_saved_step());
+    let write = if ledger.lacks_replaced_checkpoint(stage_index) { write.as_str() } else { "" };
+    Some(format!("the rollback waits for stage {stage_index} to load step {step}{write}; `propose resume` cancels it"))
+}
+
+pub(super) fn describe_fallback(ledger: &Ledger) -> Option<String> {
+    let step = ledger.checkpoints.fallback_position?.step;
+    Some(format!(
+        "the loss has spiked, so step {step} answers requests until it subsides or `propose resume` accepts it"
+    ))
 }
 
 pub(super) fn describe_failed_rollback(ledger: &Ledger) -> Option<String> {

@@ -225,6 +225,31 @@ fn rollback_does_not_wait_for_an_absent_sole_holder() {
 }
 
 #[test]
+fn rollback_waits_until_every_stage_has_written_the_replaced_version() {
+    let mut cluster = form_cluster();
+    let expected_loss = wait_for_loss(&mut cluster, 6);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    let (saved_step, replicas) = (cluster.ledger.get_saved_step(), cluster.list_replicas(2));
+    assert_eq!(saved_step, 6);
+    for &index in &replicas {
+        let snapshot_bytes = cluster.get_file_system(index).get_byte_count() / 20;
+        let file_system = cluster.get_file_system(index);
+        file_system.set_capacity(Some(file_system.get_byte_count() + snapshot_bytes));
+    }
+    cluster.execute_action(0, FounderAction::RollBack { step: 4, skipped_step_count: 0 });
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.ledger.get_saved_step(), saved_step);
+    let reasons = cluster.get_status(0).wait_reasons.concat();
+    assert!(reasons.contains("stage 2 to load step 4 and to write a checkpoint of step 6"), "{reasons}");
+
+    replicas.iter().for_each(|index| cluster.get_file_system(*index).set_capacity(None));
+    cluster.wait_until(|cluster| cluster.ledger.get_saved_step() == 4);
+    roll_back(&mut cluster, saved_step, 0);
+    assert_eq!(wait_for_loss(&mut cluster, saved_step), expected_loss);
+}
+
+#[test]
 fn narrow_quantized_boundary_trains() {
     let mut config = create_config(2, 2);
     (config.model.boundary_width, config.codec.activation_bits, config.codec.gradient_bits) = (Some(4), 16, 16);

@@ -2,6 +2,7 @@
 
 mod divergence;
 mod model;
+mod replaced_version;
 mod rollbacks;
 
 use std::sync::Arc;

@@ -1,0 +1,46 @@
+//! The checkpoint of the saved version, without which a pending rollback could not be undone.
+
+use super::{Checkpoint, CheckpointKind};
+use crate::Ledger;
+use crate::feature::Feature;
+
+impl Ledger {
+    fn find_replaced_checkpoint(&self) -> Option<&Checkpoint> {
+        let last = self.checkpoints.list_ancestors().next_back().filter(|_| self.is_active(Feature::SafetyRules));
+        last.filter(|checkpoint| checkpoint.saved.position.step == self.get_saved_step())
+    }
+
+    /// Whether a replica of the stage follows the saved version. A second machine gets the vote after an eviction.
+    pub(super) fn holds_saved_version(&self, stage_index: usize) -> bool {
+        self.count_available_quorum_replicas(stage_index) > 0
+            || (self.is_active(Feature::SafetyRules)
+                && self.get_available_replicas(stage_index).any(|member_id| self.is_quorum_member(member_id)))
+    }
+
+    /// Whether the stage holds the saved version, but fewer than two of its members have written that checkpoint.
+    pub fn lacks_replaced_checkpoint(&self, stage_index: usize) -> bool {
+        let count_holders =
+            |checkpoint| self.count_quorum_members(self.get_checkpoint_holders(checkpoint, stage_index));
+        self.holds_saved_version(stage_index)
+            && self.find_replaced_checkpoint().is_some_and(|checkpoint| count_holders(checkpoint) < 2)
+    }
+
+    /// Takes the checkpoint again once a fold has replaced its version, and some stage can no longer write or fetch it.
+    pub(super) fn renew_replaced_checkpoint(&mut self) {
+        let Some((rollback, checkpoint)) = self.checkpoints.rollback.as_ref().zip(self.find_replaced_checkpoint())
+        else {
+            return;
+        };
+        let is_lost = |stage_index| {
+            let mut writers = self.get_available_replicas(stage_index).filter(|id| self.is_quorum_member(*id));
+            self.holds_saved_version(stage_index)
+                && self.get_checkpoint_holders(checkpoint, stage_index).next().is_none()
+                && (checkpoint.is_complete
+                    || writers.all(|id| self.members[&id].incarnation_index > self.checkpoints.last_checkpoint_index))
+        };
+        if Some(checkpoint.saved.position) != self.get_saved_position() && (0..self.get_stage_count()).any(is_lost) {
+            self.drop_unused_superseded_checkpoint(Some(rollback.position));
+            self.add_checkpoint(CheckpointKind::Superseded);
+        }
+    }
+}
