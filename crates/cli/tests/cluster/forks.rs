@@ -1,7 +1,8 @@
-//! A voter returns with entries that a restart has lost, and that nobody had confirmed.
+//! Voters return with entries that a restart has lost, or with a generation that a recovery has ended.
 
 use std::path::Path;
 
+use serde_json::Value;
 use shapeshift_node::{NodeDirectory, StoppedNode};
 use shapeshift_protocol::Event;
 
@@ -54,4 +55,35 @@ fn continues_the_confirmed_history_even_if_a_recovery_names_the_other_first() {
     assert!(get_saved_step(&status) >= confirmed_step, "the fork did not resolve itself: {status}");
     assert!(returning.read_events().iter().any(|event| matches!(event, Event::HistorySetAside { .. })));
     assert!(Path::new(&returning.data_dir).join("state/superseded-ledger.log").exists());
+}
+
+#[test]
+fn lost_voters_follow_a_recovery_whose_sole_voter_has_crashed() {
+    let workspace = Workspace::new();
+    workspace.append_config("[membership]\neviction_timeout = \"1h\"");
+    let mut local = workspace.spawn_local(&format!("{ENDLESS_RUN} --stages 2"));
+    local.wait_for_step(1);
+    workspace.run_successfully("propose rotation-interval 1h --data-dir cluster");
+    workspace.run_successfully("propose pause --data-dir cluster");
+    let voters = workspace.read_stage_nodes(0);
+    let (survivor, lost_voters) = (&voters[0], &voters[1..]);
+    workspace.wait_for_status(&survivor.data_dir, |status| {
+        let held = &status["held_position"];
+        status["is_paused"] == true && held["step"] == status["saved_step"] && held["epoch"] == status["epoch"]
+    });
+    kill_nodes(lost_voters);
+    workspace.run_successfully(&format!("propose recover --voter {} --data-dir cluster", survivor.identity));
+    survivor.kill_process();
+
+    let _returned = Vec::from_iter(lost_voters.iter().map(|node| workspace.restart_node(node)));
+    let is_recovered = |status: &Value| status["ledger_index"].as_u64() >= Some(1 << 40);
+    lost_voters.iter().for_each(|node| drop(workspace.wait_for_status(&node.data_dir, is_recovered)));
+    let _survivor = workspace.restart_node(survivor);
+    voters.iter().for_each(|node| drop(workspace.wait_for_available_replica(&node.data_dir)));
+    workspace.run_successfully("propose rotation-interval 500ms --data-dir cluster");
+    workspace.run_successfully("propose resume --data-dir cluster");
+    workspace.wait_for_progress("cluster");
+    workspace.check_history();
+    // No upgrade would remove plaintext names from the log of an earlier generation.
+    assert!(!NodeDirectory((&survivor.data_dir).into()).get_consensus_path(0).exists());
 }

@@ -254,6 +254,9 @@ impl Participant {
             // The new history may lack this process's registration, although no other has replaced it.
             self.is_registered &= self.process.get_context(environment).is_registered();
             self.announced_members.clear();
+            if is_ancestor != Some(true) {
+                self.serving.discard_history(&mut self.process.get_context(environment));
+            }
             self.handle_ledger_change(environment);
         }
     }

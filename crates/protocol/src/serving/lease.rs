@@ -73,6 +73,13 @@ pub(super) fn find_refusal<'a>(ledger: &Ledger, group: impl Iterator<Item = &'a 
 }
 
 impl LeaseHolder {
+    /// Drops an update whose predecessors the ledger has lost, and which it would therefore refuse forever.
+    pub fn discard_history(&mut self, context: &Context) {
+        let next_number = context.ledger.serving.leases.get(&context.member_id).map_or(0, |lease| lease.next_number);
+        self.pending.take_if(|pending| pending.number > next_number);
+        self.validation = None;
+    }
+
     /// Applies the outcome of the pending update to `requests`, and returns the requests that end, with their response.
     pub fn resolve_update(
         &mut self,

@@ -114,6 +114,11 @@ impl Serving {
         self.advance_gateway(context);
     }
 
+    /// Must precede `handle_ledger_change` if the new ledger need not descend from the previous one.
+    pub fn discard_history(&mut self, context: &mut Context) {
+        self.gateway.discard_history(context);
+    }
+
     pub fn handle_job_result(&mut self, context: &mut Context, output: BatchOutput) {
         self.worker.handle_job_result(context, output);
     }

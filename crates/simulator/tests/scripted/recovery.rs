@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
 use shapeshift_protocol::{Input, Message};
@@ -393,4 +394,22 @@ fn known_issue_recovery_from_minorities_keeps_confirmed_entries() {
         cluster.ledger.total_steps, 20_000,
         "known issue: a recovery from minorities has lost a confirmed entry"
     );
+}
+
+#[test]
+fn gateway_answers_after_a_recovery_has_given_up_its_lease_updates() {
+    let mut cluster = create_paused_cluster(2, 3);
+    cluster.partition = cluster.list_replicas(1).into_iter().chain([0]).collect();
+    cluster.handle_input(1, Input::Serving { request_id: 1, request: ServingRequest::Synchronize });
+    cluster.wait_until(|cluster| cluster.responses.contains_key(&1));
+    cluster.stop_node(2);
+    cluster.handle_input(1, Input::Serving { request_id: 2, request: ServingRequest::Synchronize });
+    recover_run(&mut cluster, 0);
+    cluster.partition.clear();
+    cluster.wait_until(|cluster| cluster.is_serving(1) && cluster.responses.contains_key(&2));
+    assert_eq!(cluster.responses[&2], [ServingResponse::Settled]);
+
+    cluster.handle_input(1, Input::Serving { request_id: 3, request: ServingRequest::Probe });
+    cluster.wait_until(|cluster| cluster.responses.contains_key(&3));
+    assert!(matches!(cluster.responses[&3][..], [ServingResponse::Scores(_)]), "{:?}", cluster.responses[&3]);
 }

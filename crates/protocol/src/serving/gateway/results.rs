@@ -22,6 +22,18 @@ const MAX_REBUILD_COUNT: u32 = 3;
 const MAX_DEFERRED_RESULT_COUNT: usize = 4096;
 
 impl Gateway {
+    /// Follows a ledger that lacks entries of its predecessor, and fails the requests that have relied on that one.
+    pub fn discard_history(&mut self, context: &mut Context) {
+        let started =
+            self.requests.iter().filter(|(_, request)| request.phase != Phase::AwaitingPin || request.is_reserved());
+        let request_ids = Vec::from_iter(started.map(|(request_id, _)| *request_id));
+        self.lease.discard_history(context);
+        self.handle_ledger_change(context);
+        for request_id in request_ids {
+            self.end_request(context, request_id, ServingResponse::Failed(ServingError::LeaseExpired));
+        }
+    }
+
     /// Handles a result from `sender`, a replica of the last stage.
     pub fn handle_result(&mut self, context: &mut Context, sender: MemberId, position: Position, result: ChunkResult) {
         let stream_number = result.stream_number;
