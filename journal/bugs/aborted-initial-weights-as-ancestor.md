@@ -10,3 +10,6 @@ which a stale stage takes the weights of its first steps.
 **Fix.** The chain is emptied before initial weights are computed.
 
 **Test.** `discard_initial_weights_that_are_finished_after_their_abort` in `simulator/tests/scripted/catching_up.rs`.
+
+The chain also took every operation that was not a fold for an update. Now only an update records its parent
+(`ancestors::tests::aborted_initial_weights_are_no_source_of_stale_weights`). Either change alone lets the seed pass.

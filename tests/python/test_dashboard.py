@@ -125,6 +125,41 @@ def test_volunteer_panel(page: Page, overview: Any) -> None:
     expect(detail).to_contain_text("Position 1 in the join queue")
 
 
+def test_remaining_time_follows_the_present_batch(page: Page, overview: Any) -> None:
+    assert overview["batch_tokens"] == overview["saved_tokens"] / overview["saved_step"]
+    overview.update(saved_step=100, saved_tokens=1000, total_steps=160, batch_tokens=3000, time_limit_seconds=None)
+    overview["history"]["tokens_per_second"] = 100
+    expect(page.locator("#throughput-detail")).to_contain_text("about 30 min")
+
+
+def test_offline_machine_shows_its_operator(page: Page, overview: Any) -> None:
+    machine, operator = "ab" * 32, "cd" * 32
+    overview["former_members"] = [
+        {"identity": machine, "operator": operator, "stage_index": 2, "is_removed": False, "suspension_end_epoch": None}
+    ]
+    overview["contributors"] = [{"identity": operator, "training_tokens": 7, "served_tokens": 0, "share": 1}]
+    for identity, expected in [(machine, "Its operator's credit: 7 tokens"), (operator, "An operator of stage 2")]:
+        page.get_by_label("Find an identity").fill(identity)
+        expect(page.locator("#identity-detail")).to_contain_text(expected)
+
+
+def test_joining_node_claims_nothing_about_the_run(page: Page, overview: Any) -> None:
+    assert overview["is_joining"] is False
+    overview.update(is_joining=True, is_initialized=False, saved_step=0, total_steps=0)
+    expect(page.locator("#run-state")).to_have_text("Joining")
+    for element_id in ["saved-step-detail", "join-queue"]:
+        expect(page.locator(f"#{element_id}")).to_have_text("unknown until this node is admitted")
+
+
+def test_page_contradicts_neither_its_chart_nor_itself(page: Page, overview: Any) -> None:
+    overview["validation"], overview["history"]["validation_loss"] = None, [[1, 5.0]]
+    expect(page.locator("#loss-detail")).to_have_text("not validated since the rollback")
+    member = overview["stages"][1]["members"][0]
+    member.update(is_open=True, is_quarantined=True)
+    page.get_by_label("Find an identity").fill(member["identity"])
+    expect(page.locator("#identity-detail")).to_contain_text(re.compile("quarantined. It gets no work.*does not vote"))
+
+
 def test_wait_hides_neither_pause_nor_missing_spare(page: Page, overview: Any) -> None:
     overview.update(is_paused=True, wait_reasons=["constant", "for 1 s"])
     overview["stages"][1]["available_quorum_replica_count"] = 2

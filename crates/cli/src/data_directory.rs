@@ -1,7 +1,8 @@
 //! Checks and locks for the directory that `--data-dir` names.
 
-use std::fs::{File, TryLockError};
+use std::fs::{File, Metadata, Permissions, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -30,6 +31,10 @@ pub fn check_unused_directory(directory: &Path, expected_kind: &str) -> anyhow::
 pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     create_private_directory(directory)?;
     let file = File::open(directory).with_context(|| format!("cannot open --data-dir {}", directory.display()))?;
+    // A directory that existed may let other users replace its files. One that has another owner cannot be changed.
+    let remove_write_access =
+        |metadata: Metadata| file.set_permissions(Permissions::from_mode(metadata.mode() & !0o022));
+    let _ = file.metadata().and_then(remove_write_access);
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match file.try_lock() {
@@ -38,5 +43,17 @@ pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
             Err(TryLockError::WouldBlock) => bail!("--data-dir {} is in use by another process", directory.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock --data-dir {}: {error}", directory.display()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_owner_can_write_to_a_directory_that_existed() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::set_permissions(directory.path(), Permissions::from_mode(0o777)).unwrap();
+        assert_eq!(lock_directory(directory.path()).unwrap().metadata().unwrap().mode() & 0o777, 0o755);
     }
 }

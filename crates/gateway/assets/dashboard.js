@@ -13,6 +13,7 @@ const FETCH_TIMEOUT_MILLISECONDS = 10000;
 const MAX_CONTRIBUTOR_ROW_COUNT = 100;
 const IDENTITY_PREFIX_LENGTH = 8;
 const VISIBLE_NOTICE_COUNT = 3;
+const UNKNOWN_TEXT = "unknown until this node is admitted";
 
 function renderNotices(id, notices) {
   const items = notices.map((notice) => createElement("li", {}, notice));
@@ -32,6 +33,7 @@ function renderState(state, reasons) {
 }
 
 function describeState(overview) {
+  if (overview.is_joining) return "Joining";
   if (!overview.is_initialized) return "Forming";
   if (overview.wait_reasons.length > 0) return overview.is_paused ? "Paused and waiting" : "Waiting";
   if (overview.is_paused) return "Paused";
@@ -48,7 +50,7 @@ function describeRemainingTime(overview) {
   const rate = overview.history.tokens_per_second;
   if (step >= totalSteps && step > 0) return "training has ended";
   if (rate <= 0 || overview.wait_reasons.length > 0) return "no estimate";
-  const remainingSeconds = (((totalSteps - step) / step) * overview.saved_tokens) / rate;
+  const remainingSeconds = ((totalSteps - step) * overview.batch_tokens) / rate;
   return limitSeconds !== null && limitSeconds < remainingSeconds
     ? `about ${formatDuration(limitSeconds)} to the time limit`
     : `about ${formatDuration(remainingSeconds)} to the last step`;
@@ -60,6 +62,10 @@ function describeStepProgress({ stages }) {
 }
 
 function renderTiles(overview) {
+  if (overview.is_joining) {
+    for (const id of ["saved-step", "loss", "throughput", "epoch"]) renderTile(id, "–", UNKNOWN_TEXT);
+    return;
+  }
   const { saved_step: step, total_steps: totalSteps, saved_tokens: tokens, validation, history } = overview;
   const totals = `of ${formatInteger(totalSteps)}; ${formatCompact(tokens)} tokens`;
   const caveat = overview.is_saved_step_unconfirmed ? "; not confirmed yet" : "";
@@ -67,7 +73,7 @@ function renderTiles(overview) {
   const validationText = validation
     ? `validation ${validation.loss.toFixed(3)} at step ${formatInteger(validation.step)}, ` +
       `on ${formatCompact(validation.token_count)} tokens`
-    : "not validated yet";
+    : `not validated ${history.validation_loss.length > 0 ? "since the rollback" : "yet"}`;
   renderTile("loss", overview.training_loss?.toFixed(3) ?? "–", validationText);
   renderTile("throughput", formatInteger(history.tokens_per_second), describeRemainingTime(overview));
   const schedule = `age ${formatDuration(history.epoch_age_seconds)} of ${formatDuration(overview.rotation_interval_seconds)}`;
@@ -90,9 +96,9 @@ function renderTable(id, rows, emptyText) {
   updateChildren(getElement(id), rows.length > 0 ? rows.map(createRow) : [emptyRow]);
 }
 
-function renderTables({ join_queue: joiners, contributors }) {
+function renderTables({ join_queue: joiners, contributors, is_joining: isJoining }) {
   const joinerRows = joiners.map((joiner, index) => [index + 1, joiner.identity, joiner.stage_index ?? "drawing"]);
-  renderTable("join-queue", joinerRows, "Nobody is waiting");
+  renderTable("join-queue", joinerRows, isJoining ? UNKNOWN_TEXT : "Nobody is waiting");
   const filter = getIdentityFilter();
   const rows = contributors.map((contributor, index) => [
     index + 1,
@@ -102,7 +108,8 @@ function renderTables({ join_queue: joiners, contributors }) {
     formatPercent(contributor.share),
   ]);
   const matchingRows = rows.filter(([, identity]) => identity.startsWith(filter)).slice(0, MAX_CONTRIBUTOR_ROW_COUNT);
-  renderTable("contributors", matchingRows, filter ? "No credit is listed for this key" : "No credit yet");
+  const emptyText = filter ? "No credit is listed for this key" : "No credit yet";
+  renderTable("contributors", matchingRows, isJoining ? UNKNOWN_TEXT : emptyText);
   updateTabStops();
 }
 

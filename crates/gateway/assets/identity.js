@@ -10,7 +10,9 @@ export const getIdentityFilter = () => filterInput.value.trim().toLowerCase();
 function describeWork(member, overview) {
   if (overview.is_availability_unknown) return "state unknown. No work: no coordinator is reachable";
   if (member.state === "learner") return "catching up. No work until it has fetched the stage and is a replica";
-  if (member.is_quarantined) return "quarantined. It votes, but gets no work while it is slow or has broken links";
+  if (member.is_quarantined) {
+    return `quarantined. It ${member.is_open ? "" : "votes, but "}gets no work while it is slow or has broken links`;
+  }
   if (member.state === "unavailable") return "unavailable. No work: it is unreachable or behind the saved step";
   if (!overview.is_initialized) return "available. No work: the run is forming";
   if (overview.saved_step >= overview.total_steps) return "available. Training has ended";
@@ -37,11 +39,14 @@ function describeMembership(identity, overview) {
   }
   const queueIndex = overview.join_queue.findIndex((joiner) => joiner.identity === identity);
   if (queueIndex >= 0) return `Position ${queueIndex + 1} in the join queue. No work until it is admitted.`;
+  const isOfflineMachine = (member) => member.operator === identity && !member.is_removed;
+  const offlineMachine = overview.former_members.find(isOfflineMachine);
+  if (offlineMachine) return `An operator of stage ${offlineMachine.stage_index}. Its machines are offline.`;
   const formerMember = overview.former_members.find((member) => member.identity === identity);
   return formerMember ? describeFormerMember(formerMember) : "No work: no stage lists a machine of this identity.";
 }
 
-const listMembers = (overview) => overview.stages.flatMap((stage) => stage.members);
+const listMembers = (overview) => [...overview.stages.flatMap((stage) => stage.members), ...overview.former_members];
 
 function describeCredit(identity, overview) {
   const operator = listMembers(overview).find((member) => member.identity === identity)?.operator;
@@ -53,8 +58,7 @@ function describeCredit(identity, overview) {
 }
 
 function findIdentities(prefix, overview) {
-  const members = [...listMembers(overview), ...overview.former_members];
-  const entries = [overview, ...members, ...overview.join_queue, ...overview.contributors];
+  const entries = [overview, ...listMembers(overview), ...overview.join_queue, ...overview.contributors];
   return [...new Set(entries.map((entry) => entry.identity))].filter((identity) => identity.startsWith(prefix));
 }
 

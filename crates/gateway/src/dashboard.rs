@@ -72,7 +72,8 @@ impl Dashboard {
             is_shutting_down = tokio::time::timeout(CURVES_WRITE_INTERVAL, shutdown.changed()).await.is_ok();
             let (curves, output_path) = (self.lock_history().curves.clone(), path.to_owned());
             // In a long run, most steps only replace the last point, which the ledger also holds.
-            if curves.count_points() != stored_curves.count_points() {
+            if curves.count_points() != stored_curves.count_points() || (is_shutting_down && curves.count_points() > 0)
+            {
                 let task = tokio::task::spawn_blocking(move || curves.write_file(&output_path).map(|()| curves));
                 match task.await.unwrap_or_else(|error| Err(error.into())) {
                     Ok(curves) => stored_curves = curves,

@@ -25,6 +25,10 @@ pub struct Overview {
     pub is_saved_step_unconfirmed: bool,
     /// The tokens of all saved steps.
     pub saved_tokens: u64,
+    /// The tokens of the next step.
+    pub batch_tokens: usize,
+    /// Whether this node has not been admitted yet, and so knows nothing of the run.
+    pub is_joining: bool,
     /// The step at which training ends.
     pub total_steps: u64,
     /// Whether the founders have paused training.
@@ -123,6 +127,8 @@ pub struct MemberOverview {
 pub struct FormerMember {
     /// The public key in hexadecimal.
     pub identity: String,
+    /// The key that its credit belongs to, unless that is `identity`.
+    pub operator: Option<String>,
     /// The only stage to which it can return.
     pub stage_index: usize,
     /// Whether it can never return.

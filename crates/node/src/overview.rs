@@ -9,7 +9,7 @@ use shapeshift_gateway::overview::{
     StepProgress, Validation,
 };
 use shapeshift_protocol::ledger::admission::AdmissionStatus;
-use shapeshift_protocol::ledger::{Ledger, StageLoad};
+use shapeshift_protocol::ledger::{Ledger, MemberId, StageLoad};
 use shapeshift_protocol::status::{MemberStatus, StageStatus, Status};
 
 use crate::confirmed_progress::ConfirmedProgress;
@@ -51,7 +51,9 @@ impl OverviewState {
         overview.time_limit_seconds = self.training_deadline.map(|deadline| (deadline - now).as_secs_f64());
         self.last_receipt.take_if(|(byte_count, _)| *byte_count != overview.node.downlink_bytes);
         let (_, receipt_time) = *self.last_receipt.get_or_insert((overview.node.downlink_bytes, now));
-        if overview.is_availability_unknown && now - receipt_time > ISOLATION_THRESHOLD {
+        // A first voter receives nothing until the others start.
+        let has_had_peers = overview.is_initialized;
+        if has_had_peers && overview.is_availability_unknown && now - receipt_time > ISOLATION_THRESHOLD {
             overview.wait_reasons.insert(0, ISOLATION_REASON.into());
             (overview.activity, overview.bottleneck) = ("disconnected from all peers".into(), None);
         }
@@ -78,6 +80,7 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
             identity,
             activity: status.activity,
             wait_reasons: status.wait_reasons,
+            is_joining: true,
             node,
             ..Overview::default()
         };
@@ -99,6 +102,8 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
         saved_step: status.saved_step,
         is_saved_step_unconfirmed: false,
         saved_tokens: status.saved_tokens,
+        batch_tokens: status.batch_tokens,
+        is_joining: false,
         total_steps: status.total_steps,
         is_paused: status.is_paused,
         training_loss: status.training_loss,
@@ -155,6 +160,12 @@ fn describe_validation(ledger: &Ledger) -> Option<Validation> {
     })
 }
 
+/// Returns the operator of `member_id`, unless the member is its own.
+fn find_other_operator(ledger: &Ledger, member_id: MemberId) -> Option<String> {
+    let identity = ledger.members.get(&member_id)?.public_key;
+    ledger.get_operator(member_id).filter(|operator| *operator != identity).map(|operator| operator.to_string())
+}
+
 /// Lists those that left last.
 fn list_former_members(ledger: &Ledger) -> Vec<FormerMember> {
     let records = ledger.admission.records.iter();
@@ -166,6 +177,7 @@ fn list_former_members(ledger: &Ledger) -> Vec<FormerMember> {
         let member = ledger.members.get(member_id)?;
         Some(FormerMember {
             identity: member.public_key.to_string(),
+            operator: find_other_operator(ledger, *member_id),
             stage_index: member.stage_index,
             is_removed: record.status == AdmissionStatus::Removed,
             suspension_end_epoch: ledger.get_suspension_end(*member_id),
@@ -185,7 +197,7 @@ fn describe_stage(stage: &StageStatus, status: &Status, ledger: &Ledger) -> Stag
         };
         Some(MemberOverview {
             identity: member.identity.to_string(),
-            operator: ledger.get_operator(member_id).filter(|key| *key != member.identity).map(|key| key.to_string()),
+            operator: find_other_operator(ledger, member_id),
             state,
             is_open: !ledger.is_quorum_member(member_id),
             is_quarantined: member.quarantine.is_some(),

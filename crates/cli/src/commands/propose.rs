@@ -358,7 +358,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::ReplaceFounder { old_key, new_key } => FounderAction::ReplaceFounder { old_key, new_key },
         Action::ResealNames => {
             let ledger = fetch_or_read_ledger(arguments.founder.data_dir.as_deref().context("pass --data-dir DIR")?)?;
-            return founders.create_resealing_actions(&ledger)?.into_iter().try_for_each(propose_action);
+            let actions = founders.create_resealing_actions(&ledger)?;
+            let count = actions.len();
+            ensure!(count <= 1 || arguments.id.is_none(), "--id names one proposal, but the names need {count}");
+            return actions.into_iter().try_for_each(propose_action);
         }
         Action::Dataset { datasets, from_step: first_step, uploaded, first_dataset } => {
             let first_directory = first_dataset.or_else(|| Some(arguments.founder.data_dir.as_ref()?.join("dataset")));

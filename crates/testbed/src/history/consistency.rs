@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shapeshift_protocol::Event;
-use shapeshift_protocol::version::{Digest, Position, VersionRecord};
+use shapeshift_protocol::version::{Digest, Position, Version, VersionRecord};
 
 use super::durability::SavedDigests;
 use super::{Findings, History, Promise};
@@ -49,6 +49,7 @@ impl Epochs {
 pub fn check_consistency(histories: &[History], digests: &SavedDigests, findings: &mut Findings) {
     let positions: BTreeSet<_> = digests.values().flat_map(BTreeMap::keys).copied().collect();
     let (mut epochs, mut saved_steps, mut saved_epochs) = (Epochs::default(), BTreeSet::new(), BTreeSet::new());
+    let saved_attempts = find_saved_attempts(histories, digests, &positions);
     for history in histories {
         let stage_index = history.owner.stage_index;
         for event in history.list_events() {
@@ -62,9 +63,12 @@ pub fn check_consistency(histories: &[History], digests: &SavedDigests, findings
                     saved_steps.extend(Some(position.step).filter(|step| *step > 0));
                     Ok(())
                 }
-                Event::VersionComputed { ref record } => epochs
-                    .check_derivation(stage_index, record)
-                    .and_then(|()| check_saved_parent(stage_index, record, digests, &positions)),
+                Event::VersionComputed { ref record } => epochs.check_derivation(stage_index, record).and_then(|()| {
+                    // With constant weights, an aborted attempt can reach the saved digest from another parent.
+                    let saved_attempt = saved_attempts.get(&(stage_index, record.version));
+                    let is_aborted = saved_attempt.is_some_and(|attempt| record.attempt < *attempt);
+                    if is_aborted { Ok(()) } else { check_saved_parent(stage_index, record, digests, &positions) }
+                }),
                 Event::Rejected { .. } => {
                     findings.coverage.rejected_message_count += 1;
                     Ok(())
@@ -75,6 +79,27 @@ pub fn check_consistency(histories: &[History], digests: &SavedDigests, findings
         }
     }
     (findings.coverage.saved_step_count, findings.coverage.rotation_count) = (saved_steps.len(), saved_epochs.len());
+}
+
+/// Returns, by stage index and version, the last attempt that has derived the version from a valid parent.
+fn find_saved_attempts(
+    histories: &[History],
+    digests: &SavedDigests,
+    positions: &BTreeSet<Position>,
+) -> BTreeMap<(usize, Version), u64> {
+    let mut attempts = BTreeMap::new();
+    for history in histories {
+        let stage_index = history.owner.stage_index;
+        for event in history.list_events() {
+            if let Event::VersionComputed { record } = event
+                && check_saved_parent(stage_index, record, digests, positions).is_ok()
+            {
+                let attempt = attempts.entry((stage_index, record.version)).or_default();
+                *attempt = record.attempt.max(*attempt);
+            }
+        }
+    }
+    attempts
 }
 
 /// The parent of a saved version must be the version that was saved directly before it.

@@ -105,6 +105,21 @@ fn accepts_a_missing_write_only_where_events_were_lost() {
 }
 
 #[test]
+fn accepts_another_parent_of_a_saved_digest_only_in_an_earlier_attempt() {
+    let repeat_derivation = |attempt: u64| {
+        move |records: &mut Vec<HistoryRecord>| {
+            let mut record = get_derivation(records, 1).clone();
+            get_derivation(records, 1).attempt = 1;
+            record.attempt = attempt;
+            record.parent.as_mut().unwrap().digest = Digest([99; 32]);
+            append_event(records, 0.0, Event::VersionComputed { record });
+        }
+    };
+    assert_eq!(list_violations(repeat_derivation(0)), []);
+    assert_caught(Promise::P2, "is not the prior save", repeat_derivation(1));
+}
+
+#[test]
 fn catches_lost_durability() {
     assert_caught(Promise::P1, "without having written it", |records| drop(records.remove(5)));
     let change_save = |change: fn(&mut u64, &mut Digest, &mut usize)| {
