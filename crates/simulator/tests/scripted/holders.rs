@@ -139,13 +139,17 @@ fn returning_learner_is_source_and_last_copy_for_empty_and_old_disks() {
         for (index, old_disk) in others.into_iter().zip(old_disks) {
             cluster.stop_node(index);
             cluster.edit_disk(index, |contents| *contents = if has_old_disks { old_disk } else { Default::default() });
+            cluster.restart_node(index);
         }
+        cluster.run_for(Duration::from_secs(10));
+        cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Transfer(_)));
         cluster.restart_node(holder);
         cluster.run_for(Duration::from_secs(15));
+        assert_eq!(cluster.list_replicas(2), others);
         cluster.handle_input(holder, Input::Leave);
         assert_handover_wait(&mut cluster, holder, "has 0 of the 2 reachable vetted holders");
 
-        others.into_iter().for_each(|index| cluster.restart_node(index));
+        cluster.interceptor = Box::new(|_, _, _| true);
         assert_eq!(cluster.wait_for_exit(holder), ExitReason::Left);
         cluster.execute_action(0, FounderAction::Resume);
         cluster.wait_for_steps(3);
