@@ -234,16 +234,20 @@ impl Proposal {
 
     /// Whether this removes `identity`, which `invitation` has admitted, from the run of `genesis`.
     pub fn proves_removal(&self, genesis: &Genesis, identity: PublicKey, invitation: Option<InvitationTerms>) -> bool {
+        self.names_identity(identity, invitation) && self.verify_signatures(genesis).is_ok()
+    }
+
+    /// Whether this is a removal or revocation of `identity`, which `invitation` has admitted.
+    pub fn names_identity(&self, identity: PublicKey, invitation: Option<InvitationTerms>) -> bool {
         let own_operator = invitation.map_or(identity, |terms| terms.get_operator(identity));
-        let is_named = match self.terms.action {
+        match self.terms.action {
             FounderAction::RemoveIdentity(key) => key == identity || key == own_operator,
             FounderAction::RevokeMachine { operator, machine } => {
                 operator == own_operator
                     && (machine == identity || invitation.is_some_and(|terms| terms.key == machine))
             }
             _ => false,
-        };
-        is_named && self.verify_signatures(genesis).is_ok()
+        }
     }
 }
 

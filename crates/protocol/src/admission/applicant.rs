@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 
 use super::backoff::Backoff;
+use super::removal_proof::RemovalVerifier;
 use super::{IntroductionDetails, RecentPeers};
 use crate::context::Environment;
 use crate::feed::EndorsedLedger;
@@ -74,6 +75,7 @@ pub(crate) struct Applicant {
     untrusted_contacts: BTreeSet<PublicKey>,
     /// The peers that were asked for the ledger.
     ledger_sources: BTreeSet<PublicKey>,
+    removal_verifier: RemovalVerifier,
     progress: Progress,
     request_deadline: Instant,
     backoff: Backoff,
@@ -96,6 +98,7 @@ impl Applicant {
             fallback_time: environment.now + FALLBACK_DELAY,
             untrusted_contacts: BTreeSet::new(),
             ledger_sources: BTreeSet::new(),
+            removal_verifier: RemovalVerifier::default(),
             progress: Progress::Unanswered,
             request_deadline: environment.now,
             backoff: Backoff::new(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
@@ -228,7 +231,11 @@ impl Applicant {
             }
             AdmissionMessage::Removed(proposal) => {
                 let (identity, terms) = (environment.public_key, Some(self.redemption.terms));
-                if self.genesis.as_ref().is_some_and(|genesis| proposal.proves_removal(genesis, identity, terms)) {
+                if self
+                    .genesis
+                    .as_ref()
+                    .is_some_and(|genesis| self.removal_verifier.verify_proposal(genesis, &proposal, identity, terms))
+                {
                     self.request_exit(environment, ExitReason::Removed);
                 }
             }

@@ -16,6 +16,7 @@ mod pledge_quorum;
 mod pledge_records;
 mod recent_peers;
 mod recovery;
+mod removal_proof;
 mod role;
 mod signer;
 mod suspension;

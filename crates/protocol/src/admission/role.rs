@@ -14,6 +14,7 @@ use super::issuer::Issuer;
 use super::ledger_requests::LedgerRequests;
 use super::pledge_records::PledgeRecords;
 use super::recovery::{SubmittedRecovery, Survey, is_responsible_for_recovery};
+use super::removal_proof::{RemovalVerifier, send_removal_proof};
 use super::signer::BatchSigner;
 use super::suspension::Suspension;
 use crate::context::Context;
@@ -21,8 +22,8 @@ use crate::genesis::Contact;
 use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::admission::{
-    AdmissionCommand, AdmissionStatus, Attestation, Certificate, CertificateError, MINIMUM_VOTER_COUNT, Proposal,
-    Redemption, VOTER_SET_DOMAIN, describe_vacancy_wait, get_majority_size,
+    AdmissionCommand, AdmissionStatus, Attestation, Certificate, CertificateError, InvitationError,
+    MINIMUM_VOTER_COUNT, Proposal, Redemption, VOTER_SET_DOMAIN, describe_vacancy_wait, get_majority_size,
 };
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
@@ -77,6 +78,7 @@ pub(crate) struct AdmissionRole {
     intake: Intake,
     expiry_notices: ExpiryNoticeCache,
     ledger_requests: LedgerRequests,
+    removal_verifier: RemovalVerifier,
     voter: Option<Voter>,
     /// What voters have pledged to this member of another stage.
     witness_records: Option<PledgeRecords>,
@@ -125,6 +127,7 @@ impl AdmissionRole {
             intake: Intake::default(),
             expiry_notices: ExpiryNoticeCache::default(),
             ledger_requests: LedgerRequests::default(),
+            removal_verifier: RemovalVerifier::default(),
             witness_records: voter.is_none().then(|| PledgeRecords::new(contents)),
             voter,
             survey: None,
@@ -146,7 +149,16 @@ impl AdmissionRole {
         match message {
             Message::Admission(AdmissionMessage::IntroductionRequest) => Intake::send_introduction(context, peer),
             Message::Admission(AdmissionMessage::Removed(_)) => {}
-            _ => context.environment.send_public_message(peer, AdmissionMessage::Removed(Box::new(proposal.clone()))),
+            // The revocation of an earlier invitation proves nothing to an applicant that has another.
+            Message::Admission(AdmissionMessage::JoinRequest { redemption, .. })
+                if !proposal.names_identity(peer, Some(redemption.terms)) =>
+            {
+                context.environment.send_public_message(
+                    peer,
+                    AdmissionMessage::Refused(InvitationError::Revoked(redemption.terms.key)),
+                )
+            }
+            _ => send_removal_proof(context, peer, proposal),
         }
         true
     }
@@ -161,8 +173,8 @@ impl AdmissionRole {
         match (message, context.ledger.find_member_id(&peer)) {
             (AdmissionMessage::Removed(proposal), _) => {
                 let terms = self.redemption.as_ref().map(|redemption| redemption.terms);
-                let is_removed =
-                    proposal.proves_removal(&context.ledger.genesis, context.environment.public_key, terms);
+                let (genesis, identity) = (&context.ledger.genesis, context.environment.public_key);
+                let is_removed = self.removal_verifier.verify_proposal(genesis, &proposal, identity, terms);
                 return is_removed.then_some(AdmissionOutcome::Removed);
             }
             (AdmissionMessage::IntroductionRequest, _) => Intake::send_introduction(context, peer),

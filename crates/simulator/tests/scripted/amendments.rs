@@ -6,7 +6,7 @@ use shapeshift_protocol::inference::ServingRequest;
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, InvitationError};
 use shapeshift_protocol::ledger::amendments::LearningRateChange;
-use shapeshift_protocol::message::{Endorsement, FeedMessage, Snapshot};
+use shapeshift_protocol::message::{AdmissionMessage, Endorsement, FeedMessage, Snapshot};
 use shapeshift_protocol::{Input, Ledger, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
@@ -109,4 +109,29 @@ fn probe_outside_stage_0_survives_the_longest_progress_timeout() {
     cluster.handle_input(index, Input::Serving { request_id: 1, request: ServingRequest::Probe });
     cluster.wait_for_steps(2);
     assert!(cluster.is_serving(index));
+}
+
+#[test]
+fn absent_members_accept_removal_signed_by_replacement_keys() {
+    let mut cluster = TestCluster::form(create_config(3, 5));
+    // An encoded genesis has only the first founders.
+    let first_genesis = cluster.run.genesis.clone();
+    cluster.interceptor = Box::new(move |_, _, message| {
+        if let Message::Admission(AdmissionMessage::Introduction { genesis, .. }) = message {
+            *genesis = first_genesis.clone();
+        }
+        true
+    });
+    let absent_members = cluster.list_replicas(2)[..2].to_vec();
+    absent_members.iter().for_each(|index| cluster.stop_node(*index));
+    cluster.wipe_disk(absent_members[0]);
+    replace_founder(&mut cluster, 0);
+    for index in &absent_members {
+        cluster.execute_action(0, FounderAction::RemoveIdentity(cluster.nodes[*index].identity));
+    }
+    replace_founder(&mut cluster, 0);
+    for index in absent_members {
+        cluster.restart_node(index);
+        assert_eq!(cluster.wait_for_exit(index), ExitReason::Removed);
+    }
 }

@@ -301,3 +301,17 @@ fn sign_no_voter_set_with_two_machines_of_one_operator() {
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.ledger.admission.get_voters(), cluster.run.genesis.get_voter_keys());
 }
+
+#[test]
+fn refuse_new_invitation_of_machine_revoked_by_its_first_one() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let operator_index = cluster.list_replicas(2)[0];
+    let [machine] = add_siblings(&mut cluster, operator_index);
+    let invitation_id = cluster.nodes[machine].invitation.as_ref().unwrap().get_terms().key;
+    revoke_machine(&mut cluster, operator_index, invitation_id);
+    cluster.wait_for_exit(machine);
+    cluster.wipe_disk(machine);
+    cluster.nodes[machine].invitation = Some(invite_sibling(&mut cluster, operator_index));
+    cluster.restart_node(machine);
+    assert!(matches!(cluster.wait_for_exit(machine), ExitReason::Refused(InvitationError::Revoked(_))));
+}
