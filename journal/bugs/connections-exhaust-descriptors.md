@@ -5,4 +5,5 @@
 - **Cause:** The connection limit ignored the descriptor limit.
 - **Fix:** The gateway lowers its limits so that 1,024 descriptors, or half of a lower limit, remain. At 4,096 it holds
   2,816 connections.
+  A first fix read the limit only at the start, and failed when `prlimit` lowered it later; each accept now reads it.
 - **Test:** `test_idle_connections_leave_descriptors_to_the_node` in `tests/python/test_gateway_limits.py`.

@@ -1,9 +1,8 @@
 """Retries at one gateway, and clients that take much of its node's memory or descriptors."""
 
 import json
-import signal
+import resource
 import socket
-import subprocess
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +14,6 @@ import openai
 import pytest
 from gateways import Account, create_account
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, run_cluster
-from promise_faults import Node
 from running_cluster import run_command
 
 MESSAGES: Any = [{"role": "user", "content": "Hello"}]
@@ -134,15 +132,9 @@ def test_stored_chat_is_replayed_after_the_context_changes(cluster: LocalCluster
 def test_idle_connections_leave_descriptors_to_the_node(tmp_path: Path) -> None:
     descriptor_limit = 256
     with run_cluster(tmp_path, 1) as cluster, ExitStack() as stack:
-        entry = read_gateway_node(cluster)
-        node = Node(Path(entry["data_dir"]), entry["identity"], 0, entry["pid"], cluster.url.removeprefix("http://"))
-        node.send_signal(signal.SIGKILL)
-        cluster.wait_until("the node's exit", lambda: not node.is_running())
-        command = ["prlimit", f"--nofile={descriptor_limit}", *entry["command"]]
-        process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
-        stack.callback(process.kill)
-        cluster.wait_until("the restarted gateway", cluster.fetch_overview)
+        pid = read_gateway_node(cluster)["pid"]
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         connections = [stack.enter_context(connect_socket(cluster, f"127.0.0.{1 + index % 2}")) for index in range(300)]
         connections[-1].settimeout(20)
         assert connections[-1].recv(1) == b""
-        assert sum(1 for _ in Path(f"/proc/{process.pid}/fd").iterdir()) < descriptor_limit - 32
+        assert sum(1 for _ in Path(f"/proc/{pid}/fd").iterdir()) < descriptor_limit - 32

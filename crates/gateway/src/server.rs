@@ -13,6 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -62,11 +63,13 @@ impl Default for GatewayConfig {
 }
 
 impl GatewayConfig {
-    /// Lowers `max_connection_count`, so that accepted and refused connections cannot exhaust `descriptor_limit`.
-    pub fn apply_descriptor_limit(self, descriptor_limit: usize) -> Self {
+    /// Returns `max_connection_count`, lowered so that accepted and refused connections cannot exhaust the process's
+    /// descriptors. Their limit can change while it runs.
+    fn compute_connection_limit(&self) -> usize {
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
         let available_count = descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
         let connection_count = available_count.saturating_sub(MAX_REFUSED_CONNECTION_COUNT).max(available_count / 2);
-        Self { max_connection_count: self.max_connection_count.min(connection_count), ..self }
+        self.max_connection_count.min(connection_count)
     }
 }
 
@@ -106,6 +109,10 @@ async fn accept_connections(
     connections: &mut JoinSet<()>,
     shutdown: &watch::Receiver<()>,
 ) {
+    let max_connection_count = config.compute_connection_limit();
+    if max_connection_count < config.max_connection_count {
+        tracing::warn!(max_connection_count, "RLIMIT_NOFILE lowers the limit on HTTP connections");
+    }
     let refusal_router =
         Router::new().fallback(async || ApiError::from_unavailable("the gateway has too many connections"));
     let mut refusals = JoinSet::new();
@@ -124,7 +131,8 @@ async fn accept_connections(
         }
         while refusals.try_join_next().is_some() {}
         let address_count = addresses.values().filter(|&&other| other == address).count();
-        if connections.len() < config.max_connection_count && address_count < config.max_connection_count.div_ceil(2) {
+        let max_connection_count = config.compute_connection_limit();
+        if connections.len() < max_connection_count && address_count < max_connection_count.div_ceil(2) {
             let task = connections.spawn(serve_connection(
                 stream,
                 router.clone(),
@@ -133,7 +141,7 @@ async fn accept_connections(
                 shutdown.clone(),
             ));
             addresses.insert(task.id(), address);
-        } else if refusals.len() < MAX_REFUSED_CONNECTION_COUNT.min(config.max_connection_count) {
+        } else if refusals.len() < MAX_REFUSED_CONNECTION_COUNT.min(max_connection_count) {
             refusals.spawn(serve_connection(
                 stream,
                 refusal_router.clone(),

@@ -104,16 +104,7 @@ impl Inference {
                 _ = self.http_shutdown.wait() => {}
             }
         };
-        let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        let config = GatewayConfig::default().apply_descriptor_limit(descriptor_limit.unwrap_or(u64::MAX) as usize);
-        if config != GatewayConfig::default() {
-            let max_connection_count = config.max_connection_count;
-            tracing::warn!(
-                descriptor_limit,
-                max_connection_count,
-                "RLIMIT_NOFILE lowers the limit on HTTP connections"
-            );
-        }
+        let config = GatewayConfig::default();
         shapeshift_gateway::serve(listener, backend.clone(), overview, &curves_path, config, wait_for_exit).await;
     }
 }
