@@ -234,6 +234,7 @@ impl Ledger {
             self.checkpoints.retain_rollback_target(rollback.position);
             replaced_position = self.checkpoints.supersede_saved_version(self.get_saved_step());
             self.checkpoints.select_timeline(&target);
+            self.metering.record_rollback();
             self.restore_warmup(&target);
         } else {
             for (offset, checkpoint) in self.checkpoints.retained[index..].iter_mut().enumerate() {

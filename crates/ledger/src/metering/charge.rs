@@ -159,7 +159,7 @@ impl Metering {
     }
 
     /// Keeps the existing receipts and holds from paying for answers of the steps that a rollback replaces.
-    pub fn record_rollback(&mut self) {
+    pub(crate) fn record_rollback(&mut self) {
         self.accounts.values_mut().for_each(|account| account.rollback_count += 1);
     }
 

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::amendments::{DatasetSequences, LearningRateChange, Mixture, ScheduledChange};
+use crate::metering::{AccountUpdate, AvailableVersions, Idempotency, KeyHash, ReservationRequest, TokenCounts};
 
 fn is_superseded(checkpoint: &Checkpoint) -> bool {
     checkpoint.kind == CheckpointKind::Superseded
@@ -216,4 +217,23 @@ fn activation_restores_the_ancestors_that_an_undo_has_abandoned() {
     assert_eq!(run.list_steps(|checkpoint| checkpoint.is_abandoned), [0, 4, 8]);
     run.apply_command(Command::ActivateProtocolVersion(NEW_VERSION)).unwrap();
     assert_eq!(run.list_steps(|checkpoint| !checkpoint.is_abandoned), [0, 4, 8, 10]);
+}
+
+#[test]
+fn rollback_ends_the_discount_for_retries() {
+    let (mut run, key_hash) = (TestRun::new(NEW_VERSION, 3), KeyHash::from_api_key("alice"));
+    let update = AccountUpdate { member: "alice".into(), new_key: Some(key_hash), deposit: 1000, ..Default::default() };
+    run.ledger.metering.update_account(&update).unwrap();
+    let (limit, idempotency) = (TokenCounts { prompt: 10, completion: 5 }, Some(Idempotency::new(&[7; 32], b"body")));
+    let request = ReservationRequest { key_hash, limit, idempotency, later_choice: None };
+    let charge_request = |ledger: &mut Ledger| {
+        let versions = AvailableVersions { newest: ledger.get_saved_position().unwrap(), pinned: Default::default() };
+        let reservation = ledger.metering.reserve_tokens(&request, Some(&versions)).unwrap();
+        ledger.metering.settle_reservation(reservation, Some(5))
+    };
+    for _ in 0..2 {
+        run.train_until(41);
+        assert_eq!([(); 2].map(|()| charge_request(&mut run.ledger)), [15, 0]);
+        run.roll_back(36, 0);
+    }
 }
