@@ -15,6 +15,7 @@ pub(crate) struct StorageThread(mpsc::Sender<DiskRequest>);
 enum DiskRequest {
     Store(u64, StorageRequest),
     ReadFile(String),
+    ReadContents,
 }
 
 impl StorageThread {
@@ -36,6 +37,9 @@ impl StorageThread {
                     DiskRequest::ReadFile(name) => {
                         Input::FileRead(store.store.read_file(&name).map_err(|error| error.to_string()))
                     }
+                    DiskRequest::ReadContents => {
+                        Input::ContentsRead(store.store.reload_contents().map(Into::into).map_err(|error| error.to_string()))
+                    }
                 });
             }
         })?;
@@ -48,6 +52,10 @@ impl StorageThread {
 
     pub fn read_file(&self, name: String) {
         let _ = self.0.send(DiskRequest::ReadFile(name));
+    }
+
+    pub fn read_contents(&self) {
+        let _ = self.0.send(DiskRequest::ReadContents);
     }
 }
 

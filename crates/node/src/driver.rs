@@ -235,6 +235,7 @@ impl Driver {
             Output::Free(buffers) => self.compute.add_garbage(buffers),
             Output::Store { request_id, request } => self.storage.submit_request(request_id, request),
             Output::ReadFile(name) => self.storage.read_file(name),
+            Output::ReadContents => self.storage.read_contents(),
             Output::Consensus(ConsensusRequest::DiscardLog) => {
                 let stage_zero = self.state.stage_zero.take();
                 self.state.stage_zero = stage_zero.map(|stage_zero| stage_zero.discard_log(self)).transpose()?;

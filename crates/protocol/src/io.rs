@@ -59,6 +59,9 @@ pub struct TransferSpool {
     pub memory_byte_limit: usize,
 }
 
+/// The start of the name of each file that holds a checkpoint.
+pub const CHECKPOINT_PREFIX: &str = "checkpoint";
+
 /// The files and logs of the node's directory at the start.
 #[derive(Default)]
 pub struct StoredContents {
@@ -90,6 +93,8 @@ pub enum Input {
     },
     /// Answers `Output::ReadFile`. The contents are `None` if the file does not exist.
     FileRead(Result<Option<Bytes>, String>),
+    /// Answers `Output::ReadContents`.
+    ContentsRead(Result<StoredContents, String>),
     Consensus(ConsensusEvent),
     /// The state of the transport, a few times a second.
     Links {
@@ -220,6 +225,8 @@ pub enum Output {
     },
     /// Reads the file with this name.
     ReadFile(String),
+    /// Reads the directory as at the start.
+    ReadContents,
     Consensus(ConsensusRequest),
     /// A joining node has learned its run. The next output spends its invitation.
     GenesisReceived(Arc<Genesis>),

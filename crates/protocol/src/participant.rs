@@ -241,6 +241,7 @@ impl Participant {
                 self.replica.handle_storage_result(context, request_id, result);
             }
             Input::FileRead(result) => self.replica.handle_file_contents(context, result),
+            Input::ContentsRead(result) => self.replica.handle_directory_contents(context, result),
             Input::Consensus(event) => self.handle_consensus_event(environment, event),
             Input::SendCredit(_) => self.replica.handle_send_credit(context),
             Input::Datasets(datasets) => self.replica.set_datasets(context, datasets),

@@ -47,6 +47,7 @@ pub(crate) enum ProcessTimer {
     JobFinished(JobLane, JobResult),
     StorageFinished,
     ReadFile(String),
+    ReadContents,
     SendCredit { credit: SendCredit, request_time: Duration },
 }
 
@@ -321,6 +322,13 @@ impl World {
                 let result = process.store.read_file(&name).map_err(|error| error.to_string());
                 self.handle_input(index, Input::FileRead(result));
             }
+            ProcessTimer::ReadContents if !process.storage_queue.is_empty() => {
+                self.schedule_process(index, WORLD_TICK_INTERVAL, ProcessTimer::ReadContents);
+            }
+            ProcessTimer::ReadContents => {
+                let result = process.store.reload_contents().map(Into::into).map_err(|error| error.to_string());
+                self.handle_input(index, Input::ContentsRead(result));
+            }
             ProcessTimer::StorageFinished => {
                 let Some((request_id, request)) = process.storage_queue.pop_front() else { return };
                 let request = self.bug_injector.alter_storage_request(request);
@@ -416,6 +424,7 @@ impl World {
                     let duration = self.machines[index].write_duration;
                     self.schedule_process(index, duration, ProcessTimer::ReadFile(name));
                 }
+                Output::ReadContents => self.schedule_process(index, Duration::ZERO, ProcessTimer::ReadContents),
                 Output::Consensus(request) => self.handle_consensus_request(index, request),
                 Output::Admitted { stage_index, .. } => {
                     self.machines[index].stage_index = Some(stage_index);

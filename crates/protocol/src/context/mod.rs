@@ -58,6 +58,12 @@ pub(crate) struct Confirmation {
     pub saved_position: Option<Position>,
     /// Somebody waits for the confirmation of the present ledger.
     pub is_requested: bool,
+    /// A deletion waits until `ledger_index` has reached this.
+    pub deletion_index: u64,
+    /// Later saves show that a majority of the present replicas of every stage has synced this entry.
+    pub witnessed_index: u64,
+    /// An unretired replica set has saved no position after this one, and could restart the run from its last save.
+    pub replaced_set_position: Option<Position>,
 }
 
 /// The part of the context that exists before the node is admitted.
@@ -176,6 +182,11 @@ impl Environment {
     /// `Input::FileRead` brings the contents.
     pub fn read_file(&mut self, name: String) {
         self.outbox.outputs.push_back(Output::ReadFile(name));
+    }
+
+    /// `Input::ContentsRead` brings the contents.
+    pub fn read_contents(&mut self) {
+        self.outbox.outputs.push_back(Output::ReadContents);
     }
 
     /// Replaces the log `name` with one record, which thereby has a checksum.

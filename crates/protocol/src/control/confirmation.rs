@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use crate::context::{Confirmation, Context};
 use crate::feature::Feature;
-use crate::feed::LedgerFeed;
+use crate::feed::{LedgerFeed, MAX_UNSYNCED_ENTRY_COUNT};
 use crate::ledger::{Command, ConfirmationQuorum, Ledger, MemberId, SetSelection, WitnessSets};
 use crate::message::{FeedMessage, LedgerStateId, Message};
 use crate::version::Position;
@@ -18,6 +18,8 @@ use crate::version::Position;
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this long the requests are repeated, and twice as many stages are asked.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// Replaces `REQUEST_INTERVAL` in a round for which only deletions wait, because every replica runs such rounds.
+const BACKGROUND_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// After this many attempts, the next round starts from the newest ledger, which even a restarted peer recognizes.
 const MAX_ATTEMPT_COUNT: u32 = 10;
 
@@ -26,6 +28,7 @@ struct Round {
     saved_position: Option<Position>,
     /// The members that have synced `state`.
     holders: BTreeSet<MemberId>,
+    is_background: bool,
     attempt_count: u32,
     next_attempt_time: Instant,
 }
@@ -38,6 +41,8 @@ pub(crate) struct LedgerConfirmer {
     observed_sets: WitnessSets,
     /// The lowest index whose confirmation retires a set, and when this process first saw it.
     retirement: Option<(u64, Instant)>,
+    /// A ledger index, and the last step and epoch that a replica can acknowledge without a later entry.
+    acknowledgement_limit: Option<(u64, Position)>,
     /// Each member's unanswered request.
     requests: BTreeMap<MemberId, LedgerStateId>,
 }
@@ -59,7 +64,22 @@ impl LedgerConfirmer {
         let retirement_index = self.get_sets(ledger).find_retirement_index();
         if retirement_index != self.retirement.map(|(index, _)| index) {
             self.retirement = retirement_index.map(|index| (index, context.now));
+            context.environment.confirmation.replaced_set_position = ledger
+                .get_saved_position()
+                .filter(|_| retirement_index.is_some() && ledger.is_active(Feature::SafetyRules));
         }
+        self.update_witnessed_index(context);
+    }
+
+    /// A save beyond the limit shows that a majority of every stage has received its entry, and synced all but the last.
+    fn update_witnessed_index(&mut self, context: &mut Context) {
+        let (ledger, Some(saved)) = (context.ledger, context.ledger.get_saved_position()) else { return };
+        let is_exceeded = |(_, limit): &mut (u64, Position)| saved.step > limit.step || saved.epoch > limit.epoch;
+        if let Some((index, _)) = self.acknowledgement_limit.take_if(is_exceeded) {
+            context.environment.confirmation.witnessed_index = index.saturating_sub(MAX_UNSYNCED_ENTRY_COUNT as u64);
+        }
+        let limit = Position { step: *ledger.get_open_steps().end(), epoch: ledger.next_epoch.saturating_sub(1) };
+        self.acknowledgement_limit.get_or_insert((ledger.index, limit));
     }
 
     fn get_sets<'a>(&'a self, ledger: &'a Ledger) -> &'a WitnessSets {
@@ -115,15 +135,23 @@ impl LedgerConfirmer {
     /// nothing, because its ledger may be arbitrarily old.
     pub fn send_requests(&mut self, context: &mut Context) {
         let Context { ledger, now, .. } = *context;
-        self.round.take_if(|round| round.attempt_count == MAX_ATTEMPT_COUNT && now >= round.next_attempt_time);
-        if self.round.is_none()
-            && std::mem::take(&mut context.environment.confirmation.is_requested)
-            && context.environment.confirmation.ledger_index < ledger.index
-            && context.is_registered()
-        {
-            let (state, saved_position) = (LedgerStateId::from_ledger(ledger), ledger.get_saved_position());
-            let holders = BTreeSet::new();
-            self.round = Some(Round { state, saved_position, holders, attempt_count: 0, next_attempt_time: now });
+        let (is_registered, confirmation) = (context.is_registered(), &mut context.environment.confirmation);
+        self.round.take_if(|round| {
+            (round.attempt_count == MAX_ATTEMPT_COUNT && now >= round.next_attempt_time)
+                || (round.is_background && confirmation.is_requested)
+        });
+        if self.round.is_none() {
+            let is_background = !std::mem::take(&mut confirmation.is_requested);
+            let deletion_index = std::mem::take(&mut confirmation.deletion_index);
+            let required_index = if is_background { deletion_index } else { ledger.index };
+            self.round = (confirmation.ledger_index < required_index && is_registered).then(|| Round {
+                state: LedgerStateId::from_ledger(ledger),
+                saved_position: ledger.get_saved_position(),
+                holders: BTreeSet::new(),
+                is_background,
+                attempt_count: 0,
+                next_attempt_time: now,
+            });
         }
         let Some(mut round) = self.round.take_if(|round| now >= round.next_attempt_time) else { return };
         let sets = self.get_sets(ledger);
@@ -133,8 +161,9 @@ impl LedgerConfirmer {
                 context.send(*member_id, Message::Feed(FeedMessage::DurabilityRequest(round.state)));
             }
         }
+        let interval = if round.is_background { BACKGROUND_REQUEST_INTERVAL } else { REQUEST_INTERVAL };
         (round.attempt_count, round.next_attempt_time) =
-            (round.attempt_count + 1, now + REQUEST_INTERVAL + context.environment.timeout_margin);
+            (round.attempt_count + 1, now + interval + context.environment.timeout_margin);
         self.round = Some(round);
     }
 }

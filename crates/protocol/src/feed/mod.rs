@@ -18,6 +18,7 @@ use self::endorsement::EndorsementError;
 pub(crate) use self::stored::read_endorsed_ledger;
 pub use self::stored::{LEDGER_LOG_NAME, read_stored_index, read_stored_ledger};
 use self::writer::LedgerWriter;
+pub(crate) use self::writer::MAX_UNSYNCED_ENTRY_COUNT;
 use crate::context::Environment;
 use crate::encoding::encode_versioned;
 use crate::identity::PublicKey;

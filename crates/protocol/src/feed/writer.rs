@@ -15,7 +15,7 @@ const MAX_STORED_ENTRY_COUNT: usize = 256;
 const MAX_STORAGE_BACKLOG: u64 = 64;
 /// A node is a witness of an entry across a power loss after this delay, or after this many more entries.
 const MAX_SYNC_DELAY: Duration = Duration::from_secs(1);
-const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
+pub(crate) const MAX_UNSYNCED_ENTRY_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]

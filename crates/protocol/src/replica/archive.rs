@@ -10,10 +10,11 @@ use shapeshift_storage::ARCHIVE_SUFFIX;
 
 use super::ReplicaJobResult;
 use super::chain::HeldVersion;
+use super::deletion::PendingDeletion;
 use super::disk_format::{get_stem, parse_segment_name};
 use crate::context::Context;
 use crate::event::Event;
-use crate::io::{JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
+use crate::io::{CHECKPOINT_PREFIX, JobLane, JobOutput, JobPriority, StorageRequest, StoredContents};
 use crate::version::{Digest, Version};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -30,13 +31,13 @@ pub(crate) struct ArchiveKey {
 
 impl ArchiveKey {
     fn get_file_name(self) -> String {
-        let prefix = self.generation_number.map_or("checkpoint".to_owned(), |number| format!("recovery{number}"));
+        let prefix = self.generation_number.map_or(CHECKPOINT_PREFIX.to_owned(), |number| format!("recovery{number}"));
         format!("{prefix}-{}{ARCHIVE_SUFFIX}", get_stem(self.version))
     }
 
     fn parse_file_name(name: &str) -> Option<Self> {
         let generation_number = match name.split_once('-')?.0 {
-            "checkpoint" => None,
+            CHECKPOINT_PREFIX => None,
             prefix => Some(prefix.strip_prefix("recovery")?.parse().ok()?),
         };
         Some(Self { version: parse_segment_name(name.split_once('-')?.1)?, generation_number })
@@ -72,8 +73,7 @@ impl From<ArchiveJobResult> for JobOutput {
 pub(super) struct Archive {
     /// The durable files, each with whether this process has written or verified it.
     files: BTreeMap<ArchiveKey, bool>,
-    /// The files to delete, each with the ledger index that must be durable first.
-    unused_files: BTreeMap<ArchiveKey, u64>,
+    unused_files: BTreeMap<ArchiveKey, PendingDeletion>,
     unwritten_states: BTreeMap<ArchiveKey, ArchivedState>,
     /// The write in progress, with its storage request once the state is encoded.
     write: Option<(ArchiveKey, Option<u64>)>,
@@ -218,7 +218,7 @@ impl Archive {
         }
     }
 
-    /// Deletes the files that do not satisfy `is_needed`, once the ledger that says so is durable, and writes the next.
+    /// Deletes the files that do not satisfy `is_needed`, once the ledger that says so is confirmed, and writes the next.
     pub fn update_files(&mut self, context: &mut Context, is_needed: impl Fn(ArchiveKey) -> bool) {
         let now = context.now;
         self.loaded_states.retain(|_, (_, use_time)| now - *use_time < IDLE_TIMEOUT);
@@ -226,10 +226,13 @@ impl Archive {
         self.unused_files.retain(|key, _| !is_needed(*key));
         let is_idle = self.load.is_none() && self.write.is_none();
         for key in Vec::from_iter(self.files.keys().copied().filter(|key| is_idle && !is_needed(*key))) {
-            let index = *self.unused_files.entry(key).or_insert(context.ledger.index);
-            let log = &mut context.environment.ledger_log;
-            log.required_index = log.required_index.max(index);
-            if index <= log.durable_index {
+            let deletion = PendingDeletion::new(context, Some(key.version.position));
+            let deletion = *self.unused_files.entry(key).or_insert(deletion);
+            // No ledger refers to a file whose generation has not begun.
+            let is_unreferenced = key.generation_number > Some(context.ledger.get_generation_number());
+            // A replica corrects the ledger's record of its checkpoints, so a full disk may free one before the ledger write.
+            let frees_full_disk = key.generation_number.is_none() && deletion.is_blocked_by_write_failure(context);
+            if is_unreferenced || frees_full_disk || deletion.request_permission(context) {
                 self.delete_file(context, key);
             }
         }

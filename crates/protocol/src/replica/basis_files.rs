@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::chain::HeldVersion;
+use super::deletion::PendingDeletion;
 use crate::context::Context;
 use crate::io::{StorageRequest, StoredContents};
 use crate::version::{Digest, Version};
@@ -29,10 +30,7 @@ enum FileState {
     /// It is from before the restart, or its write has not succeeded.
     Unverified,
     Durable,
-    /// It is deleted once the ledger is durable up to `ledger_index`.
-    Unused {
-        ledger_index: u64,
-    },
+    Unused(PendingDeletion),
 }
 
 pub(super) struct BasisFiles {
@@ -67,16 +65,16 @@ impl BasisFiles {
         self.files.insert(digest, FileState::Durable);
     }
 
-    /// Deletes the files that no needed version has, once the ledger that supersedes them is durable.
+    /// Deletes the files that no needed version has, once the ledger that supersedes them is confirmed.
     pub fn delete_unused_files(&mut self, context: &mut Context, is_needed: impl Fn(Version) -> bool) {
-        self.digests.retain(|version, _| is_needed(*version));
+        let unused_versions = self.digests.extract_if(.., |version, _| !is_needed(*version));
+        let positions = BTreeMap::from_iter(unused_versions.map(|(version, digest)| (digest, version.position)));
         let used_digests = BTreeSet::from_iter(self.digests.values());
         self.files.retain(|digest, state| {
-            if !used_digests.contains(digest) && !matches!(state, FileState::Unused { .. }) {
-                *state = FileState::Unused { ledger_index: context.ledger.index };
-                context.environment.ledger_log.required_index = context.ledger.index;
+            if !used_digests.contains(digest) && !matches!(state, FileState::Unused(_)) {
+                *state = FileState::Unused(PendingDeletion::new(context, positions.get(digest).copied()));
             }
-            let is_deletable = state.is_deletable(context);
+            let is_deletable = matches!(state, FileState::Unused(deletion) if deletion.request_permission(context));
             if is_deletable {
                 context.environment.store(StorageRequest::Delete { name: get_file_name(*digest) });
             }
@@ -85,12 +83,6 @@ impl BasisFiles {
     }
 
     pub fn has_deletable_file(&self, context: &Context) -> bool {
-        self.files.values().any(|state| state.is_deletable(context))
-    }
-}
-
-impl FileState {
-    fn is_deletable(&self, context: &Context) -> bool {
-        matches!(*self, Self::Unused { ledger_index } if ledger_index <= context.environment.ledger_log.durable_index)
+        self.files.values().any(|state| matches!(state, FileState::Unused(deletion) if deletion.is_permitted(context)))
     }
 }

@@ -8,6 +8,7 @@ mod archive;
 mod basis_files;
 mod chain;
 mod checkpoints;
+mod deletion;
 mod disk_format;
 mod persistence;
 mod retention;
@@ -242,6 +243,11 @@ impl Replica {
 
     pub fn handle_file_contents(&mut self, context: &mut Context, result: Result<Option<Bytes>, String>) {
         self.archive.handle_file_contents(context, result);
+    }
+
+    pub fn handle_directory_contents(&mut self, context: &mut Context, result: Result<StoredContents, String>) {
+        self.persistence.finish_reload(context, result);
+        self.reconcile_with_ledger(context);
     }
 
     pub fn handle_storage_result(&mut self, context: &mut Context, request_id: u64, result: Result<(), String>) {

@@ -10,6 +10,7 @@ use shapeshift_model::compute::{JobError, SnapshotJob, StoredState};
 use super::ReplicaJobResult;
 use super::basis_files::BasisFiles;
 use super::chain::{Chain, HeldVersion, Operation};
+use super::deletion::PendingDeletion;
 use super::disk_format::{
     LogLength, StoredSegment, StoredUpdate, get_log_name, get_snapshot_name, parse_segment_name, read_segments,
 };
@@ -32,6 +33,8 @@ pub(crate) struct EncodedVersion {
 
 enum Activity {
     Idle,
+    /// `Input::ContentsRead` is outstanding.
+    Reloading,
     /// Segments from before the restart that are still candidates, and the version and segment being read.
     Restoring {
         candidates: Vec<Arc<StoredSegment>>,
@@ -56,12 +59,13 @@ pub(super) struct Persistence {
     basis_files: BasisFiles,
     /// The segment of each durable version that is still needed.
     durable_versions: BTreeMap<Version, Version>,
-    /// The segments to delete, each with the ledger index that must be durable first.
-    unused_segments: BTreeMap<Version, u64>,
+    unused_segments: BTreeMap<Version, PendingDeletion>,
     /// The segments that may belong to a history that a recovery has superseded.
     superseded_segments: BTreeSet<Version>,
     /// The generation and the saved position of the last ledger.
     observed_save: Option<(u64, Option<Position>)>,
+    /// The resolution of a fork has returned the run to a version that this process has released from memory.
+    is_reload_required: bool,
     failure: Option<(Instant, String)>,
     /// The versions on disk that were unsaved at the restart, with their segments. Other replicas' votes can still save
     /// one, and this node may then be its last holder.
@@ -89,18 +93,19 @@ impl Persistence {
             unused_segments: BTreeMap::new(),
             superseded_segments: BTreeSet::new(),
             observed_save: None,
+            is_reload_required: false,
             failure: None,
             unsaved_versions,
         }
     }
 
     pub fn is_restoring(&self) -> bool {
-        matches!(self.activity, Activity::Restoring { .. })
+        matches!(self.activity, Activity::Restoring { .. } | Activity::Reloading)
     }
 
     /// Whether the disk has segments that this process has not read yet.
     pub fn has_unread_segments(&self) -> bool {
-        self.is_restoring() && !self.segments.is_empty()
+        self.is_reload_required || (self.is_restoring() && !self.segments.is_empty())
     }
 
     pub fn is_durable(&self, version: Version) -> bool {
@@ -130,12 +135,38 @@ impl Persistence {
     }
 
     pub fn persist_versions(&mut self, context: &mut Context, chain: &mut Chain) {
+        let ledger = context.ledger;
+        self.is_reload_required |= !chain.is_anchored(context)
+            && self.observed_save.is_some_and(|(generation_number, position)| {
+                generation_number == ledger.get_generation_number() && position > ledger.get_saved_position()
+            });
         self.update_superseded_segments(context);
-        if matches!(self.activity, Activity::Idle) {
+        if !matches!(self.activity, Activity::Idle) {
+            return;
+        }
+        let can_retry = self.failure.as_ref().is_none_or(|(time, _)| context.now - *time >= RETRY_INTERVAL);
+        if !self.is_reload_required {
             self.find_unused_segments(context, chain);
-            self.delete_unused_segments(context);
-            if self.failure.as_ref().is_none_or(|(time, _)| context.now - *time >= RETRY_INTERVAL) {
+            self.delete_unused_segments(context, |_, deletion, context| deletion.request_permission(context));
+            if can_retry {
                 self.encode_next_version(context, chain);
+            }
+        } else if can_retry {
+            self.activity = Activity::Reloading;
+            context.environment.read_contents();
+        }
+    }
+
+    /// Continues as after a restart, which cancels the pending deletions.
+    pub fn finish_reload(&mut self, context: &mut Context, result: Result<StoredContents, String>) {
+        match result {
+            Ok(contents) => {
+                let superseded_segments = std::mem::take(&mut self.superseded_segments);
+                *self = Self { superseded_segments, observed_save: self.observed_save, ..Self::new(&contents) };
+            }
+            Err(reason) => {
+                context.emit_event(Event::StorageFailed { reason: reason.clone() });
+                (self.activity, self.failure) = (Activity::Idle, Some((context.now, reason)));
             }
         }
     }
@@ -145,6 +176,10 @@ impl Persistence {
     pub fn start_restoration(&mut self, context: &mut Context, chain: &mut Chain) {
         self.select_newly_saved_segment(context, chain);
         let Activity::Restoring { candidates, running: running @ None } = &mut self.activity else { return };
+        if chain.is_deriving() {
+            return;
+        }
+        chain.clear(context);
         let saved = context.ledger.get_saved_version(context.stage_index);
         let is_usable = |version: &Version| {
             saved.is_some_and(|saved| *version == saved || context.ledger.precedes_saved_position(version.position))
@@ -195,8 +230,7 @@ impl Persistence {
         for (segment, _) in self.segments.extract_if(.., |segment, _| !used_segments.contains(segment)) {
             // A later segment may have the same base, but lack the log records that made these versions durable.
             self.unsaved_versions.retain(|_, stored| stored.base != segment);
-            self.unused_segments.insert(segment, context.ledger.index);
-            context.environment.ledger_log.required_index = context.ledger.index;
+            self.unused_segments.insert(segment, PendingDeletion::new(context, Some(segment.position)));
         }
         self.basis_files.delete_unused_files(context, |version| {
             !self.superseded_segments.is_empty()
@@ -206,10 +240,13 @@ impl Persistence {
         });
     }
 
-    /// After a power loss, a recovery may continue from this node's ledger, which must not name a deleted version.
-    fn delete_unused_segments(&mut self, context: &mut Context) {
-        let durable_index = context.environment.ledger_log.durable_index;
-        for (segment, _) in self.unused_segments.extract_if(.., |_, index| *index <= durable_index) {
+    fn delete_unused_segments(
+        &mut self,
+        context: &mut Context,
+        is_deletable: impl Fn(Version, PendingDeletion, &mut Context) -> bool,
+    ) {
+        let segments = self.unused_segments.extract_if(.., |base, deletion| is_deletable(*base, *deletion, context));
+        for (segment, _) in Vec::from_iter(segments) {
             context.environment.store(StorageRequest::Delete { name: get_log_name(segment) });
             context.environment.store(StorageRequest::Delete { name: get_snapshot_name(segment) });
         }
@@ -237,7 +274,9 @@ impl Persistence {
                 let bytes = encode_versioned(&StoredUpdate { gradient: &gradient, ..record });
                 build_output(segment, record.basis_digest.is_some(), Ok(vec![bytes.into()]))
             });
-        } else if self.unused_segments.is_empty() {
+        } else if self.unused_segments.values().all(|deletion| deletion.is_ledger_durable(context)) {
+            // The new segment replaces one with the same name. It waits for no confirmation, which may need more saves.
+            self.delete_unused_segments(context, |base, _, _| base == version);
             let job = SnapshotJob { includes_bases: false, ..held.create_snapshot_job() };
             context.submit_job(lane, priority, job, move |parts| build_output(version, false, parts));
         } else {
@@ -310,7 +349,7 @@ impl Persistence {
         result: Result<(), String>,
     ) -> bool {
         let (Activity::Writing { request_id, .. } | Activity::WritingBases { request_id, .. }) = self.activity else {
-            return self.unused_segments.values().any(|index| *index <= context.environment.ledger_log.durable_index)
+            return self.unused_segments.values().any(|deletion| deletion.is_permitted(context))
                 || self.basis_files.has_deletable_file(context);
         };
         if request_id != finished_id {

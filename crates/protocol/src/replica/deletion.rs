@@ -1,0 +1,56 @@
+//! When a replica may delete a file that its ledger no longer needs.
+//!
+//! A restart may lose an unconfirmed entry, and the run then needs the files that the entry has superseded. After a power
+//! loss, a recovery may also continue from this node's stored ledger, which must not name a deleted version.
+
+use crate::context::Context;
+use crate::version::Position;
+
+#[derive(Clone, Copy)]
+pub(super) struct PendingDeletion {
+    /// The ledger with this index does not need the file.
+    ledger_index: u64,
+    /// The position of the oldest version in the file, if it is known.
+    position: Option<Position>,
+}
+
+impl PendingDeletion {
+    pub fn new(context: &Context, position: Option<Position>) -> Self {
+        Self { ledger_index: context.ledger.index, position }
+    }
+
+    pub fn is_ledger_durable(self, context: &Context) -> bool {
+        self.ledger_index <= context.environment.ledger_log.durable_index
+    }
+
+    /// Later saves substitute for a confirmation that is unavailable, which bounds the number of retained files.
+    fn needs_confirmation(self, context: &Context) -> bool {
+        let confirmation = &context.environment.confirmation;
+        let is_witnessed = self.ledger_index <= confirmation.witnessed_index
+            && confirmation.replaced_set_position.is_none_or(|position| self.position > Some(position));
+        context.ledger.is_quorum_member(context.member_id)
+            && self.ledger_index > confirmation.ledger_index
+            && !is_witnessed
+    }
+
+    pub fn is_permitted(self, context: &Context) -> bool {
+        self.is_ledger_durable(context) && !self.needs_confirmation(context)
+    }
+
+    /// Whether the deletion waits only for a ledger write that is failing, although other nodes have confirmed the entry.
+    pub fn is_blocked_by_write_failure(self, context: &Context) -> bool {
+        context.environment.ledger_log.failure.is_some()
+            && self.ledger_index <= context.environment.confirmation.ledger_index
+    }
+
+    /// Requests the sync and the confirmation that the deletion needs. Returns whether it is permitted. The caller polls.
+    pub fn request_permission(self, context: &mut Context) -> bool {
+        if self.needs_confirmation(context) {
+            let confirmation = &mut context.environment.confirmation;
+            confirmation.deletion_index = confirmation.deletion_index.max(self.ledger_index);
+        }
+        let log = &mut context.environment.ledger_log;
+        log.required_index = log.required_index.max(self.ledger_index);
+        self.is_permitted(context)
+    }
+}

@@ -1,0 +1,169 @@
+//! A replica deletes a superseded file only once no restart can lose the superseding entry.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shapeshift_protocol::io::ConsensusEvent;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::ledger::{Command, Entry};
+use shapeshift_protocol::message::{FeedMessage, Message};
+use shapeshift_protocol::{Input, Ledger, read_stored_ledger, restore_stored_version};
+use shapeshift_simulator::scripted::{TestCluster, create_config};
+
+fn form_paused_cluster() -> TestCluster {
+    let mut config = create_config(2, 3);
+    config.membership.eviction_timeout = Duration::from_secs(3600);
+    config.checkpoints.periodic_count = 1;
+    let mut cluster = TestCluster::form(config);
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    cluster
+}
+
+fn block_confirmations(cluster: &mut TestCluster) {
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::Durable(_))));
+}
+
+fn count_snapshots(cluster: &TestCluster, index: usize) -> usize {
+    cluster.read_disk(index).files.keys().filter(|name| name.starts_with("stage-")).count()
+}
+
+/// Counts the nodes whose disks hold the saved version of `ledger`.
+fn count_holders(cluster: &TestCluster, ledger: &Ledger) -> usize {
+    let is_holder = |index: &usize| {
+        let stage_index = cluster.nodes[*index].stage_index.unwrap();
+        let version = ledger.get_saved_version(stage_index).unwrap();
+        restore_stored_version(&cluster.read_disk(*index), &ledger.genesis, stage_index, version).is_ok()
+    };
+    (0..cluster.nodes.len()).filter(is_holder).count()
+}
+
+#[test]
+fn superseded_bases_and_segments_are_deleted_after_the_confirmation() {
+    for is_rotation in [true, false] {
+        let mut cluster = form_paused_cluster();
+        let confirmed = cluster.ledger.clone();
+        block_confirmations(&mut cluster);
+        if is_rotation {
+            cluster.execute_action(0, FounderAction::SetRotationInterval(Duration::from_secs(5)));
+            cluster.wait_until(|cluster| cluster.ledger.rotation_count > confirmed.rotation_count);
+        } else {
+            cluster.execute_action(0, FounderAction::Resume);
+            cluster.wait_for_steps(10);
+            cluster.execute_action(0, FounderAction::Pause);
+        }
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(count_holders(&cluster, &confirmed), 6, "is_rotation={is_rotation}");
+
+        cluster.interceptor = Box::new(|_, _, _| true);
+        cluster.wait_until(|cluster| count_holders(cluster, &confirmed) == 0);
+    }
+}
+
+fn count_archives(cluster: &TestCluster) -> Vec<usize> {
+    (0..cluster.nodes.len()).map(|index| cluster.read_disk(index).archives.len()).collect()
+}
+
+/// Returns a paused cluster with two checkpoints, and the action that makes the first one expire.
+fn form_cluster_with_checkpoints() -> (TestCluster, FounderAction) {
+    let mut cluster = form_paused_cluster();
+    let [first_step, second_step] = [(); 2].map(|()| {
+        cluster.execute_action(0, FounderAction::Resume);
+        cluster.wait_for_steps(1);
+        cluster.execute_action(0, FounderAction::Pause);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.execute_action(0, FounderAction::PinCheckpoint);
+        cluster.wait_until(|cluster| count_archives(cluster) == [cluster.ledger.checkpoints.retained.len(); 6]);
+        cluster.ledger.get_saved_step()
+    });
+    cluster.execute_action(0, FounderAction::ReleaseCheckpoint { step: second_step });
+    cluster.run_for(Duration::from_secs(2));
+    (cluster, FounderAction::ReleaseCheckpoint { step: first_step })
+}
+
+#[test]
+fn checkpoint_is_deleted_after_the_confirmation() {
+    let (mut cluster, release) = form_cluster_with_checkpoints();
+    block_confirmations(&mut cluster);
+    cluster.execute_action(0, release);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(count_archives(&cluster), [2; 6]);
+
+    cluster.interceptor = Box::new(|_, _, _| true);
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+}
+
+#[test]
+fn released_checkpoint_is_deleted_from_a_disk_that_is_too_full_for_the_ledger() {
+    let (mut cluster, release) = form_cluster_with_checkpoints();
+    cluster.get_file_system(cluster.list_replicas(1)[2]).set_capacity(Some(0));
+    cluster.execute_action(0, release);
+    cluster.wait_until(|cluster| count_archives(cluster) == [1; 6]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the deletion of a segment needs a ledger write")]
+fn known_issue_full_disk_is_freed_of_a_superseded_segment() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let index = cluster.list_replicas(1)[2];
+    cluster.wait_until(|cluster| count_snapshots(cluster, index) == 2);
+    let disk = cluster.get_file_system(index);
+    disk.set_capacity(Some(disk.get_byte_count()));
+    cluster.wait_for_steps(40);
+    let is_freed = read_stored_ledger(&cluster.read_disk(index)).unwrap().unwrap().get_saved_step() > 20;
+    assert!(is_freed, "known issue: the deletion of a segment needs a ledger write");
+}
+
+#[test]
+fn training_without_confirmations_retains_a_bounded_number_of_segments() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    block_confirmations(&mut cluster);
+    cluster.wait_for_steps(120);
+    let snapshot_count = count_snapshots(&cluster, 0);
+    assert!(snapshot_count <= 6, "snapshot_count={snapshot_count}");
+}
+
+#[test]
+fn last_holder_supplies_the_confirmed_version_after_its_save_is_set_aside() {
+    for is_restarted in [false, true] {
+        let mut cluster = form_paused_cluster();
+        let withheld_save = Rc::new(RefCell::new(None));
+        let recorded_save = withheld_save.clone();
+        cluster.entry_filter = Box::new(move |ledger, bytes| {
+            let mut next = ledger.clone();
+            next.apply_entry(ledger.index + 1, &bytes).unwrap();
+            if next.get_saved_position() == ledger.get_saved_position() {
+                return bytes;
+            }
+            recorded_save.replace(Some(bytes));
+            ledger.encode_entry(&[]).into()
+        });
+        cluster.execute_action(0, FounderAction::SetRotationInterval(Duration::from_secs(5)));
+        cluster.wait_until(|_| withheld_save.borrow().is_some());
+
+        // Only voter 2 applies the rotation's save, and the other voters lose the previous version.
+        let ledger = cluster.ledger.clone();
+        let save =
+            Entry { previous_index: ledger.index, index: ledger.index + 1, bytes: withheld_save.take().unwrap() };
+        cluster.partition.insert(2);
+        cluster.handle_input(2, Input::Consensus(ConsensusEvent::Committed(save)));
+        assert!(cluster.get_process(2).unwrap().get_ledger().unwrap().rotation_count > ledger.rotation_count);
+        for index in [0, 1] {
+            cluster.stop_node(index);
+            cluster.edit_disk(index, |disk| disk.files.retain(|name, _| !name.starts_with("stage-")));
+        }
+        let abort = ledger.encode_entry(&[Command::Abort { attempt: ledger.attempt }]);
+        cluster.ledger.apply_entry(ledger.index + 2, &abort).unwrap();
+        cluster.entry_filter = Box::new(|_, bytes| bytes);
+        [0, 1].into_iter().for_each(|index| cluster.restart_node(index));
+        cluster.run_for(Duration::from_secs(10));
+        if is_restarted {
+            cluster.restart_node(2);
+        }
+
+        cluster.partition.clear();
+        cluster.execute_action(0, FounderAction::Resume);
+        cluster.wait_for_steps(2);
+    }
+}
