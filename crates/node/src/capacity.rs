@@ -11,7 +11,7 @@ use crate::resources::{get_available_disk_bytes, get_available_memory_bytes, get
 use crate::settings::{Limits, NodeSettings};
 
 /// A snapshot, its full log, and the next snapshot with an f64 master copy.
-const DISK_BYTES_PER_PARAMETER: u64 = 6 + LOG_BYTES_PER_PARAMETER + 10;
+pub(crate) const DISK_BYTES_PER_PARAMETER: u64 = 6 + LOG_BYTES_PER_PARAMETER + 10;
 /// The ledger, the history and the log on disk.
 const BASE_BYTES: u64 = 64 << 20;
 

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc;
 
-use shapeshift_protocol::io::{Input, StorageRequest, StoredContents};
-use shapeshift_storage::{Contents, FileSystem, Store};
+use shapeshift_protocol::io::{CHECKPOINT_PREFIX, Input, StorageRequest, StoredContents};
+use shapeshift_protocol::ledger::disk_budget::SNAPSHOT_BYTES_PER_PARAMETER;
+use shapeshift_storage::{ARCHIVE_SUFFIX, Contents, FileSystem, Store};
 
+use crate::capacity::DISK_BYTES_PER_PARAMETER;
 use crate::handle::NodeHandle;
+use crate::resources::get_available_disk_bytes;
 
 /// The sending side of the storage thread. The thread ends once this is dropped and its queue is empty.
 pub(crate) struct StorageThread(mpsc::Sender<DiskRequest>);
@@ -37,9 +40,9 @@ impl StorageThread {
                     DiskRequest::ReadFile(name) => {
                         Input::FileRead(store.store.read_file(&name).map_err(|error| error.to_string()))
                     }
-                    DiskRequest::ReadContents => {
-                        Input::ContentsRead(store.store.reload_contents().map(Into::into).map_err(|error| error.to_string()))
-                    }
+                    DiskRequest::ReadContents => Input::ContentsRead(
+                        store.store.reload_contents().map(Into::into).map_err(|error| error.to_string()),
+                    ),
                 });
             }
         })?;
@@ -92,10 +95,29 @@ impl<F: FileSystem> LimitedStore<F> {
             StorageRequest::Delete { name } => (name, None, false),
         };
         added_bytes.map(|added_bytes| self.check_limit(name, added_bytes)).transpose()?;
+        if let Some(checkpoint_bytes) = added_bytes.filter(|_| name.starts_with(CHECKPOINT_PREFIX)) {
+            self.check_working_space(name, checkpoint_bytes)?;
+        }
         self.store.execute_request(&request).map_err(|error| error.to_string())?;
         let kept_bytes = self.byte_counts.remove(name).filter(|_| is_append).unwrap_or(0);
         self.byte_counts.extend(added_bytes.map(|added_bytes| (name.clone(), kept_bytes + added_bytes)));
         Ok(())
+    }
+
+    /// A checkpoint is one snapshot, and must leave the space in which the stage's segments are written.
+    fn check_working_space(&self, name: &str, checkpoint_bytes: u64) -> Result<(), String> {
+        let working_files = self.byte_counts.iter().filter(|(name, _)| !name.ends_with(ARCHIVE_SUFFIX));
+        let reserved_bytes = (checkpoint_bytes / SNAPSHOT_BYTES_PER_PARAMETER * DISK_BYTES_PER_PARAMETER)
+            .saturating_sub(working_files.map(|(_, byte_count)| byte_count).sum());
+        let free_bytes = (self.byte_limit.saturating_sub(self.byte_counts.values().sum()))
+            .min(get_available_disk_bytes(self.store.get_directory()).unwrap_or(u64::MAX));
+        if checkpoint_bytes + reserved_bytes <= free_bytes {
+            return Ok(());
+        }
+        Err(format!(
+            "cannot write {checkpoint_bytes} bytes to {name}: the stage needs {reserved_bytes} of the {free_bytes} bytes that \
+             the disk and --max-disk leave; release a checkpoint or lower checkpoints.periodic_count"
+        ))
     }
 
     /// A replaced file exists beside its replacement until the rename, so both count.
@@ -128,5 +150,21 @@ mod tests {
         assert!(store.execute_request(create_write("second")).unwrap_err().contains("--max-disk"));
         store.execute_request(StorageRequest::Delete { name: "first".into() }).unwrap();
         store.execute_request(create_write("second")).unwrap();
+    }
+
+    #[test]
+    fn checkpoints_leave_the_working_space_of_the_stage() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, contents) = Store::open(OsFileSystem::open(directory.path().join("state")).unwrap()).unwrap();
+        let mut store = LimitedStore::new(store, &contents.into(), 500);
+        let mut write_file = |name: String, byte_count| {
+            store.execute_request(StorageRequest::WriteFile { name, parts: vec![vec![0; byte_count].into()] })
+        };
+        write_file("stage-1".into(), 60).unwrap();
+        let results = Vec::from_iter((0..8).map(|index| write_file(format!("checkpoint-{index}.archive"), 60)));
+        assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 3);
+        assert!(results[3].as_ref().unwrap_err().contains("checkpoints.periodic_count"));
+        write_file("stage-2".into(), 200).unwrap();
+        write_file("recovery1-0.archive".into(), 60).unwrap();
     }
 }

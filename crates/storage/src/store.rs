@@ -167,6 +167,11 @@ impl<F: FileSystem> Store<F> {
         Ok(contents)
     }
 
+    /// Returns the directory's path.
+    pub fn get_directory(&self) -> &Path {
+        self.file_system.get_directory()
+    }
+
     /// Calls the method that `request` names.
     pub fn execute_request(&mut self, request: &StorageRequest) -> Result<(), StorageError> {
         match request {

@@ -1,0 +1,21 @@
+# Checkpoints filled the disk, and a full disk freed nothing
+
+**Found by** independent testing of 61933e7 (operator's tools). The second half was a recorded limit ([confirmed-reports.md](../confirmed-reports.md)).
+
+**Symptom.** After `checkpoints.periodic_count` was raised, checkpoints took all of `--max-disk`, and no step was saved again. A disk that
+refused ledger writes also kept every released checkpoint.
+
+**Cause.** A checkpoint reserved nothing for the stage's segments, and every deletion waited for a ledger write.
+
+**Fix.** The storage thread refuses a checkpoint that would leave less than the working space of the admission check, under `--max-disk` or on the
+file system. Training continues, and `status` warns. A node whose ledger writes fail deletes an unneeded checkpoint once other nodes have confirmed the entry.
+
+**Cost.** A nearly full disk holds up to five checkpoints fewer.
+
+**Open.** If another program fills the disk, a superseded segment stays until a ledger write succeeds: a recovery may continue from the stored
+ledger, which must not name a deleted version. A reserve file was not built, because the other program can take the released space first. The node
+continues by itself once there is space.
+
+**Tests.** `disk::tests::checkpoints_leave_the_working_space_of_the_stage`,
+`deletions::released_checkpoint_is_deleted_from_a_disk_that_is_too_full_for_the_ledger`, and the expected failure
+`deletions::known_issue_full_disk_is_freed_of_a_superseded_segment`.
