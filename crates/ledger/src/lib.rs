@@ -51,7 +51,7 @@ pub use self::witness_sets::{ConfirmationQuorum, SetSelection, WitnessSets};
 use crate::admission::AdmissionState;
 use crate::amendments::Amendments;
 use crate::checkpoints::CheckpointState;
-use crate::encoding::{DecodeError, encode_versioned};
+use crate::encoding::{DecodeError, decode_known_fields, encode_versioned};
 use crate::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, check_protocol_version};
 use crate::identity::PublicKey;
 use crate::metering::Metering;
@@ -248,7 +248,17 @@ impl Ledger {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut ledger: Self = decode_snapshot(bytes)?;
+        #[derive(Deserialize)]
+        struct SnapshotHeader {
+            protocol_version: u32,
+        }
+        let mut ledger: Self = decode_snapshot(bytes).or_else(|error| {
+            // A newer protocol version may have fields and values that this build cannot decode.
+            if let Ok(SnapshotHeader { protocol_version }) = decode_known_fields(bytes) {
+                check_protocol_version(protocol_version, PROTOCOL_VERSION)?;
+            }
+            Err(error)
+        })?;
         check_protocol_version(ledger.protocol_version, PROTOCOL_VERSION)?;
         if ledger.restore_amendments().is_err() || !ledger.is_well_formed() {
             return Err(DecodeError::Inconsistent("ledger snapshot"));

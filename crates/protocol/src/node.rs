@@ -67,11 +67,11 @@ pub struct Node {
 
 impl Node {
     pub fn new(options: NodeOptions, contents: StoredContents, now: Instant) -> Result<Self, StartError> {
-        check_stored_records(&contents)?;
         let mut environment = Environment::new(&options, now);
         let ledger =
             read_endorsed_ledger(&contents)?.or_else(|| options.genesis.map(|genesis| Ledger::new(genesis).into()));
         ledger.iter().try_for_each(|stored| environment.check_ledger_version(&stored.ledger))?;
+        check_stored_records(&contents)?;
         environment.ledger_log.attested_index = ledger.as_ref().map_or(0, |stored| stored.ledger.index);
         let identity = environment.public_key;
         let stored_invitation = read_stored_invitation(&contents)?;

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use serde_json::json;
-use shapeshift_protocol::encoding::encode_versioned;
+use shapeshift_protocol::encoding::{DecodeError, encode_versioned};
 use shapeshift_protocol::feature::{BASE_PROTOCOL_VERSION, PROTOCOL_VERSION, UnsupportedProtocolVersion};
 use shapeshift_protocol::io::{ConsensusEvent, ExitReason};
 use shapeshift_protocol::ledger::Entry;
 use shapeshift_protocol::ledger::admission::FounderAction;
-use shapeshift_protocol::{Input, read_stored_ledger};
+use shapeshift_protocol::{Input, Ledger, StartError, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 const OUTDATED: ExitReason = ExitReason::Outdated(UnsupportedProtocolVersion {
@@ -101,4 +101,21 @@ fn record_of_an_unknown_format_in_any_log_prevents_the_start() {
             disk.logs.get_mut(name).unwrap().pop();
         });
     }
+}
+
+#[test]
+fn snapshot_of_a_newer_version_is_refused_for_its_version_and_not_for_its_fields() {
+    let bytes = encode_versioned(&json!({ "future_field": [1, 2], "protocol_version": PROTOCOL_VERSION + 1 }));
+    let error = Ledger::from_bytes(&bytes).unwrap_err();
+    assert!(matches!(error, DecodeError::UnsupportedProtocolVersion(_)), "{error}");
+}
+
+#[test]
+fn outdated_node_checks_the_ledgers_version_before_it_decodes_other_logs() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.stop_node(4);
+    cluster.edit_disk(4, |disk| disk.logs.entry("certificate.log".to_owned()).or_default().push(vec![9, 0].into()));
+    cluster.nodes[4].max_protocol_version = PROTOCOL_VERSION - 1;
+    let error = cluster.try_restart_node(4).unwrap_err();
+    assert!(matches!(error.downcast_ref(), Some(StartError::Outdated(_))), "{error}");
 }
