@@ -43,4 +43,5 @@ noq 1.7 still [panics](congestion-control.md#failures) when it retransmits the f
 | Never batch datagrams | Ten times the system calls |
 | Batch only once the frame must have been acknowledged (**chosen**) | Needs the socket, so it excludes iroh |
 
-`connections_survive_heavy_loss_right_after_their_handshakes` aborted without this rule.
+`connections_survive_heavy_loss_right_after_their_handshakes` aborted without this rule. The rule was a heuristic, and the extension
+has since been [turned off](bugs/ack-frequency-panic.md).

@@ -106,4 +106,16 @@ mod tests {
         let addresses = ["localhost:1".to_owned(), "192.0.2.2:1".to_owned(), relay];
         assert!(matches!(DialPolicy::new(&config).resolve_addresses(&addresses).await[..], [TransportAddr::Relay(_)]));
     }
+
+    /// The address is a literal and is only filtered, so nothing is sent.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a member's published address may be in the dialer's private network")]
+    async fn known_issue_untrusted_private_address_is_not_dialed() {
+        let config = NetworkConfig { listen: "[::]:0".parse().unwrap(), ..NetworkConfig::new([1; 32], [0; 32], 1) };
+        let addresses = DialPolicy::new(&config).resolve_addresses(&["10.0.0.1:1".to_owned()]).await;
+        assert!(
+            addresses.is_empty(),
+            "known issue: a member's published address may be in the dialer's private network"
+        );
+    }
 }

@@ -5,7 +5,6 @@
 //! `docs/network.md` describes the design.
 
 mod acceptor;
-mod ack_frequency;
 mod address;
 mod config;
 mod congestion;

@@ -132,3 +132,18 @@ impl ServerCertVerifier for SelfSignedVerifier {
         self.0.supported_schemes()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: address discovery accepts any certificate")]
+    fn known_issue_certificate_of_another_host_is_refused() {
+        let certified_key = rcgen::generate_simple_self_signed(["other.invalid".to_owned()]).unwrap();
+        let verifier = SelfSignedVerifier(iroh_relay::tls::default_provider().signature_verification_algorithms);
+        let name = ServerName::try_from("relay.invalid").unwrap();
+        let result = verifier.verify_server_cert(certified_key.cert.der(), &[], &name, &[], UnixTime::now());
+        assert!(result.is_err(), "known issue: address discovery accepts any certificate");
+    }
+}

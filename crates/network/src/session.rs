@@ -17,8 +17,7 @@ use tokio::{
 
 use crate::{
     PeerId, Priority,
-    ack_frequency::MIN_FULL_DATAGRAM_BYTES,
-    endpoint::Connection,
+    endpoint::{Connection, MIN_FULL_DATAGRAM_BYTES},
     hello::{Hello, MAX_HELLO_BYTES},
     network::Shared,
     stream::{self, StreamError},

@@ -35,7 +35,6 @@ pub(super) struct BaseRtt {
     /// The start and the minimum of the current interval.
     interval: Option<(Instant, Duration)>,
     plateau: Option<Plateau>,
-    pub max_ack_delay: Duration,
     /// Samples of several packets, which the peer has probably acknowledged at once.
     prompt_sample_count: u64,
     sample_count: u64,
@@ -48,7 +47,6 @@ impl BaseRtt {
             window_start_time: now,
             interval: None,
             plateau: None,
-            max_ack_delay: DEFAULT_MAX_ACK_DELAY,
             prompt_sample_count: 0,
             sample_count: 0,
         }
@@ -64,7 +62,7 @@ impl BaseRtt {
             return None;
         }
         let uncertainty =
-            if self.prompt_sample_count < MIN_PROMPT_SAMPLE_COUNT { self.max_ack_delay } else { Duration::ZERO };
+            if self.prompt_sample_count < MIN_PROMPT_SAMPLE_COUNT { DEFAULT_MAX_ACK_DELAY } else { Duration::ZERO };
         Some(rtt.saturating_sub(self.get_duration().saturating_sub(uncertainty)))
     }
 
@@ -81,7 +79,7 @@ impl BaseRtt {
         self.sample_count += 1;
         self.prompt_sample_count += u64::from(!is_single_packet);
         if is_single_packet && self.min_rtts != [None; 2] {
-            rtt = rtt.saturating_sub(self.max_ack_delay).max(rtt.min(self.get_duration()));
+            rtt = rtt.saturating_sub(DEFAULT_MAX_ACK_DELAY).max(rtt.min(self.get_duration()));
         }
         if now - self.window_start_time > WINDOW {
             (self.min_rtts, self.window_start_time) = ([self.min_rtts[1], None], now);

@@ -21,9 +21,7 @@ use super::{
     base_rtt::BaseRtt,
     capacity::{CapacityFilter, TrainPosition},
 };
-use crate::{
-    ack_frequency::STARTUP_WINDOW_BYTES, endpoint::MAX_STANDARD_DATAGRAM_BYTES, statistics::DATAGRAM_OVERHEAD_BYTES,
-};
+use crate::{endpoint::MAX_STANDARD_DATAGRAM_BYTES, statistics::DATAGRAM_OVERHEAD_BYTES};
 
 const MIN_WINDOW_BYTES: f64 = 6000.0;
 /// The capacity alone never limits the window to less, so that one window of data can disprove a low estimate.
@@ -111,9 +109,6 @@ pub(super) struct PathController {
     base_rtt: BaseRtt,
     packets: VecDeque<TrackedPacket>,
     batch: AckBatch,
-    /// The uplink's offset when an ACK_FREQUENCY frame was written, until a later packet is acknowledged.
-    startup_offset: Option<u64>,
-    last_sent_offset: u64,
     /// The packet number and the size of a jumbo MTU probe in flight, which must not fill the window.
     probe: Option<(u64, u16)>,
     window: u64,
@@ -139,8 +134,6 @@ impl PathController {
             peak_rate: 0.0,
             packets: VecDeque::new(),
             batch: AckBatch::default(),
-            startup_offset: None,
-            last_sent_offset: 0,
             probe: None,
             window: 0,
             mtu,
@@ -243,7 +236,6 @@ impl Controller for PathController {
             self.packets.pop_front();
         }
         let uplink = estimator.record_sent(now, byte_count);
-        self.last_sent_offset = uplink.offset;
         self.packets.push_back(TrackedPacket {
             packet_number,
             uplink,
@@ -274,7 +266,6 @@ impl Controller for PathController {
         if self.packets.is_empty() {
             self.packets.shrink_to(IDLE_TRACKED_PACKET_CAPACITY);
         }
-        self.startup_offset.take_if(|offset| packet.offset > *offset);
         let rtt = now - packet.send_time;
         let (delay, has_route_changed) =
             self.base_rtt.record_sample(now, rtt, packet_count == 1, self.was_previous_round_saturated);
@@ -320,15 +311,8 @@ impl Controller for PathController {
         self.mtu = mtu;
     }
 
-    fn on_ack_frequency_update(&mut self, _threshold: u64, max_ack_delay: Duration) {
-        self.base_rtt.max_ack_delay = max_ack_delay;
-        self.startup_offset = Some(self.last_sent_offset);
-    }
-
     fn window(&self) -> u64 {
-        let limit = if self.startup_offset.is_some() { STARTUP_WINDOW_BYTES } else { u64::MAX };
         (self.window + self.probe.map_or(0, |(_, byte_count)| byte_count.into()))
-            .min(limit)
             .max(MIN_WINDOW_PACKET_COUNT * u64::from(self.mtu))
     }
 

@@ -27,10 +27,7 @@ use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tunnel::TunnelSocket;
 
-use crate::{
-    ack_frequency::delay_batching,
-    timers::{Timer, Timers},
-};
+use crate::timers::{Timer, Timers};
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_SEGMENT_COUNT: NonZeroUsize = NonZeroUsize::new(10).unwrap();
@@ -195,7 +192,7 @@ impl AsyncUdpSocket for Receiver {
     }
 
     fn create_sender(&self) -> Pin<Box<dyn UdpSender>> {
-        delay_batching(Sender(self.emulator.clone()))
+        Box::pin(Sender(self.emulator.clone()))
     }
 
     fn poll_recv(

@@ -14,10 +14,7 @@ use super::{
     socket::QuicSocket,
     tls,
 };
-use crate::{
-    NetworkConfig, PeerId, ack_frequency::build_ack_frequency_config, congestion::UplinkEstimator, emulator::Emulator,
-    timers::Timers,
-};
+use crate::{NetworkConfig, PeerId, congestion::UplinkEstimator, emulator::Emulator, timers::Timers};
 
 /// The UDP payload of a 1,500-byte IPv6 packet.
 const EMULATED_MTU: u16 = 1452;
@@ -52,7 +49,6 @@ impl DirectEndpoint {
             let [transport, server_transport] = [Some(KEEP_ALIVE_INTERVAL), None].map(|keep_alive_interval| {
                 let mut transport = TransportConfig::default();
                 apply_transport_settings!(transport, controller_factory).keep_alive_interval(keep_alive_interval);
-                transport.ack_frequency_config(Some(build_ack_frequency_config()));
                 configure_mtu(&mut transport);
                 Arc::new(transport)
             });
@@ -160,6 +156,22 @@ mod tests {
         assert!(run_handshake(&client, &server, get_id(3)).await[0].is_none(), "another key was accepted");
         assert!(run_handshake(&client, &impostor, get_id(2)).await[0].is_none(), "an impostor server was accepted");
         assert!(run_handshake(&impostor, &client, get_id(1)).await[1].is_none(), "an impostor client was accepted");
+    }
+
+    /// noq 1.7 panics if it retransmits that frame in the second datagram of a batch that starts with a small loss probe.
+    #[tokio::test]
+    async fn connection_sends_no_ack_frequency_frame() {
+        let (client, server) = (bind_endpoint(1, 1), bind_endpoint(2, 2));
+        let [Some(Connection::Direct(outbound, _)), Some(Connection::Direct(inbound, _))] =
+            run_handshake(&client, &server, get_id(2)).await
+        else {
+            panic!("the handshake failed")
+        };
+        for (sender, receiver) in [(&outbound, &inbound), (&inbound, &outbound)] {
+            sender.open_uni().await.unwrap().write_all(b"data").await.unwrap();
+            receiver.accept_uni().await.unwrap();
+            assert_eq!(sender.stats().frame_tx.ack_frequency, 0);
+        }
     }
 
     #[cfg(target_os = "linux")]

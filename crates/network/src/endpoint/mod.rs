@@ -28,6 +28,8 @@ use crate::{
 
 /// The UDP payload of a 1,500-byte IPv4 packet.
 pub(crate) const MAX_STANDARD_DATAGRAM_BYTES: u16 = 1472;
+/// Shorter datagrams are mostly acknowledgements and control messages.
+pub(crate) const MIN_FULL_DATAGRAM_BYTES: usize = 1200;
 /// The same in every protocol version; the version is negotiated in the hello message.
 const ALPN: &[u8] = b"shapeshift";
 /// A connection that receives nothing for this long is closed.

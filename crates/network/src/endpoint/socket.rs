@@ -21,9 +21,8 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{Interest, unix::AsyncFd};
 
-use super::{MAX_STANDARD_DATAGRAM_BYTES, jumbo::JUMBO_MTU};
+use super::{MAX_STANDARD_DATAGRAM_BYTES, MIN_FULL_DATAGRAM_BYTES, jumbo::JUMBO_MTU};
 use crate::{
-    ack_frequency::{MIN_FULL_DATAGRAM_BYTES, delay_batching},
     congestion::UplinkEstimator,
     timers::{Timer, Timers},
 };
@@ -100,7 +99,7 @@ impl QuicSocket {
 impl AsyncUdpSocket for QuicSocket {
     fn create_sender(&self) -> Pin<Box<dyn UdpSender>> {
         let retry_timer = self.timers.create_timer(Instant::now(), Instant::now());
-        delay_batching(Sender {
+        Box::pin(Sender {
             socket: self.socket.clone(),
             state: self.state.clone(),
             estimator: self.estimator.clone(),

@@ -87,7 +87,7 @@ async fn messages_stay_intact_and_all_links_recover() {
     .await;
 }
 
-/// noq retransmits an unacknowledged ACK_FREQUENCY frame in a loss probe, and panics if the probe is too small for it.
+/// With the ACK frequency extension, noq would panic here, in a loss probe that is too small for the retransmitted frame.
 #[tokio::test]
 async fn connections_survive_heavy_loss_right_after_their_handshakes() {
     const CLIENT_COUNT: u8 = 60;
