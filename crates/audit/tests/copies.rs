@@ -63,6 +63,16 @@ fn two_versions_align_stages_that_no_other_recording_connects() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: stages of different epochs can be aligned")]
+fn known_issue_stages_of_different_epochs_give_no_working_copy() {
+    let (config, benchmark, served) = train_model(None);
+    let holdings = record_stages(&config, &served, &[0, 1, 2, 3, 4]);
+    let copy = stitch_stages(&holdings, &holdings.select_distinct_epochs(), Alignment::TwoVersions).unwrap();
+    let [loss, served_loss] = [&copy, &served].map(|stages| benchmark.compute_loss(stages).unwrap());
+    assert!(loss > 1.1 * served_loss, "known issue: stages of different epochs can be aligned");
+}
+
+#[test]
 fn recorded_transforms_ignore_the_fold_of_a_replica_that_missed_an_epoch() {
     let (config, benchmark, served) = train_model(None);
     let get_version = |epoch| Version { position: Position { step: 0, epoch }, digest: Digest([0; 32]) };

@@ -35,6 +35,20 @@ async fn commit_every_proposal_at_long_round_trips() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the round trip exceeds the fixed request timeout and lease")]
+async fn known_issue_commands_commit_at_round_trips_of_1300_milliseconds() {
+    let mut cluster = Cluster::new(3, 3, 0).start_cluster().await;
+    cluster.lock_world().extra_delay = Duration::from_millis(600);
+    cluster.run_load(Duration::from_secs(30)).await;
+    let index = cluster.get_last_index();
+    cluster.run_load(Duration::from_secs(30)).await;
+    assert!(
+        cluster.get_last_index() > index,
+        "known issue: the round trip exceeds the fixed request timeout and lease"
+    );
+}
+
 /// Cuts genuine messages at every offset, with and without a huge length prefix at the cut.
 #[tokio::test(start_paused = true)]
 async fn survive_truncated_messages() {

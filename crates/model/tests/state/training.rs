@@ -6,7 +6,8 @@ use shapeshift_model::{
 };
 
 use crate::fixtures::{
-    compute_max_difference, compute_probe, create_batch, create_config, list_configs, train_model, train_stages,
+    compute_max_difference, compute_probe, create_batch, create_config, create_narrow_config, list_configs,
+    train_model, train_stages,
 };
 
 /// Returns each step's loss, averaged over the initial weights of `seeds`.
@@ -50,6 +51,21 @@ fn follow_same_curve_with_rotation() {
             assert!((actual / expected - 1.0).abs() < 0.005, "step {step}: {actual} against {expected}, {config:?}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a trained boundary amplifies the rounding of the momentum")]
+fn known_issue_trained_boundary_follows_same_curve_with_rotation() {
+    let config =
+        ModelConfig { training_precision: TrainingPrecision::F32, ..create_narrow_config(BoundaryKind::Trained) };
+    let compute_difference = |seed| {
+        let [expected, actual] = [0, 2].map(|rotation_step_count| {
+            compute_mean_losses(&config, &OptimizerConfig::default(), rotation_step_count, seed..seed + 1, 100)
+        });
+        actual.iter().zip(expected).map(|(actual, expected)| (actual / expected - 1.0).abs()).fold(0.0, f64::max)
+    };
+    let difference = (0..8).map(compute_difference).fold(0.0, f64::max);
+    assert!(difference < 0.005, "known issue: a trained boundary amplifies the rounding of the momentum: {difference}");
 }
 
 #[test]

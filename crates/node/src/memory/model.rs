@@ -274,4 +274,16 @@ mod tests {
         let shared = model.limit_tapes(model.select_limits(preferred_bytes), 100 << 20);
         assert_eq!((shared.unsaved_update_count, shared.tape_byte_count), (4, 75 << 20));
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: no limit bounds the tensors of a replica's share")]
+    fn known_issue_selected_limits_fit_the_budget_after_the_batch_has_grown() {
+        let processor = Processor { thread_count: 4, has_gpu: false, has_bf16: true };
+        let mut config = RunConfig::default();
+        let budget_bytes = MemoryModel::new(&config, 1, processor).estimate_required_bytes();
+        config.training.batch_tokens *= 64;
+        let model = MemoryModel::new(&config, 1, processor);
+        let peak_bytes = model.estimate_peak_bytes(&model.select_limits(budget_bytes));
+        assert!(peak_bytes <= budget_bytes, "known issue: no limit bounds the tensors of a replica's share");
+    }
 }

@@ -166,6 +166,20 @@ fn partition_lets_only_the_side_with_most_witnesses_sign() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: a restarted voter accepts the forged sizes of the sets")]
+fn known_issue_forged_membership_and_a_restart_give_no_second_stage() {
+    let mut attack = Attack::start(3);
+    attack.partition_network(11);
+    let sides = attack.sides.borrow().clone();
+    attack.request_signatures(&[1], 3, |_, _| {});
+    attack.request_signatures(&[2], 4, |cluster, ledger| evict_others(cluster, ledger, &sides[1]));
+    assert_eq!(attack.signed_stages, [3]);
+    attack.cluster.restart_node(2);
+    attack.request_signatures(&[2], 4, |cluster, ledger| evict_others(cluster, ledger, &sides[1]));
+    assert_eq!(attack.signed_stages, [3], "known issue: a restarted voter accepts the forged sizes of the sets");
+}
+
 /// One side has most of the voters. The other has the witnesses and a majority of a smaller successor set.
 #[test]
 fn shrunken_voter_set_and_its_predecessor_do_not_both_sign() {

@@ -57,6 +57,19 @@ fn refuse_an_open_replicas_gradient_and_any_other_learning_rate() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: one vetted replica's offer is adopted with any gradient")]
+fn known_issue_vetted_replicas_false_gradient_is_refused() {
+    let (mut cluster, _) = form_cluster(Duration::from_secs(3600));
+    let [recipient, sender] = [0, 1].map(|index| cluster.list_replicas(STAGE_INDEX)[index]);
+    stop_training(&mut cluster);
+    let (saved, state) = read_saved_state(&cluster, recipient);
+    let offer = forge_offer(&cluster.ledger, saved, &state, Forgery::Gradient).unwrap();
+    push_offer(&mut cluster, sender, recipient, &offer);
+    let position = cluster.get_status(recipient).held_position;
+    assert_eq!(position, Some(saved.position), "known issue: one vetted replica's offer is adopted with any gradient");
+}
+
+#[test]
 fn adopt_at_most_the_unsaved_steps_that_the_ledger_allows() {
     let (mut cluster, _) = form_cluster(Duration::from_secs(3600));
     let [recipient, sender] = [0, 1].map(|index| cluster.list_replicas(STAGE_INDEX)[index]);

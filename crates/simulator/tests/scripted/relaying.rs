@@ -96,6 +96,17 @@ fn stage_lead_cannot_forge_an_entry_a_snapshot_or_an_announcement() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: one voter's signature authenticates a ledger")]
+fn known_issue_one_voter_cannot_forge_an_entry() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let (voter, base) = (cluster.list_voters()[2], cluster.ledger.clone());
+    let signer = cluster.get_member_id(voter).unwrap();
+    broadcast_forgeries(&mut cluster, &base, voter, signer);
+    let index = get_node_ledger(&cluster, find_lead(&cluster, 1)).index;
+    assert!(index <= cluster.ledger.index, "known issue: one voter's signature authenticates a ledger");
+}
+
+#[test]
 fn genuine_endorsement_does_not_cover_altered_entries_or_snapshots() {
     let mut cluster = TestCluster::form(create_config(3, 4));
     let lead = find_lead(&cluster, 1);

@@ -112,8 +112,8 @@ fn replace_versions(protocol_version: u32) -> Vec<Outcome> {
     outcomes
 }
 
-#[test]
-fn save_steps_although_a_replica_forges_checksums() {
+/// Saves 20 steps while the returned node forges its checksums.
+fn forge_checksums() -> (TestCluster, usize) {
     let mut cluster = form_cluster(true, PROTOCOL_VERSION);
     let byzantine_index = cluster.list_replicas(1)[1];
     cluster.interceptor = Box::new(move |sender, _, message| {
@@ -124,4 +124,17 @@ fn save_steps_although_a_replica_forges_checksums() {
     });
     cluster.wait_for_steps(20);
     assert!(cluster.ledger.attempt > 0, "no forged checksum was used");
+    (cluster, byzantine_index)
+}
+
+#[test]
+fn save_steps_although_a_replica_forges_checksums() {
+    forge_checksums();
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing identifies the forger of a checksum")]
+fn known_issue_forger_of_checksums_loses_its_work() {
+    let (cluster, byzantine_index) = forge_checksums();
+    assert!(!cluster.is_serving(byzantine_index), "known issue: nothing identifies the forger of a checksum");
 }

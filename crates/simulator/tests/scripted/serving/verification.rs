@@ -72,6 +72,37 @@ fn refuse_answer_if_no_two_operators_agree() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: two operators with the same wrong values pass the verification")]
+fn known_issue_two_equally_wrong_replicas_give_no_wrong_answer() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    let request_id = cluster.start_answer(0);
+    let expected = cluster.wait_for_answer(request_id);
+    cluster.finish_request(0, request_id, 60);
+    (1..3).for_each(|index| _ = cluster.scale_outputs(REPLICA_COUNT + index, 0.5));
+    let request_id = cluster.start_answer(0);
+    let is_refused = matches!(cluster.wait_for_last_response(request_id), ServingResponse::Failed(_));
+    assert!(
+        is_refused || cluster.wait_for_answer(request_id) == expected,
+        "known issue: two operators with the same wrong values pass the verification"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: only one gateway learns of a wrong inference result")]
+fn known_issue_replica_with_wrong_answers_becomes_unavailable() {
+    let mut cluster = Cluster::new(ServingConfig::default());
+    cluster.add_account("alice", None);
+    let request_id = cluster.submit_request(0, create_paid_generation("alice", 60, None));
+    cluster.run_until(|cluster| !cluster.responses[&request_id].is_empty());
+    let wrong_replica = cluster.scale_outputs(cluster.find_busy_nodes(2)[0], 0.5);
+    cluster.verify_answer(request_id);
+    assert_eq!(cluster.get_status(0).serving.wrong_replicas, [wrong_replica]);
+    cluster.run_for(Duration::from_secs(20));
+    let is_available = cluster.ledger.find_member_id(&wrong_replica).is_some_and(|id| cluster.ledger.is_available(id));
+    assert!(!is_available, "known issue: only one gateway learns of a wrong inference result");
+}
+
 /// A replica of the last stage could hide a wrong predecessor by reporting the digests of the other lane.
 #[test]
 fn reject_attestations_copied_from_other_lane() {

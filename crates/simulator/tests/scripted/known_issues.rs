@@ -1,0 +1,117 @@
+//! Expected failures that belong to no other module. Each asserts the correct behavior, so it fails once that is built.
+
+use std::time::Duration;
+
+use shapeshift_protocol::io::ConsensusEvent;
+use shapeshift_protocol::ledger::admission::FounderAction;
+use shapeshift_protocol::message::{ControlMessage, StepBody, VerificationMessage};
+use shapeshift_protocol::metering::{AccountUpdate, KeyHash, MeteringCommand, NameSealer};
+use shapeshift_protocol::{Genesis, Input, Message, read_stored_ledger};
+use shapeshift_simulator::scripted::{TestCluster, TestRun, create_config};
+
+/// Returns the action with which a founder who has only the genesis adds a key and a deposit to the account `name`.
+fn create_account_action(run: &TestRun, name: &str, deposit: u64) -> FounderAction {
+    let new_key = Some(KeyHash::from_api_key(name));
+    let update = AccountUpdate { member: name.to_owned(), new_key, deposit, ..AccountUpdate::default() };
+    let sealed_name = NameSealer::new(&run.genesis, &run.founders[0]).seal_name(name).unwrap();
+    let update = Box::new(update.replace_member(sealed_name));
+    FounderAction::Metering(MeteringCommand::UpdateSealedAccount { update, has_checked_names: false })
+}
+
+#[test]
+#[should_panic(expected = "known issue: the ledger cannot compare a sealed name with similar ones")]
+fn known_issue_misspelled_name_in_an_offline_proposal_creates_no_account() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    cluster.execute_action(0, create_account_action(&cluster.run, "alice", 100));
+    let action = create_account_action(&cluster.run, "alicce", 100);
+    let proposal = cluster.run.create_proposal(action, 2);
+    cluster.handle_input(0, Input::SubmitProposal(Box::new(proposal)));
+    cluster.run_for(Duration::from_secs(5));
+    let account_count = cluster.ledger.metering.get_sealed_names().len();
+    assert!(account_count < 2, "known issue: the ledger cannot compare a sealed name with similar ones");
+}
+
+#[test]
+#[should_panic(expected = "known issue: every member stores the balances in plaintext")]
+fn known_issue_open_member_cannot_read_balances() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let open_member = cluster.invite_node(false);
+    cluster.wait_until(|cluster| cluster.is_serving(open_member));
+    cluster.execute_action(0, create_account_action(&cluster.run, "alice", 123_456));
+    cluster.run_for(Duration::from_secs(2));
+    let report = read_stored_ledger(&cluster.read_disk(open_member)).unwrap().unwrap().metering.create_report();
+    assert!(
+        report.members.iter().all(|account| account.balance != 123_456),
+        "known issue: every member stores the balances in plaintext"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restarted bare majority cannot rule out an old disk")]
+fn known_issue_bare_majorities_resume_after_a_restart_of_every_node() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    cluster.execute_action(0, FounderAction::Pause);
+    cluster.run_for(Duration::from_secs(2));
+    // Consensus requests the witnesses of a restarted bare majority, and stays stopped until they form a quorum.
+    cluster.is_consensus_stopped = true;
+    let majorities = Vec::from_iter((0..3).flat_map(|stage_index| cluster.list_replicas(stage_index)[..2].to_vec()));
+    (0..cluster.nodes.len()).for_each(|index| cluster.stop_node(index));
+    majorities.iter().for_each(|index| cluster.restart_node(*index));
+    cluster.handle_input(0, Input::Consensus(ConsensusEvent::WitnessesRequired));
+    cluster.run_for(Duration::from_secs(60));
+    assert!(
+        !cluster.get_status(0).wait_reasons.join("; ").contains("no stage has a running majority"),
+        "known issue: a restarted bare majority cannot rule out an old disk"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a producer may decline to prove a small share of its results")]
+fn known_issue_replica_that_declines_some_proofs_is_quarantined() {
+    let mut cluster = TestCluster::form(create_config(3, 3));
+    let faulty = cluster.list_replicas(1)[1];
+    let mut commitment_count = 0;
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        let is_own =
+            sender == faulty && matches!(message, Message::Verification(VerificationMessage::Commitment { .. }));
+        commitment_count += usize::from(is_own);
+        !is_own || commitment_count % 10 != 0
+    });
+    let is_quarantined = (0..300).any(|_| {
+        cluster.wait_for_steps(1);
+        !cluster.is_serving(faulty)
+    });
+    assert!(is_quarantined, "known issue: a producer may decline to prove a small share of its results");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a withholder gets work again after each quarantine")]
+fn known_issue_withholder_stalls_the_run_only_once() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let faulty = cluster.list_replicas(1)[1];
+    cluster.interceptor = Box::new(move |sender, _, message| {
+        if let Message::Control(ControlMessage::Heartbeat(heartbeat)) = message {
+            heartbeat.report.performance.is_advancing |= sender == faulty;
+        }
+        sender != faulty || !matches!(message, Message::Step(step) if matches!(step.body, StepBody::Tensor { .. }))
+    });
+    let mut stall_count = 0;
+    while stall_count < 2 && cluster.elapsed < Duration::from_secs(600) {
+        let start_time = cluster.elapsed;
+        cluster.wait_for_steps(1);
+        stall_count += usize::from(cluster.elapsed - start_time > Duration::from_secs(20));
+    }
+    assert!(stall_count < 2, "known issue: a withholder gets work again after each quarantine");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a genesis has every setting of the build that wrote it")]
+fn known_issue_genesis_of_an_older_protocol_version_omits_later_settings() {
+    let run = TestRun::new(create_config(2, 3), 0);
+    // Release 0.2.0 has protocol version 11, and refuses a field that it does not know.
+    let genesis = serde_json::to_string(&Genesis::with_protocol_version((**run.genesis).clone(), 11)).unwrap();
+    assert!(
+        !genesis.contains("\"checkpoints\""),
+        "known issue: a genesis has every setting of the build that wrote it"
+    );
+}

@@ -1,0 +1,10 @@
+# Two equally wrong replicas give a wrong answer (open)
+
+**Found by** the project itself ([verified-answers.md](../verified-answers.md)).
+
+**Symptom.** Two operators of a stage that return the same wrong bits pass the verification. A single wrong replica is avoided only by the gateway that saw it.
+
+**Why it stays.** Any number of lanes is defeated by as many colluders, and in a stage of three, two are the majority. Attestations are MACs for the gateway, so they
+convince no third party, and a removal on one gateway's word would let a voter remove anybody.
+
+**Tests.** `serving::verification::known_issue_two_equally_wrong_replicas_give_no_wrong_answer` and `known_issue_replica_with_wrong_answers_becomes_unavailable`.

@@ -1,0 +1,10 @@
+# A lying coordinator with a partition can give an identity a second stage (open)
+
+**Found by** the project itself ([certificates.md](../certificates.md)). It needs a modified voter, and control of the network or a second modified voter.
+
+**Symptom.** Two separated groups of voters that are shown different evictions each certify a stage, once the forgery has outlasted 10 minutes or a restart.
+
+**Why it stays.** Quorums must follow real evictions eventually, or admission would stop for good, and a cut-off voter cannot tell a real one from a forged one. Storing
+the former sizes would only make a restart take the same 10 minutes. Two liars among three voters are a majority. A fix needs Byzantine consensus on the membership.
+
+**Test.** `equivocation::known_issue_forged_membership_and_a_restart_give_no_second_stage`.
