@@ -172,11 +172,6 @@ impl AdmissionState {
         self.get_invitation(member_id).is_none_or(|terms| terms.is_vetted)
     }
 
-    /// Whether `member_id` is an open member that counts toward the quorums of an upgraded run.
-    pub fn is_provisional(&self, member_id: MemberId) -> bool {
-        self.provisional_members.contains(&member_id) && !self.is_vetted(member_id)
-    }
-
     /// Whether the founders have removed `member_id`.
     pub fn is_removed(&self, member_id: MemberId) -> bool {
         self.removals.contains_key(&member_id)

@@ -30,6 +30,7 @@ impl Participant {
         };
         if !self.group.has_coordinator_contact(environment.now) {
             status.wait_reasons.extend(self.witness_survey.as_ref().and_then(|survey| survey.describe_wait(ledger)));
+            status.wait_reasons.extend(self.describe_lost_ledger());
             describe_outage(&mut status, environment.now - self.contact_time);
         }
         status.wait_reasons.extend(self.confirmer.describe_wait(ledger, environment.now));

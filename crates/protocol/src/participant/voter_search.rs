@@ -47,6 +47,18 @@ impl Participant {
         self.voter_search.fallback_contacts.extend_from_slice(contacts);
     }
 
+    /// Says what a first voter can do that has only the genesis, although its run has begun.
+    pub(super) fn describe_lost_ledger(&self) -> Option<String> {
+        let search = &self.voter_search;
+        let is_lost =
+            self.get_ledger().index == 0 && search.round_time.is_some() && !search.fallback_contacts.is_empty();
+        is_lost.then(|| {
+            "this node has lost its ledger, and no known member has sent it; if they have all left the run, start the \
+             node with a new invitation that names current voters"
+                .to_owned()
+        })
+    }
+
     pub(super) fn advance_voter_search(&mut self, environment: &mut Environment) {
         let (search, context) = (&mut self.voter_search, &mut self.process.get_context(environment));
         let (ledger, now, margin) = (context.ledger, context.now, context.environment.timeout_margin);

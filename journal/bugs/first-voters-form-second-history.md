@@ -1,0 +1,16 @@
+# First voters with empty directories formed the run a second time
+
+**Found by:** Independent testing of 61933e7 (admission).
+
+**Symptom:** All three returned after their departure, elected a coordinator, admitted a spent invitation and certified
+a second stage for a member.
+
+**Cause:** A first voter asked only the other first voters whether an election had happened.
+
+**Fix:** Once it has seen a committed entry, a first voter writes the voters' addresses beside its `--key` file. With
+that file or `contacts.json`, it never forms the run, tells the other first voters so, and asks those voters for the
+ledger. One such voter suffices. If all three have lost both files, or could not write beside their keys, nothing
+distinguishes their return from the first start. An option for the first start was rejected, because users would repeat
+it.
+
+**Test:** `rejoining::members_without_a_ledger_rejoin_the_run_after_the_first_voters_have_left`.
