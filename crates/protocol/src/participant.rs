@@ -79,7 +79,7 @@ pub(crate) struct Participant {
     registration: Option<Registration>,
     /// The process registers again until its `registration_count` has reached this.
     required_registration_count: u64,
-    announced_members: AddressBook,
+    address_book: AddressBook,
     voter_search: VoterSearch,
     witnessed_index: u64,
     witness_survey: Option<WitnessSurvey>,
@@ -139,7 +139,7 @@ impl Participant {
             is_registered: false,
             registration: None,
             required_registration_count: 0,
-            announced_members: AddressBook::default(),
+            address_book: AddressBook::default(),
             voter_search: VoterSearch::default(),
             witnessed_index: 0,
             witness_survey: None,

@@ -253,7 +253,7 @@ impl Participant {
             environment.outbox.request_consensus(ConsensusRequest::SetCandidacy(true));
             // The new history may lack this process's registration, although no other has replaced it.
             self.is_registered &= self.process.get_context(environment).is_registered();
-            self.announced_members.clear();
+            self.address_book.clear();
             if is_ancestor != Some(true) {
                 self.serving.discard_history(&mut self.process.get_context(environment));
             }

@@ -197,7 +197,7 @@ impl Participant {
             }
             _ => {}
         }
-        self.announced_members.handle_ledger_change(context);
+        self.address_book.handle_ledger_change(context);
         let rotation_count = ledger.saved.as_ref().map(|_| ledger.rotation_count);
         if self.last_rotation.0 != rotation_count {
             self.last_rotation = (rotation_count, context.now);

@@ -65,14 +65,14 @@ impl Participant {
         if now - self.contact_time < SEARCH_DELAY + 2 * margin || self.fork.is_some() {
             if search.round_time.take().is_some() {
                 search.ledger_sources = RecentPeers::default();
-                self.announced_members.set_fallback_contacts(context, &[]);
+                self.address_book.set_fallback_contacts(context, &[]);
             }
             return;
         }
         match search.round_time {
             Some(time) if now - time < ROUND_INTERVAL + margin => return,
             Some(_) => {}
-            None => self.announced_members.set_fallback_contacts(context, &search.fallback_contacts),
+            None => self.address_book.set_fallback_contacts(context, &search.fallback_contacts),
         }
         (search.round_time, search.round_count) = (Some(now), search.round_count + 1);
         let get_key = |member_id| ledger.members.get(&member_id).map(|member| member.public_key);
@@ -83,7 +83,7 @@ impl Participant {
             search.select_peer(search.fallback_contacts.iter().map(|contact| contact.public_key), offset),
             search.select_peer(search.recent_peers.list_peers(), offset),
         ];
-        let (records, own_key) = (self.announced_members.list_records(context), context.environment.public_key);
+        let (records, own_key) = (self.address_book.list_records(context), context.environment.public_key);
         let is_removed = |peer| ledger.find_member_id(&peer).is_some_and(|id| ledger.admission.is_removed(id));
         for peer in peers.into_iter().flatten().filter(|peer| *peer != own_key && !is_removed(*peer)) {
             if !records.is_empty() {
@@ -107,11 +107,11 @@ impl Participant {
         }
         match message {
             Message::Admission(AdmissionMessage::IntroductionRequest) if ledger.find_member_id(&peer).is_some() => {
-                let records = self.announced_members.list_records(context);
+                let records = self.address_book.list_records(context);
                 send_introduction(context, peer, records);
             }
             Message::Admission(AdmissionMessage::Introduction { voters, details, .. }) => {
-                self.announced_members.insert_records(context, details.address_records);
+                self.address_book.insert_records(context, details.address_records);
                 // With the same voters at the same addresses, the feed brings the missing entries.
                 let known_voters = ledger.get_voter_contacts();
                 let has_newer_voters =
