@@ -151,6 +151,11 @@ def test_tensorboard_and_metrics_follow_rollback_and_learning_rate(cluster: Loca
     norms = [scalars[tag][-1][1] for tag in norm_tags]
     assert len(set(norms)) == 3 and all(0 < norm < math.inf for norm in norms)
     cluster.wait_until("equal norms", lambda: fetch_values(cluster, "stage_gradient_norm") == pytest.approx(norms))
+
+    checkpoints = query_status(cluster.directory)["checkpoints"]
+    superseded = next(checkpoint for checkpoint in checkpoints if checkpoint["kind"] == "superseded")
+    submit_proposal(cluster, "rollback", "--step", superseded["step"], "--epoch", superseded["epoch"])
+    cluster.wait_until("the undo", lambda: read_scalars(cluster)["train/loss"][-1][0] == checkpoint_step)
     submit_proposal(cluster, "resume")
 
 

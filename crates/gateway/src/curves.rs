@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::overview::Validation;
+use crate::overview::{Timeline, Validation};
 
 const MAX_POINT_COUNT: usize = 512;
 const MAX_GAP_COUNT: usize = 64;
@@ -63,6 +63,9 @@ pub(crate) struct Curves {
     /// The first step of each range that this node has not observed, in ascending order.
     #[serde(default)]
     pub(crate) gap_steps: Vec<u64>,
+    /// That of the points. Files of earlier releases have none.
+    #[serde(default)]
+    timeline: Option<Timeline>,
 }
 
 impl Curves {
@@ -86,6 +89,21 @@ impl Curves {
         self.gap_steps.retain(|step| *step < gap_step);
         self.gap_steps.push(gap_step);
         self.gap_steps.drain(..self.gap_steps.len().saturating_sub(MAX_GAP_COUNT));
+        true
+    }
+
+    /// Adopts `timeline`, and returns true if a rollback has begun it. Only the points up to the last checkpoint that
+    /// both timelines share remain, and a gap covers the steps from there to `saved_step`.
+    pub(crate) fn follow_timeline(&mut self, timeline: &Timeline, saved_step: u64) -> bool {
+        let previous = self.timeline.replace(timeline.clone());
+        let Some(previous) = previous.filter(|previous| previous.first_epoch != timeline.first_epoch) else {
+            return false;
+        };
+        let shared_step = previous.find_shared_step(timeline).unwrap_or(saved_step);
+        self.truncate_after(shared_step.min(saved_step));
+        if shared_step < saved_step {
+            self.mark_gap_before(saved_step);
+        }
         true
     }
 

@@ -53,6 +53,10 @@ impl History {
             self.epoch_start = (overview.epoch, now);
         }
         self.epoch_age_seconds = overview.epoch_age_seconds.unwrap_or(now - self.epoch_start.1);
+        if self.curves.follow_timeline(&overview.timeline, overview.saved_step) {
+            self.recent_saves.clear();
+            self.saved_tokens = None;
+        }
         if now < self.catch_up_deadline && self.curves.mark_gap_before(overview.saved_step) {
             self.recent_saves.clear();
             self.saved_tokens = None;
@@ -129,6 +133,34 @@ mod tests {
         let points: Vec<(u64, f64)> = serde_json::from_value(serde_json::json!(history.curves.throughput)).unwrap();
         assert!(points.iter().all(|(step, rate)| *rate == 100.0 && !(20..80).contains(step)), "{points:?}");
         assert_eq!(points.last(), Some(&(119, 100.0)));
+    }
+
+    #[test]
+    fn undo_and_unobserved_rollback_remove_the_abandoned_points() {
+        let (mut history, mut now) = (History::default(), 0.0);
+        let mut observe_steps = |steps: std::ops::RangeInclusive<u64>, first_epoch: u64, checkpoints: &[(u64, u64)]| {
+            for saved_step in steps {
+                now += 1.0;
+                let overview = Overview {
+                    saved_step,
+                    saved_tokens: saved_step * 100,
+                    training_loss: Some(first_epoch as f32),
+                    is_initialized: true,
+                    timeline: crate::overview::Timeline { first_epoch, checkpoints: checkpoints.to_vec() },
+                    ..Default::default()
+                };
+                history.record_overview(now, &overview);
+            }
+            let stored = serde_json::json!(history.curves);
+            history.curves = serde_json::from_value(stored.clone()).unwrap();
+            assert!(stored["throughput"].as_array().unwrap().iter().all(|point| point[1] == 100.0), "{stored}");
+            let points: Vec<(u64, f64)> = serde_json::from_value(stored["training_loss"].clone()).unwrap();
+            (Vec::from_iter(points.into_iter().map(|(step, _)| step)), history.curves.gap_steps.clone())
+        };
+        observe_steps(1..=9, 0, &[(0, 0), (2, 0)]);
+        assert_eq!(observe_steps(2..=5, 1, &[(0, 0), (2, 0)]), (vec![1, 2, 3, 4, 5], vec![]));
+        assert_eq!(observe_steps(9..=10, 2, &[(0, 0), (2, 0), (9, 0)]), (vec![1, 2, 9, 10], vec![3]));
+        assert_eq!(observe_steps(12..=12, 3, &[(2, 0), (11, 3)]), (vec![1, 2, 12], vec![3]));
     }
 
     #[test]

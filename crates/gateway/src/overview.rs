@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// One node's view of its run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -41,6 +41,9 @@ pub struct Overview {
     pub learning_rates: BTreeMap<&'static str, f32>,
     /// The time after which `local` ends training even if steps remain.
     pub time_limit_seconds: Option<f64>,
+    /// The timeline of the last saved version.
+    #[serde(skip)]
+    pub timeline: Timeline,
     /// The epoch of the last saved version.
     pub epoch: u64,
     /// The time since the start of `epoch`, once the ledger has recorded that.
@@ -195,4 +198,22 @@ pub struct NodeCounters {
     pub peak_memory_bytes: u64,
     /// Inference requests in progress.
     pub request_count: usize,
+}
+
+/// The versions since the last rollback, and their ancestors.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timeline {
+    /// The epoch with which the last rollback began it.
+    pub first_epoch: u64,
+    /// The step and epoch of each of its checkpoints.
+    pub checkpoints: Vec<(u64, u64)>,
+}
+
+impl Timeline {
+    /// Returns the step of the last checkpoint that the later timeline `other` shares. If all of this one's have expired,
+    /// the rollback was to a later checkpoint, and the oldest is shared.
+    pub fn find_shared_step(&self, other: &Self) -> Option<u64> {
+        let shared = self.checkpoints.iter().filter(|checkpoint| other.checkpoints.contains(checkpoint)).max();
+        shared.or(self.checkpoints.iter().min()).map(|(step, _)| *step)
+    }
 }

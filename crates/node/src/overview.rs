@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use shapeshift_gateway::overview::{
     Bottleneck, Contributor, FormerMember, Joiner, MemberOverview, MemberState, NodeCounters, Overview, StageOverview,
-    StepProgress, Validation,
+    StepProgress, Timeline, Validation,
 };
 use shapeshift_protocol::ledger::admission::AdmissionStatus;
 use shapeshift_protocol::ledger::{Ledger, MemberId, StageLoad};
@@ -112,6 +112,7 @@ fn describe_run(node_status: NodeStatus, ledger: Option<&Ledger>) -> Overview {
         time_limit_seconds: None,
         epoch_age_seconds: ledger.get_epoch_start().map(|start| (get_unix_seconds() - start.as_secs_f64()).max(0.0)),
         former_members: list_former_members(ledger),
+        timeline: describe_timeline(ledger),
         epoch: status.epoch,
         pending_epoch: status.pending_epoch,
         rotation_count: status.rotation_count,
@@ -184,6 +185,12 @@ fn list_former_members(ledger: &Ledger) -> Vec<FormerMember> {
         })
     });
     members.collect()
+}
+
+pub(crate) fn describe_timeline(ledger: &Ledger) -> Timeline {
+    let ancestors = ledger.checkpoints.retained.iter().filter(|checkpoint| !checkpoint.is_abandoned);
+    let checkpoints = ancestors.map(|checkpoint| (checkpoint.saved.position.step, checkpoint.saved.position.epoch));
+    Timeline { first_epoch: ledger.checkpoints.timeline_epoch, checkpoints: checkpoints.collect() }
 }
 
 fn describe_stage(stage: &StageStatus, status: &Status, ledger: &Ledger) -> StageOverview {

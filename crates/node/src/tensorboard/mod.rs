@@ -8,12 +8,14 @@ use std::path::PathBuf;
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
+use shapeshift_gateway::overview::Timeline;
 use shapeshift_protocol::version::Position;
 use shapeshift_protocol::{Event, Ledger, Node};
 
 use self::event_file::{encode_restart, encode_scalar};
 use crate::error::NodeError;
 use crate::history::get_unix_seconds;
+use crate::overview::describe_timeline;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const LOSS_TAG: &str = "train/loss";
@@ -28,12 +30,21 @@ pub(crate) struct TensorBoardLog {
     /// The step at which the throughput's window began, and the time of its save.
     window_start: Option<(u64, Instant)>,
     sample_time: Instant,
+    /// That of the logged steps.
+    timeline: Timeline,
 }
 
 impl TensorBoardLog {
     pub fn open(output_directory: PathBuf) -> Result<Self, NodeError> {
         let (records, sample_time) = (writer::start_writer(output_directory)?, Instant::now());
-        Ok(Self { records, logged_values: BTreeMap::new(), next_step: None, window_start: None, sample_time })
+        Ok(Self {
+            records,
+            logged_values: BTreeMap::new(),
+            next_step: None,
+            window_start: None,
+            sample_time,
+            timeline: Timeline::default(),
+        })
     }
 
     /// Logs each saved step, and retracts the steps that a rollback has undone.
@@ -52,6 +63,7 @@ impl TensorBoardLog {
         self.next_step = Some(step + 1);
         self.log_scalar(LOSS_TAG, step, loss);
         self.forget_values(ledger);
+        self.timeline = describe_timeline(ledger);
         // The save of the last step before a change has already replaced that step's rates.
         let rates = ledger.has_settings_of(step).then(|| crate::overview::list_learning_rates(ledger, step));
         for (group, rate) in rates.into_iter().flatten() {
@@ -68,7 +80,9 @@ impl TensorBoardLog {
     /// TensorBoard's Python loader drops the points from a restart's step on. Its default loader ignores restarts, and
     /// drops a tag's points from the step of each new one on, so every tag gets its last remaining point again.
     fn record_rollback(&mut self, position: Position, ledger: &Ledger) {
-        let step = position.step;
+        let previous = std::mem::replace(&mut self.timeline, describe_timeline(ledger));
+        // After an undo, the steps since the last shared checkpoint belong to another timeline.
+        let step = previous.find_shared_step(&self.timeline).unwrap_or(position.step).min(position.step);
         if let Some(loss) =
             ledger.saved.as_ref().filter(|saved| saved.position.step == step).and_then(|saved| saved.training_loss)
         {
@@ -110,6 +124,9 @@ impl TensorBoardLog {
     /// Logs the values that no event reports.
     pub fn sample_status(&mut self, node: &Node) {
         let Some(ledger) = node.get_ledger() else { return };
+        if self.timeline.checkpoints.is_empty() || self.timeline.first_epoch == ledger.checkpoints.timeline_epoch {
+            self.timeline = describe_timeline(ledger);
+        }
         if let Some(result) = ledger.serving.validation.filter(|result| result.position.step <= ledger.get_saved_step())
         {
             let tag = format!("validation/loss_on_{}_tokens", result.token_count);
