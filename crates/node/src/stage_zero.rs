@@ -70,9 +70,12 @@ impl StageZero {
         Ok(stage_zero)
     }
 
-    /// Replaces the consensus member once a founders' recovery has reached this node's ledger.
+    /// Replaces the consensus member once a founders' recovery has reached this node's disk. A consensus log that
+    /// outlived its first ledger would conflict with another recovery of the same number.
     pub fn follow_generation(&mut self, driver: &Driver, ledger: &Ledger) -> Result<(), NodeError> {
-        if ledger.get_generation_number() > self.generation_number {
+        if ledger.get_generation_number() > self.generation_number
+            && ledger.compare_generation(driver.node.get_durable_index()).is_eq()
+        {
             self.generation_number = ledger.get_generation_number();
             tracing::info!(self.generation_number, "starting the consensus generation of a recovery");
             self.consensus = Arc::new(start_consensus(driver, ledger.genesis.clone())?);
@@ -90,13 +93,14 @@ impl StageZero {
             std::thread::yield_now();
         }
         drop(self.consensus);
+        let generation_number = ledger.get_generation_number();
         let (mut store, contents) =
-            Store::open(OsFileSystem::open(driver.directory.get_consensus_path(self.generation_number))?)?;
+            Store::open(OsFileSystem::open(driver.directory.get_consensus_path(generation_number))?)?;
         contents.logs.keys().try_for_each(|name| store.delete(name))?;
         drop(store);
         let consensus = Arc::new(start_consensus(driver, ledger.genesis.clone())?);
         self.consensus_route.send_replace(Arc::downgrade(&consensus));
-        Ok(Self { consensus, ..self })
+        Ok(Self { consensus, generation_number, ..self })
     }
 
     /// Records the other members of stage 0, which alone may send consensus messages or receive the dataset.

@@ -206,6 +206,11 @@ impl Node {
         self.participant.as_mut()?.request_read_barrier()
     }
 
+    /// A power loss leaves the ledger at this index or a later one.
+    pub fn get_durable_index(&self) -> u64 {
+        self.environment.ledger_log.durable_index
+    }
+
     /// Returns `Status::confirmed_ledger_index`.
     pub fn get_confirmed_index(&self) -> u64 {
         self.environment.confirmation.ledger_index

@@ -132,7 +132,7 @@ impl AdmissionRole {
             voter,
             survey: None,
             submitted_recovery: None,
-            suspension: Suspension::new(contents),
+            suspension: Suspension::new(context, contents),
         };
         role.verify_stored_certificate(context);
         role

@@ -59,8 +59,9 @@ pub(super) struct Suspension {
 }
 
 impl Suspension {
-    pub fn new(contents: &StoredContents) -> Self {
+    pub fn new(context: &mut Context, contents: &StoredContents) -> Self {
         let promise = read_stored_promise(contents).expect(CHECKED_AT_START);
+        context.environment.promised_generation = promise.map(|promise| promise.generation_number);
         // The previous process may have stopped before its sync, so the next request writes the promise again.
         Self { lease: None, promise: promise.map(|promise| (promise, WriteState::Failed)), poll_time: None }
     }
@@ -83,6 +84,7 @@ impl Suspension {
             let (name, records) = (PROMISE_LOG_NAME.to_owned(), vec![encode_versioned(&promise).into()]);
             let request_id = context.environment.store(StorageRequest::ReplaceLog { name, records });
             self.promise = Some((promise, WriteState::Pending { request_id }));
+            context.environment.promised_generation = Some(promise.generation_number);
         }
     }
 

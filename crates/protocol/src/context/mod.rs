@@ -93,6 +93,8 @@ pub(crate) struct Environment {
     pub gate: Gate,
     pub ledger_log: LedgerLogState,
     pub confirmation: Confirmation,
+    /// The last generation that this node has promised a recovery to stop.
+    pub promised_generation: Option<u64>,
     /// The unfinished jobs for which a step may wait, oldest first.
     pub job_submission_times: BTreeMap<u64, Instant>,
     next_request_id: u64,
@@ -122,6 +124,7 @@ impl Environment {
             gate: Gate::default(),
             ledger_log: LedgerLogState::default(),
             confirmation: Confirmation::default(),
+            promised_generation: None,
             job_submission_times: BTreeMap::new(),
             next_request_id: 0,
             finished_request_id: 0,

@@ -69,7 +69,7 @@ pub(crate) struct Replica {
     checkpoint_transfer: CheckpointTransfer,
     last_checkpoint_report: checkpoints::LastReport,
     /// The version that a recovery has last asked this replica to keep.
-    recovery_key: Option<ArchiveKey>,
+    recovery_key: Option<(ArchiveKey, Instant)>,
     trainer: Trainer,
     seeds: SeedExchange,
     source: TransferSource,

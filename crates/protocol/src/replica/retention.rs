@@ -1,16 +1,27 @@
 //! Which versions a replica keeps in its archive, and how one of them becomes the base of its chain.
 
+use std::time::Duration;
+
 use super::Replica;
 use super::archive::{ArchiveKey, ArchivedState};
 use crate::context::Context;
+use crate::feature::Feature;
 use crate::version::Version;
+
+/// A recovery that has not asked for this long, and has no promise of this node, cannot rely on its file.
+const RECOVERY_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replica {
     /// Starts to archive `version`, from which a recovery would begin the next generation. Returns whether it is
-    /// verified and durable. The file outlives restarts and any further saves of the present generation.
+    /// verified and durable.
+    ///
+    /// After a promise, the file outlives restarts and any further saves of the present generation. A run without
+    /// promises files it under the next generation, which keeps it even if the recovery is abandoned.
     pub fn retain_for_recovery(&mut self, context: &mut Context, version: Version) -> bool {
-        let key = ArchiveKey { version, generation_number: Some(context.ledger.get_generation_number() + 1) };
-        self.recovery_key = Some(key);
+        let number =
+            context.ledger.get_generation_number() + u64::from(!context.ledger.is_active(Feature::SafetyRules));
+        let key = ArchiveKey { version, generation_number: Some(number) };
+        self.recovery_key = Some((key, context.now));
         self.update_archive(context);
         self.archive.is_verified(key)
     }
@@ -18,15 +29,19 @@ impl Replica {
     /// Also runs in an unregistered process, which is all that a recovery may find.
     pub(super) fn update_archive(&mut self, context: &mut Context) {
         let generation_number = context.ledger.get_generation_number();
-        self.recovery_key.take_if(|key| key.generation_number <= Some(generation_number));
-        if let Some(key) = self.recovery_key.filter(|key| !self.archive.is_verified(*key)) {
+        self.recovery_key.take_if(|(_, time)| context.now - *time > RECOVERY_REQUEST_TIMEOUT);
+        let recovery_key = self.recovery_key.map(|(key, _)| key);
+        if let Some(key) = recovery_key.filter(|key| !self.archive.is_verified(*key)) {
             self.archive_version(context, key);
         }
         let saved = context.ledger.get_saved_version(context.stage_index);
         let (ledger, stage_index, is_registered) = (context.ledger, context.stage_index, context.is_registered());
-        let newest_key = self.recovery_key.filter(|key| self.archive.is_verified(*key));
+        let newest_key = recovery_key.filter(|key| self.archive.is_verified(*key));
+        let has_promised = context.environment.promised_generation >= Some(generation_number);
         self.archive.update_files(context, |key| match key.generation_number {
-            Some(number) if number > generation_number => newest_key.is_none_or(|newest| newest == key),
+            _ if recovery_key == Some(key) => true,
+            Some(number) if number == generation_number && has_promised => true,
+            Some(number) if number > generation_number => newest_key.is_none(),
             _ if saved.is_some_and(|saved| saved.digest == key.version.digest) => true,
             Some(_) => false,
             // The ledger of an unregistered process may be older than its files.

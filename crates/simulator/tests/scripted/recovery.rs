@@ -6,7 +6,7 @@ use std::time::Duration;
 use shapeshift_protocol::inference::{ServingRequest, ServingResponse};
 use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::message::{AdmissionMessage, ControlMessage, FeedMessage};
-use shapeshift_protocol::{Input, Message};
+use shapeshift_protocol::{Feature, Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
 use super::confirmation::confirm_ledger;
@@ -19,6 +19,10 @@ fn holds_saved_version(cluster: &TestCluster, index: usize) -> bool {
 
 fn get_generation_number(cluster: &TestCluster, index: usize) -> u64 {
     cluster.get_process(index).unwrap().get_ledger().unwrap().get_generation_number()
+}
+
+fn has_retained_file(cluster: &TestCluster, index: usize) -> bool {
+    cluster.read_disk(index).archives.keys().any(|name| name.starts_with("recovery"))
 }
 
 /// Returns a paused run whose voters are all lost, and the index of a learner that holds stage 0.
@@ -190,7 +194,10 @@ fn recovery_is_refused_until_every_stage_holds_its_version() {
 
 #[test]
 fn retained_version_outlives_restarts_and_later_saves_of_the_old_generation() {
-    let mut cluster = TestCluster::form(create_config(3, 3));
+    // Only a run without promises can save after a recovery has finished.
+    let mut cluster =
+        TestCluster::start_with_version(create_config(3, 3), Feature::SafetyRules.get_protocol_version() - 1);
+    cluster.complete_formation();
     let proposal = cluster.run.create_proposal(
         FounderAction::Recover { generation: 1, voters: cluster.nodes[..3].iter().map(|node| node.identity).collect() },
         2,
@@ -206,9 +213,6 @@ fn retained_version_outlives_restarts_and_later_saves_of_the_old_generation() {
     cluster.install_ledger(0, &recovered);
     cluster.wait_until(|cluster| cluster.ledger.get_generation_number() == 1);
     cluster.wait_for_steps(5);
-    let has_retained_file = |cluster: &TestCluster, index| {
-        cluster.read_disk(index).archives.keys().any(|name| name.starts_with("recovery"))
-    };
     cluster.wait_until(|cluster| !(0..cluster.nodes.len()).any(|index| has_retained_file(cluster, index)));
 }
 
@@ -412,4 +416,22 @@ fn gateway_answers_after_a_recovery_has_given_up_its_lease_updates() {
     cluster.handle_input(1, Input::Serving { request_id: 3, request: ServingRequest::Probe });
     cluster.wait_until(|cluster| cluster.responses.contains_key(&3));
     assert!(matches!(cluster.responses[&3][..], [ServingResponse::Scores(_)]), "{:?}", cluster.responses[&3]);
+}
+
+#[test]
+fn retained_version_is_deleted_after_an_abandoned_and_after_a_finished_recovery() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    submit_recovery(&mut cluster, &[0]);
+    cluster.wait_until(|cluster| (0..6).all(|index| has_retained_file(cluster, index)));
+    cluster.restart_node(0);
+    cluster.wait_until(|cluster| !(0..6).any(|index| has_retained_file(cluster, index)));
+    assert_eq!(cluster.ledger.get_generation_number(), 0);
+
+    crash_after_recovery(&mut cluster, &[0, 1, 2]);
+    (1..6).for_each(|index| cluster.restart_node(index));
+    cluster.run_for(Duration::from_secs(20));
+    assert!((0..6).all(|index| has_retained_file(&cluster, index)));
+    cluster.restart_node(0);
+    cluster.wait_for_steps(2);
+    cluster.wait_until(|cluster| !(0..6).any(|index| has_retained_file(cluster, index)));
 }
