@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::io::Errno;
@@ -15,7 +16,8 @@ pub const ARCHIVE_SUFFIX: &str = ".archive";
 const LOG_SUFFIX: &str = ".log";
 const TEMPORARY_SUFFIX: &str = ".partial";
 /// A transient error must not discard a file.
-const MAX_READ_COUNT: usize = 3;
+const READ_RETRY_COUNT: usize = 4;
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Everything that a directory holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -99,15 +101,16 @@ fn describe_error(
 fn scan_directory(file_system: &impl FileSystem) -> Result<(Contents, BTreeMap<String, LogState>), StorageError> {
     let mut contents = Contents::default();
     let mut states = BTreeMap::new();
-    let names = file_system.list_files().map_err(|source| describe_error(file_system, "list", "", source))?;
-    for name in names.into_iter().filter(|name| !name.ends_with(TEMPORARY_SUFFIX)) {
+    let mut names = file_system.list_files().map_err(|source| describe_error(file_system, "list", "", source))?;
+    names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX));
+    for name in names.iter().cloned() {
         let describe_read_error = |source| describe_error(file_system, "read", &name, source);
         if name.ends_with(ARCHIVE_SUFFIX) {
             let byte_count = file_system.count_file_bytes(&name).map_err(describe_read_error)?;
             contents.archives.insert(name, byte_count);
             continue;
         }
-        let bytes = Bytes::from(read_or_mark_corrupt(file_system, &name).map_err(describe_read_error)?);
+        let bytes = Bytes::from(read_or_mark_corrupt(file_system, &name, &names).map_err(describe_read_error)?);
         if !name.ends_with(LOG_SUFFIX) {
             contents.files.insert(name, bytes);
             continue;
@@ -125,15 +128,36 @@ fn scan_directory(file_system: &impl FileSystem) -> Result<(Contents, BTreeMap<S
     Ok((contents, states))
 }
 
-/// Returns the contents of `name`. A file with a bad sector reads as zeros, which its caller repairs like other damage.
-fn read_or_mark_corrupt(file_system: &impl FileSystem, name: &str) -> io::Result<Vec<u8>> {
-    for _ in 0..MAX_READ_COUNT {
+/// Reads `name`, and retries after `EIO`.
+fn read_with_retries(file_system: &impl FileSystem, name: &str) -> io::Result<Vec<u8>> {
+    for _ in 0..READ_RETRY_COUNT {
         match file_system.read_file(name) {
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
+            Err(error) if is_device_error(&error) => std::thread::sleep(READ_RETRY_INTERVAL),
             result => return result,
         }
     }
-    Ok(vec![0; file_system.count_file_bytes(name)? as usize])
+    file_system.read_file(name)
+}
+
+fn is_device_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Returns the contents of `name`. A file with a bad sector reads as zeros, which its caller repairs like other damage.
+///
+/// That repair discards the file, so an error counts as a bad sector only if all other `names` are readable. Otherwise
+/// the storage has failed as a whole, perhaps for every holder, and its data may be intact.
+fn read_or_mark_corrupt(file_system: &impl FileSystem, name: &str, names: &[String]) -> io::Result<Vec<u8>> {
+    let error = match read_with_retries(file_system, name) {
+        Err(error) if is_device_error(&error) => error,
+        result => return result,
+    };
+    let mut others = names.iter().filter(|other| *other != name && !other.ends_with(ARCHIVE_SUFFIX)).peekable();
+    if others.peek().is_none() || others.any(|other| file_system.read_file(other).is_err()) {
+        return Err(error);
+    }
+    // The storage may have returned since the last retry.
+    file_system.read_file(name).or_else(|_| Ok(vec![0; file_system.count_file_bytes(name)? as usize]))
 }
 
 fn validate_name(name: &str, is_log_expected: Option<bool>) -> Result<(), StorageError> {

@@ -160,12 +160,13 @@ fn file_with_a_bad_sector_is_corrupt_and_a_transient_error_loses_nothing() {
     let mut store = open_store(&disk);
     (0..2).for_each(|index| run_operation(&mut store, index).unwrap());
     let intact = read_contents(&disk).unwrap();
-    let read_after_errors = |read_count| {
-        ["state", LOG].iter().for_each(|name| disk.fail_reads(name, read_count).unwrap());
-        Store::open(disk.clone()).unwrap().1
+    let read_after_errors = |read_counts: [usize; 2]| {
+        ["state", LOG].iter().zip(read_counts).for_each(|(name, count)| disk.fail_reads(name, count).unwrap());
+        Store::open(disk.clone()).map(|(_, contents)| contents)
     };
-    assert_eq!(read_after_errors(1), intact);
-    let damaged = read_after_errors(usize::MAX);
-    assert_ne!(damaged.files["state"], intact.files["state"]);
+    assert_eq!(read_after_errors([3, 1]).unwrap(), intact);
+    assert!(read_after_errors([usize::MAX; 2]).is_err());
+    let damaged = read_after_errors([0, usize::MAX]).unwrap();
+    assert_eq!(damaged.files, intact.files);
     assert!(damaged.logs[LOG].is_empty() && damaged.truncated_logs.contains(LOG), "{damaged:?}");
 }
