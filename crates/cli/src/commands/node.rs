@@ -109,6 +109,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     block_on(run_node(options)).inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
 }
 
+/// Stores the `given` path, and returns it if it is new. Only then is it checked: a service repeats its options at
+/// every start, and the node runs without files that have since disappeared.
+fn update_path<'a>(stored: &mut Option<PathBuf>, given: &'a Option<PathBuf>) -> std::io::Result<Option<&'a PathBuf>> {
+    let Some(path) = given else { return Ok(None) };
+    let absolute_path = std::path::absolute(path)?;
+    Ok((stored.replace(absolute_path.clone()) != Some(absolute_path)).then_some(path))
+}
+
 impl Arguments {
     fn override_settings(&self, settings: &mut NodeSettings) -> anyhow::Result<()> {
         settings.invitation = self.invite.as_ref().map(|token| token.trim().to_owned()).or(settings.invitation.take());
@@ -118,9 +126,7 @@ impl Arguments {
         settings.region = self.region.clone().or(settings.region.take());
         settings.uplink_bits_per_second = self.uplink.map(|rate| rate.0).or(settings.uplink_bits_per_second);
         settings.http = self.http.or(settings.http);
-        if let Some(path) = &self.tensorboard {
-            settings.tensorboard_directory = Some(std::path::absolute(path)?);
-        }
+        update_path(&mut settings.tensorboard_directory, &self.tensorboard)?;
         settings.device = self.device.check_selection()?.unwrap_or(settings.device);
         if !self.advertise.is_empty() {
             settings.advertise.clone_from(&self.advertise);
@@ -128,23 +134,19 @@ impl Arguments {
         if !self.allow_relay.is_empty() {
             settings.allowed_relays.clone_from(&self.allow_relay);
         }
-        if let Some(path) = &self.dataset {
+        if let Some(path) = update_path(&mut settings.dataset_directory, &self.dataset)? {
             shapeshift_data::DatasetManifest::read(path).context("invalid --dataset")?;
-            settings.dataset_directory = Some(std::path::absolute(path)?);
         }
-        if let Some(path) = &self.s3_config {
-            settings.s3_config_path = Some(std::path::absolute(path)?);
-        }
+        let is_new_store = update_path(&mut settings.s3_config_path, &self.s3_config)?.is_some()
+            || (self.dataset_url.is_some() && self.dataset_url != settings.dataset_url);
         settings.dataset_url = self.dataset_url.clone().or(settings.dataset_url.take());
-        let is_store_given = self.dataset_url.is_some() || self.s3_config.is_some();
-        if let Some(url) = settings.dataset_url.as_ref().filter(|_| is_store_given) {
+        if let Some(url) = settings.dataset_url.as_ref().filter(|_| is_new_store) {
             let source = shapeshift_node::HttpSource::new(url, settings.s3_config_path.as_deref());
             // The file of --s3-config may be repaired before a restart, so its error is not that of an option.
             source.map_err(|error| InvalidOption(error.to_string()))?.check_request()?;
         }
-        if let Some(path) = &self.import {
+        if let Some(path) = update_path(&mut settings.import_directory, &self.import)? {
             ensure!(path.is_dir(), "--import {} is not a directory", path.display());
-            settings.import_directory = Some(std::path::absolute(path)?);
         }
         let limits = &mut settings.limits;
         limits.thread_count = self.threads.or(limits.thread_count);
@@ -173,6 +175,7 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     let stored_genesis = stored_genesis.map(Ok).or_else(|| settings.genesis.as_deref().map(parse_copy)).transpose()?;
     let stored_invitation = settings.invitation.as_deref().and_then(|token| token.parse::<InvitationToken>().ok());
     let stored_run_id = stored_genesis.as_ref().map(Genesis::get_run_id).or(stored_invitation.map(|it| it.run_id));
+    let stored_tensorboard_directory = settings.tensorboard_directory.clone();
     arguments.override_settings(&mut settings)?;
     let invitation = settings.invitation.as_deref().map(str::parse::<InvitationToken>).transpose();
     let invitation = invitation.map_err(|error| InvalidOption(format!("invalid --invite: {error}")))?;
@@ -237,7 +240,9 @@ fn prepare_directory(arguments: Arguments) -> anyhow::Result<(StartOptions, File
     let lock = lock_directory(&directory.0)?;
     // A stored --http that cannot be bound would also fail every later start.
     arguments.http.map(check_http_address).transpose()?;
-    if let Some(path) = &arguments.tensorboard {
+    if let Some(path) = &arguments.tensorboard
+        && options.settings.tensorboard_directory != stored_tensorboard_directory
+    {
         let result = std::fs::create_dir_all(path).and_then(|()| tempfile::tempfile_in(path));
         result.with_context(|| format!("cannot write to --tensorboard {}", path.display()))?;
     }

@@ -103,6 +103,9 @@ fn voter_returns_although_the_files_of_its_stored_options_are_unusable() {
         let _process = workspace.restart_node(voter);
         workspace.wait_for_available_replica(&voter.data_dir);
     }
+    let options = "--dataset truncated --tensorboard config.toml/events --s3-config deleted.toml";
+    let _process = workspace.spawn_process(&format!("node --data-dir {} {options}", voter.data_dir));
+    workspace.wait_for_available_replica(&voter.data_dir);
 }
 
 #[test]
