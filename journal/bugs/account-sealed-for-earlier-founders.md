@@ -11,6 +11,7 @@ name and created it again. Deposits were split, and `--revoke-keys` left a key v
 also in a resealing. `propose account` refuses to create an account while it cannot read every name, which covers names that are already stored.
 
 A new command variant would have needed the proposer to know the run's protocol version offline. Old nodes treat the suffix as part of the
-ciphertext. **Cost:** in a run with a replaced founder, the commands of 0.3.0 cannot read or create such names. Accounts that are already duplicated stay so.
+ciphertext, but the commands of 0.3.0 cannot read it. The first fix wrote it in every protocol version, which independent testing of f8b012b found; it is now omitted below
+version 34, if the command has the ledger or `SHAPESHIFT_MAX_PROTOCOL_VERSION`. Accounts that are already duplicated stay so.
 
 **Test.** `proposals::account_that_was_sealed_for_earlier_founders_is_not_created`.

@@ -4,7 +4,10 @@
 
 **Symptom.** No majority could deposit, revoke a key or reseal the names, because only one present founder could read them.
 
-**Fix.** With `SafetyRules`, a replacement is refused until the names are resealed. A run that is already in that state needs the remaining
-founder's key and another in one `propose reseal-names`. Letting a signer skip the old name would have let one founder rename accounts.
+**Fix.** With `SafetyRules`, a replacement is refused until the names are resealed. A new founder, who cannot read the old names, can sign the
+resealing; `sign` lists the names for which only the author vouches. A founder who can read them still refuses a renaming.
 
-**Test.** `proposals::second_replacement_of_a_founder_waits_until_the_names_are_resealed`.
+The first fix lacked that second part. Independent testing of f8b012b showed that a key that was lost before the resealing could then never be replaced.
+
+**Test.** `proposals::second_replacement_of_a_founder_waits_until_the_names_are_resealed` and
+`proposals::new_founder_signs_the_resealing_if_a_second_key_is_lost`.

@@ -43,6 +43,13 @@ impl Founders {
         Ok(key)
     }
 
+    /// Without `ledger`, the run is assumed to have the newest protocol version that this process may use.
+    fn create_sealer<'a>(&'a self, genesis: &'a Genesis, ledger: Option<&Ledger>) -> anyhow::Result<NameSealer<'a>> {
+        let max_version = shapeshift_node::get_max_protocol_version()?;
+        let sealer = NameSealer::new(genesis, self.get_first_key(genesis)?);
+        Ok(sealer.limit_protocol_version(ledger.map_or(max_version, Ledger::get_protocol_version)))
+    }
+
     /// Decrypts a name that may be sealed for earlier founders.
     fn decrypt_name(&self, genesis: &Genesis, name: &SealedName) -> anyhow::Result<String> {
         let key = self.get_first_key(genesis)?;
@@ -53,7 +60,7 @@ impl Founders {
     /// Returns the actions that seal every account's name for the present founders.
     pub fn create_resealing_actions(&self, ledger: &Ledger) -> anyhow::Result<Vec<FounderAction>> {
         let genesis = &ledger.genesis;
-        let sealer = NameSealer::new(genesis, self.get_first_key(genesis)?);
+        let sealer = self.create_sealer(genesis, Some(ledger))?;
         let reseal_name = |name: &SealedName| Ok((name.clone(), sealer.seal_name(&self.decrypt_name(genesis, name)?)?));
         let pairs: anyhow::Result<Vec<_>> = ledger.metering.get_sealed_names().values().map(reseal_name).collect();
         let pairs = pairs.context("pass the key of a founder from before the replacement")?;
@@ -70,10 +77,21 @@ impl Founders {
     /// Describes `action`, including the name of its account. It fails if that name cannot be verified.
     pub fn describe_action(&self, genesis: &Genesis, action: &FounderAction) -> anyhow::Result<String> {
         if let FounderAction::ResealNames(names) = action {
+            // A new founder cannot read the old names, but may be the only other signer that is left.
+            let mut unverified_names = Vec::new();
             for (old_name, new_name) in names {
-                let (old_name, new_name) =
-                    (self.decrypt_name(genesis, old_name)?, self.decrypt_name(genesis, new_name)?);
-                ensure!(old_name == new_name, "the proposal renames the account {old_name:?} to {new_name:?}");
+                let new_name = self.decrypt_name(genesis, new_name)?;
+                match self.decrypt_name(genesis, old_name) {
+                    Ok(old_name) => {
+                        ensure!(old_name == new_name, "the proposal renames the account {old_name:?} to {new_name:?}")
+                    }
+                    Err(_) => unverified_names.push(new_name),
+                }
+            }
+            if !unverified_names.is_empty() {
+                return Ok(format!(
+                    "{action}; this key cannot read the earlier names, so only the author vouches for {unverified_names:?}"
+                ));
             }
         }
         let FounderAction::Metering(command) = action else { return Ok(action.to_string()) };
@@ -100,7 +118,7 @@ impl Founders {
         ledger: Option<&Ledger>,
         update: &AccountUpdate,
     ) -> anyhow::Result<SealedName> {
-        let mut sealed_name = NameSealer::new(genesis, self.get_first_key(genesis)?).seal_name(&update.member)?;
+        let mut sealed_name = self.create_sealer(genesis, ledger)?.seal_name(&update.member)?;
         if let Some(ledger) = ledger
             && let Some(account_id) = self.find_account(ledger, update)?
         {

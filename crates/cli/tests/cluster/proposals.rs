@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use shapeshift_node::control::{Connection, ControlRequest, Listener};
 use shapeshift_node::{NodeMetrics, NodeStatus};
+use shapeshift_protocol::feature::{Feature, PROTOCOL_VERSION};
 use shapeshift_protocol::ledger::admission::{AdmissionCommand, Proposal};
 use shapeshift_protocol::ledger::{Command, Ledger};
 use shapeshift_protocol::status::Status;
@@ -128,10 +129,18 @@ struct MockRun {
 
 impl MockRun {
     fn start() -> Self {
+        Self::start_with_version(PROTOCOL_VERSION)
+    }
+
+    fn start_with_version(protocol_version: u32) -> Self {
         let workspace = Workspace::new();
         workspace.run_successfully("prepare --output dataset");
         let (options, _) = generate_genesis_keys(&workspace);
-        workspace.run_successfully(&format!("init --config config.toml --dataset dataset {options}"));
+        let mut init = workspace.build_command(&format!("init --config config.toml --dataset dataset {options}"));
+        if protocol_version < PROTOCOL_VERSION {
+            init.env("SHAPESHIFT_MAX_PROTOCOL_VERSION", protocol_version.to_string());
+        }
+        assert!(init.output().unwrap().status.success());
         workspace.write_file("node/node.json", "");
         let genesis = shapeshift_node::read_json(&workspace.get_path("genesis.json")).unwrap();
         let mut history = History { ledger: Ledger::new(Arc::new(genesis)), execution_count: 0 };
@@ -317,4 +326,33 @@ fn retry_of_a_deposit_applies_nothing_after_the_names_were_resealed() {
     let expected_count = run.get_execution_count();
     run.workspace.assert_exit_code(&deposit, &[0], "Nothing new was applied");
     assert_eq!(run.get_execution_count(), expected_count);
+}
+
+#[test]
+fn new_founder_signs_the_resealing_if_a_second_key_is_lost() {
+    let run = MockRun::start();
+    let [first, second] = ["founder-0", "founder-1"].map(|name| run.prepare_replacement(name));
+    run.workspace.run_successfully(&format!("propose {first} {REMAINING_FOUNDER_OPTIONS}"));
+    for action in ["reseal-names", &second] {
+        let proposal = run.workspace.run_successfully(&format!("propose {action} --data-dir node --key founder-2.key"));
+        let output =
+            run.workspace.run_command(&format!("sign --data-dir node --key successor-of-founder-0.key {proposal}"));
+        let [signed, description] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert_eq!(description.contains("only the author vouches"), action == "reseal-names", "{description}");
+        run.workspace.run_successfully(&format!("submit --data-dir node {signed}"));
+    }
+}
+
+#[test]
+fn resealed_names_keep_the_format_of_an_older_protocol_version() {
+    let run = MockRun::start_with_version(Feature::SafetyRules.get_protocol_version() - 1);
+    let list_ciphertext_lengths = || {
+        let names = serde_json::to_value(run.node.lock().unwrap().history.ledger.metering.get_sealed_names()).unwrap();
+        Vec::from_iter(names.as_object().unwrap().values().map(|name| name["ciphertext"].as_array().unwrap().len()))
+    };
+    let expected = list_ciphertext_lengths();
+    for action in [&run.prepare_replacement("founder-0"), "reseal-names"] {
+        run.workspace.run_successfully(&format!("propose {action} {REMAINING_FOUNDER_OPTIONS}"));
+    }
+    assert_eq!(list_ciphertext_lengths(), expected);
 }

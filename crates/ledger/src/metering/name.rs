@@ -97,6 +97,14 @@ impl<'a> NameSealer<'a> {
         }
     }
 
+    /// Seals in the format of `protocol_version`, whose builds may not read the set of founders.
+    pub fn limit_protocol_version(mut self, protocol_version: u32) -> Self {
+        if protocol_version < Feature::SafetyRules.get_protocol_version() {
+            self.founder_set.clear();
+        }
+        self
+    }
+
     /// Encrypts `name` deterministically, because all nodes must convert a ledger alike and a signer seals it again.
     pub fn seal_name(&self, name: &str) -> Result<SealedName, MeteringError> {
         validate_name(name)?;
