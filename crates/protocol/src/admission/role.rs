@@ -23,7 +23,7 @@ use crate::identity::PublicKey;
 use crate::io::StoredContents;
 use crate::ledger::admission::{
     AdmissionCommand, AdmissionStatus, Attestation, Certificate, CertificateError, InvitationError,
-    MINIMUM_VOTER_COUNT, Proposal, Redemption, VOTER_SET_DOMAIN, describe_vacancy_wait, get_majority_size,
+    MINIMUM_VOTER_COUNT, Proposal, Redemption, VOTER_SET_DOMAIN, VoterSet, describe_vacancy_wait, get_majority_size,
 };
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{AdmissionMessage, Message, Snapshot, VoterMessage};
@@ -67,6 +67,8 @@ pub(crate) enum AdmissionOutcome {
 pub(crate) struct AdmissionRole {
     redemption: Option<Redemption>,
     certificate: Option<Certificate>,
+    /// The voters that have signed `certificate`.
+    certifying_set: Option<VoterSet>,
     /// A stored certificate whose voter set is newer than the ledger. A power loss can cost the ledger its last
     /// entries.
     unverified_certificate: Option<Certificate>,
@@ -94,6 +96,12 @@ pub(super) fn send_to_voters(context: &mut Context, message: VoterMessage) {
     voters.filter(|voter| *voter != own_id).for_each(|voter| context.send(voter, message.clone().into()));
 }
 
+/// Returns the set of the ledger's voter chain against which `certificate` is verified.
+fn find_certifying_set<'a>(context: &'a mut Context, certificate: &Certificate) -> Option<&'a VoterSet> {
+    let verifier = context.environment.gate.get_verifier(context.ledger);
+    verifier.chain.verify_set(context.ledger, certificate.attestation.voter_set_index)
+}
+
 /// Returns true, and restarts `timer`, if `interval` has passed since it was last restarted.
 pub(super) fn take_timeout(timer: &mut Option<Instant>, now: Instant, interval: Duration) -> bool {
     let is_due = timer.is_none_or(|time| now - time >= interval);
@@ -119,6 +127,7 @@ impl AdmissionRole {
         let mut role = Self {
             redemption: stored.as_ref().map(|certificate| certificate.redemption.clone()).or(redemption),
             certificate: None,
+            certifying_set: None,
             unverified_certificate: stored,
             certificate_requesters: BTreeSet::new(),
             attestation_deadline: None,
@@ -307,8 +316,7 @@ impl AdmissionRole {
         let result = context.accept_certificate(context.member_id, &certificate);
         if result.is_ok() {
             context.environment.store_record(CERTIFICATE_FILE_NAME, &certificate);
-            self.certificate = Some(certificate);
-            self.send_certificates(context);
+            self.set_certificate(context, certificate);
         }
         report_certificate_error(context, sender, result);
     }
@@ -318,13 +326,16 @@ impl AdmissionRole {
             return;
         };
         match context.accept_certificate(context.member_id, &certificate) {
-            Ok(()) => {
-                self.certificate = Some(certificate);
-                self.send_certificates(context);
-            }
+            Ok(()) => self.set_certificate(context, certificate),
             Err(CertificateError::UnknownVoterSet(_)) => self.unverified_certificate = Some(certificate),
             Err(_) => {}
         }
+    }
+
+    fn set_certificate(&mut self, context: &mut Context, certificate: Certificate) {
+        self.certifying_set = find_certifying_set(context, &certificate).cloned();
+        self.certificate = Some(certificate);
+        self.send_certificates(context);
     }
 
     fn send_certificates(&mut self, context: &mut Context) {
@@ -405,6 +416,9 @@ impl AdmissionRole {
     }
 
     pub fn handle_ledger_change(&mut self, context: &mut Context) {
+        // A recovery or a fork's resolution may abandon that voter set, and peers then refuse the certificate.
+        self.certificate
+            .take_if(|certificate| find_certifying_set(context, certificate) != self.certifying_set.as_ref());
         self.intake.handle_ledger_change(context);
         self.voter.iter_mut().for_each(|voter| voter.run_voter_tasks(context));
     }
