@@ -18,8 +18,6 @@ const MIN_SLICE_BYTES: usize = 4 << 10;
 const MAX_SLICE_BYTES: usize = 256 << 10;
 /// Retransmissions delay new data by at most this long.
 const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(100);
-/// `Bulk` may write one byte for this many bytes of higher priorities, which is a fifth of the link.
-const BULK_SHARE_DIVISOR: i64 = 4;
 /// Wire bytes per payload byte in full packets.
 const WIRE_OVERHEAD_FACTOR: f64 = 1.045;
 
@@ -39,7 +37,8 @@ struct State {
     link_idle_time: Instant,
     waiters: BTreeMap<WaiterKey, Arc<Notify>>,
     next_waiter_index: u64,
-    /// `Bulk` precedes `Serving` and `Tensor` while this is positive.
+    /// `Bulk` precedes `Serving` and `Tensor` while this is positive. It earns a byte for each byte of theirs: a source
+    /// uploads at least one update a step for training, so two sources send updates twice as fast as steps make them.
     bulk_credit: i64,
 }
 
@@ -166,7 +165,7 @@ impl Scheduler {
         if key.0 == Priority::Bulk {
             state.bulk_credit = (state.bulk_credit - granted_bytes as i64).max(-(slice_bytes as i64));
         } else if state.find_bulk_waiter().is_some() {
-            state.bulk_credit = (state.bulk_credit + granted_bytes as i64 / BULK_SHARE_DIVISOR).min(slice_bytes as i64);
+            state.bulk_credit = (state.bulk_credit + granted_bytes as i64).min(slice_bytes as i64);
         }
         Ok(granted_bytes)
     }
@@ -196,12 +195,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn bulk_keeps_a_fifth_of_the_upload_limit() {
+    async fn bulk_keeps_half_of_the_upload_limit() {
         let (_, mut writers) = saturate_scheduler([Priority::Tensor, Priority::Bulk]);
         let bulk_bytes = writers.remove(1).await.unwrap() as f64;
         let total_bytes = writers.remove(0).await.unwrap() as f64 + bulk_bytes;
         assert!((11.8e6..12.1e6).contains(&total_bytes), "total_bytes = {total_bytes}");
-        assert!((0.19..0.21).contains(&(bulk_bytes / total_bytes)), "bulk_bytes = {bulk_bytes}");
+        assert!((0.49..0.51).contains(&(bulk_bytes / total_bytes)), "bulk_bytes = {bulk_bytes}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -49,7 +49,7 @@ pub(super) type ReplicaTable = Vec<Vec<f64>>;
 #[derive(Clone)]
 pub(super) struct ReplicaCost {
     pub member_id: MemberId,
-    /// False if a speed is only assumed, and work would measure it.
+    /// False if a speed is only assumed, and work would measure it without stalling the step.
     pub is_measured: bool,
     pub compute_seconds: f64,
     /// The upload time of the activation, or zero in the last stage.

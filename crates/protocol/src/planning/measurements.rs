@@ -25,6 +25,8 @@ const MIN_PERSISTENT_FACTOR: f64 = 1.15;
 const SMOOTHING_STEP_COUNT: usize = 4;
 /// If more than one in this many members is outside the dead band, the machines differ, and every value counts.
 const MAX_OUTLIER_SPACING: usize = 8;
+/// A replica whose uplink is this many times slower than the median gets no work merely to measure its processor.
+const MAX_PROBE_SLOWDOWN: f64 = 8.0;
 /// Packet headers, acknowledgements and parity.
 const WIRE_OVERHEAD_FACTOR: f64 = 1.13;
 /// Muon's iterations take as long as the passes of this many tokens for each channel of the model's width.
@@ -172,9 +174,15 @@ impl MeasurementHistory {
         let members: Vec<Vec<_>> =
             (0..ledger.get_stage_count()).map(|index| ledger.get_available_replicas(index).collect()).collect();
         let all_members = members.concat();
-        let uplinks = self.estimate_values(Quantity::UploadByteSeconds, &all_members, performances);
+        let mut uplinks = self.estimate_values(Quantity::UploadByteSeconds, &all_members, performances);
         // Light traffic on fast links measures no uplink, so work would not measure a missing one either.
         let are_uplinks_measurable = 2 * uplinks.measured_values.len() > all_members.len();
+        // The few reports then come from the slow links, and say nothing about the others.
+        if !are_uplinks_measurable {
+            uplinks.assumed_value = uplinks.assumed_value.min(Quantity::UploadByteSeconds.get_default_value());
+        }
+        let median_byte_seconds = find_quantile(all_members.iter().map(|id| uplinks.get_value(*id)), 0.5);
+        let max_probe_byte_seconds = MAX_PROBE_SLOWDOWN * median_byte_seconds.unwrap_or_default();
         let round_trips = RoundTrips::new(performances);
         let regions = Regions::new(ledger, &all_members, performances, round_trips.default_seconds);
         let token_count = config.get_microbatch_tokens();
@@ -194,10 +202,11 @@ impl MeasurementHistory {
                 let reported = performances.get(&member_id).map_or(&[][..], |known| &known.round_trips);
                 let mut links = round_trips.list_links(reported, next_members);
                 links.extend(regions.list_assumed_links(member_id, reported, next_members));
+                let has_measurements = compute_times.measured_values.contains_key(&member_id)
+                    && (uplinks.measured_values.contains_key(&member_id) || !are_uplinks_measurable);
                 ReplicaCost {
                     member_id,
-                    is_measured: compute_times.measured_values.contains_key(&member_id)
-                        && (uplinks.measured_values.contains_key(&member_id) || !are_uplinks_measurable),
+                    is_measured: has_measurements || uplinks.get_value(member_id) > max_probe_byte_seconds,
                     compute_seconds: compute_times.get_value(member_id),
                     forward_upload_seconds: forward_bytes * byte_seconds,
                     backward_upload_seconds: backward_bytes * byte_seconds,

@@ -68,7 +68,7 @@ fn catch_up_while_bulk_messages_overtake_control_messages() {
 /// Returns a joiner's availability at each tick of 100 steps. The tensors and chunks that it receives wait in the queue
 /// that `select_link` names for their sender, and each queue carries `link_capacity` times the rate of the updates.
 fn join_over_narrow_links(
-    ffn_width: usize,
+    (ffn_width, job_milliseconds): (usize, u64),
     link_capacity: f64,
     select_link: fn(usize, &Message) -> Option<usize>,
 ) -> Vec<bool> {
@@ -76,7 +76,7 @@ fn join_over_narrow_links(
     (config.model.width, config.model.ffn_width) = (16, ffn_width);
     config.membership.eviction_timeout = Duration::from_secs(3600);
     let mut cluster = TestCluster::form(config.clone());
-    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(50)));
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(job_milliseconds)));
     // The links have no room for activations, so the joiner gets no work.
     cluster.entry_filter = Box::new(|ledger, bytes| {
         let mut commands = ledger.decode_entry(&bytes).unwrap();
@@ -124,12 +124,38 @@ fn assert_lasting_availability(availability: &[bool]) {
 #[test]
 fn catch_up_from_sources_that_each_have_little_spare_uplink() {
     let select_uplink = |sender, message: &Message| (message.get_priority() == Priority::Bulk).then_some(sender);
-    assert_lasting_availability(&join_over_narrow_links(4096, 0.5, select_uplink));
+    assert_lasting_availability(&join_over_narrow_links((4096, 50), 0.5, select_uplink));
 }
 
 #[test]
 fn catch_up_on_a_downlink_that_the_updates_almost_fill() {
-    assert_lasting_availability(&join_over_narrow_links(512, 1.0 / 0.94, |_, _| Some(0)));
+    assert_lasting_availability(&join_over_narrow_links((512, 50), 1.0 / 0.94, |_, _| Some(0)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the joiner falls behind again")]
+fn known_issue_stay_available_on_a_downlink_that_needs_seconds_for_an_update() {
+    let availability = join_over_narrow_links((512, 300), 1.0 / 0.7, |_, _| Some(0));
+    assert!(!availability[availability.len() / 2..].contains(&false), "known issue: the joiner falls behind again");
+}
+
+#[test]
+fn tell_a_replica_that_its_lag_grows() {
+    let (mut cluster, _) = form_cluster(|_| false);
+    let index = cluster.invite_node(true);
+    cluster.wait_until(|cluster| cluster.get_status(index).held_position.is_some());
+    let (held_sender, held_messages) = mpsc::channel();
+    cluster.interceptor = Box::new(move |sender, recipient, message| {
+        recipient != index
+            || message.get_priority() != Priority::Bulk
+            || held_sender.send((sender, message.clone())).is_err()
+    });
+    let has_reason =
+        |cluster: &TestCluster| cluster.get_status(index).wait_reasons.iter().any(|it| it.contains("cannot catch up"));
+    cluster.wait_until(has_reason);
+    drop(held_messages);
+    cluster.wait_until(|cluster| cluster.is_serving(index));
+    assert!(!has_reason(&cluster));
 }
 
 #[test]

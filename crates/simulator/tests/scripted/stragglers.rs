@@ -107,6 +107,32 @@ fn check_exclusion_and_return(fault: Fault, is_lead: bool) {
     assert!(targets.iter().all(|index| fixture.has_work(*index)), "{description}: {sets:?}");
 }
 
+/// Fast links report no rate. The measurements of a replica without work expire after 600 s.
+#[test]
+fn give_no_work_to_the_only_replicas_that_report_a_slow_uplink() {
+    let mut cluster = TestCluster::form(create_config(2, 3));
+    let report_slow_uplink = |cluster: &mut TestCluster, index| {
+        cluster.set_job_duration(index, Duration::from_millis(2));
+        cluster.handle_input(index, Input::Links { peers: Default::default(), uplink_bytes_per_second: Some(100) });
+    };
+    let has_work = |cluster: &TestCluster, index| {
+        let mut stages = cluster.ledger.plans.iter().flat_map(|plan| &plan.stages);
+        stages.any(|stage| cluster.get_member_id(index).is_some_and(|id| stage.get_microbatch_owners().contains(&id)))
+    };
+    (0..cluster.nodes.len()).for_each(|index| cluster.set_job_duration(index, Duration::from_millis(2)));
+    cluster.wait_for_steps(20);
+    let replica = cluster.list_replicas(1)[2];
+    report_slow_uplink(&mut cluster, replica);
+    cluster.wait_until(|cluster| !has_work(cluster, replica));
+    let (joiner, deadline) = (cluster.invite_node(true), cluster.elapsed + Duration::from_secs(660));
+    while cluster.elapsed < deadline {
+        report_slow_uplink(&mut cluster, joiner);
+        cluster.run_round(TICK_INTERVAL);
+        assert!(!has_work(&cluster, replica) && !has_work(&cluster, joiner), "elapsed = {:?}", cluster.elapsed);
+    }
+    assert!(cluster.is_serving(replica) && cluster.is_serving(joiner));
+}
+
 #[test]
 fn exclude_slow_followers_until_they_recover() {
     for fault in [Fault::Pauses, Fault::LinkOutages, Fault::SendDelay, Fault::ReceiveDelay] {

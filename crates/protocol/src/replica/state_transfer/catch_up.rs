@@ -46,6 +46,8 @@ const LAG_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SOURCELESS_ROUND_COUNT: u32 = 3;
 /// A learner that has needed this many snapshots without catching up is told that it is too slow.
 const MAX_SNAPSHOT_COUNT: u32 = 3;
+/// So is one whose lag has grown over this time.
+const LAG_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 enum DownloadRecord {
@@ -112,6 +114,9 @@ pub(in crate::replica) struct CatchUp {
     behind_since: Option<Instant>,
     fetching_since: Option<Instant>,
     snapshot_count: u32,
+    /// By how many steps the chain was behind the saved version, and when.
+    lag_sample: Option<(Instant, u64)>,
+    is_lag_growing: bool,
     fetched_byte_count: u64,
     has_download_log: bool,
 }
@@ -166,7 +171,14 @@ impl CatchUp {
     }
 
     pub fn is_too_slow(&self) -> bool {
-        self.snapshot_count >= MAX_SNAPSHOT_COUNT
+        self.snapshot_count >= MAX_SNAPSHOT_COUNT || self.is_lag_growing
+    }
+
+    fn sample_lag(&mut self, now: Instant, step_count: u64) {
+        let (time, previous_count) = *self.lag_sample.get_or_insert((now, step_count));
+        if now - time >= LAG_SAMPLE_INTERVAL {
+            (self.lag_sample, self.is_lag_growing) = (Some((now, step_count)), step_count > previous_count);
+        }
     }
 
     pub fn get_progress(&self, now: Instant) -> Option<DownloadProgress> {
@@ -197,6 +209,10 @@ impl CatchUp {
             return;
         }
         let behind_since = *self.behind_since.get_or_insert(context.now);
+        match chain.get_tip_version() {
+            Some(tip) => self.sample_lag(context.now, saved.position.step.saturating_sub(tip.position.step)),
+            None => self.lag_sample = None,
+        }
         let frontier = self.backlog.get_frontier(chain);
         let is_busy = match self.snapshot {
             Some(blob_id) => self.backlog.downloader.count_sources(blob_id) >= MAX_SOURCE_COUNT,
@@ -241,6 +257,7 @@ impl CatchUp {
             context.emit_event(Event::CaughtUp { version, byte_count: std::mem::take(&mut self.fetched_byte_count) });
         }
         (self.behind_since, self.fetching_since, self.round, self.snapshot_count) = (None, None, None, 0);
+        (self.lag_sample, self.is_lag_growing) = (None, false);
         self.current_source = None;
         if std::mem::take(&mut self.has_download_log) {
             context.environment.store(StorageRequest::Delete { name: DOWNLOAD_LOG_NAME.to_owned() });
