@@ -8,6 +8,7 @@ use crate::manifest::DatasetFile;
 
 /// The size of every block but a file's last. It is the smallest that BLAKE3 hashes at full speed with AVX-512.
 pub(crate) const BLOCK_BYTES: u64 = 16 << 10;
+const HASH_FILE_SUFFIX: &str = ".hashes";
 
 /// The hashes of a file's blocks, which are known to lead to its hash in the manifest.
 pub(crate) struct BlockHashes {
@@ -38,7 +39,12 @@ pub(crate) fn encode_block_hashes(contents: &[u8]) -> Vec<u8> {
 
 /// Returns the name of the file that holds the block hashes of the file with `file_hash`.
 pub fn get_hash_file_name(file_hash: &[u8; 32]) -> String {
-    format!("{}.hashes", hex::encode(file_hash))
+    format!("{}{HASH_FILE_SUFFIX}", hex::encode(file_hash))
+}
+
+/// Whether `name` is a result of [`get_hash_file_name`].
+pub fn is_hash_file_name(name: &str) -> bool {
+    name.ends_with(HASH_FILE_SUFFIX)
 }
 
 impl BlockHashes {

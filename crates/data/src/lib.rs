@@ -36,7 +36,7 @@ mod verified_reader;
 mod version_1;
 mod version_3;
 
-pub use block_hashes::get_hash_file_name;
+pub use block_hashes::{get_hash_file_name, is_hash_file_name};
 pub use chat::ChatMessage;
 pub use dataset::{Dataset, Sequences};
 pub use error::DataError;

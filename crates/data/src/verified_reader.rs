@@ -28,8 +28,6 @@ pub struct ReadFailures {
     pub corrupt_files: BTreeMap<DatasetFile, String>,
     /// Whether a file was in no local store.
     pub has_absent_file: bool,
-    /// The last error of a read of tokens.
-    pub error: Option<String>,
 }
 
 /// Returns each range from the first store that has it intact.
@@ -52,6 +50,11 @@ fn read_exact_range(store: &dyn FileStore, name: &str, range: Range<u64>) -> Res
     result.with_path(&store.get_path(name))
 }
 
+fn read_hashes(store: &dyn FileStore, file: &DatasetFile) -> Option<BlockHashes> {
+    let range = 0..BlockHashes::count_encoded_bytes(file);
+    BlockHashes::decode(file, &store.read_range(&get_hash_file_name(&file.hash), range).ok()?)
+}
+
 fn create_mismatch_error(store: &dyn FileStore, file: &DatasetFile, Range { start, end }: Range<u64>) -> DataError {
     let reason = format!("bytes {start} to {end} do not match the hash in the manifest");
     DataError::from_invalid_file(&store.get_path(&file.name), reason)
@@ -67,7 +70,6 @@ impl VerifiedReader {
     /// Reads `range`, which must lie within `file`, from a local store or else a remote one.
     pub(crate) fn read_range(&self, file: &DatasetFile, range: Range<u64>) -> Result<Vec<u8>, DataError> {
         self.read_range_with(file, range, &self.list_remote_stores)
-            .inspect_err(|error| self.failures.lock().error = Some(error.to_string()))
     }
 
     /// Reads `range`, which must lie within `file`, from a local store or else one of `list_remote_stores`.
@@ -101,7 +103,13 @@ impl VerifiedReader {
     /// Returns the encoded block hashes of `file`, from the same stores as [`Self::read_range_with`].
     pub fn read_hashes_with(&self, file: &DatasetFile, list_remote_stores: &RemoteStores) -> Option<Vec<u8>> {
         let mut stores = self.local_stores.iter().cloned().chain(list_remote_stores());
-        stores.find_map(|store| Some(self.load_hashes(&*store, file).ok()?.encode()))
+        stores.find_map(|store| Some(self.load_hashes(&*store, file, None).ok()?.encode()))
+    }
+
+    /// Whether a remote store has the block hashes of `file`.
+    pub fn can_fetch_hashes(&self, file: &DatasetFile) -> bool {
+        BlockHashes::count_encoded_bytes(file) == 0
+            || (self.list_remote_stores)().iter().any(|store| read_hashes(&**store, file).is_some())
     }
 
     /// Returns and clears the recorded failures.
@@ -137,7 +145,7 @@ impl VerifiedReader {
         let first_block_index = range.start / BLOCK_BYTES;
         let blocks = first_block_index * BLOCK_BYTES..range.end.next_multiple_of(BLOCK_BYTES).min(file.byte_count);
         let mut bytes = read_exact_range(store, &file.name, blocks.clone())?;
-        let hashes = self.load_hashes(store, file)?;
+        let hashes = self.load_hashes(store, file, (blocks == (0..file.byte_count)).then_some(&bytes))?;
         let mut indexed_blocks = (first_block_index..).zip(bytes.chunks(BLOCK_BYTES as usize));
         if !indexed_blocks.all(|(index, block)| hashes.verify_block(index, block)) {
             return Err(create_mismatch_error(store, file, blocks));
@@ -148,21 +156,28 @@ impl VerifiedReader {
     }
 
     /// Returns the block hashes from memory or from their file, or else computes them from the copy in `store`.
-    fn load_hashes(&self, store: &dyn FileStore, file: &DatasetFile) -> Result<Arc<BlockHashes>, DataError> {
+    /// `contents` is that copy, if the caller has read all of it.
+    fn load_hashes(
+        &self,
+        store: &dyn FileStore,
+        file: &DatasetFile,
+        contents: Option<&[u8]>,
+    ) -> Result<Arc<BlockHashes>, DataError> {
         if let Some(hashes) = self.hashes.lock().get(&file.hash) {
             return Ok(hashes.clone());
         }
-        let (name, byte_count) = (get_hash_file_name(&file.hash), BlockHashes::count_encoded_bytes(file));
-        let read_hashes =
-            |store: &dyn FileStore| BlockHashes::decode(file, &store.read_range(&name, 0..byte_count).ok()?);
         let mut stores = self.local_stores.iter().map(|store| &**store).chain([store]);
-        let hashes = match BlockHashes::decode(file, &[]).or_else(|| stores.find_map(read_hashes)) {
+        let hashes = match BlockHashes::decode(file, &[]).or_else(|| stores.find_map(|store| read_hashes(store, file)))
+        {
             Some(hashes) => hashes,
             None => {
-                let encoded = encode_block_hashes(&read_exact_range(store, &file.name, 0..file.byte_count)?);
+                let encoded = match contents {
+                    Some(contents) => encode_block_hashes(contents),
+                    None => encode_block_hashes(&read_exact_range(store, &file.name, 0..file.byte_count)?),
+                };
                 let hashes = BlockHashes::decode(file, &encoded);
                 let hashes = hashes.ok_or_else(|| create_mismatch_error(store, file, 0..file.byte_count))?;
-                self.local_stores[0].cache_hashes(&name, &encoded);
+                self.local_stores[0].cache_hashes(&get_hash_file_name(&file.hash), &encoded);
                 hashes
             }
         };

@@ -18,6 +18,8 @@ pub enum QuarantineCause {
     Verdict,
     /// Peers have waited in vain for its results or their proofs, or it has said so of more peers than they of it.
     Withholding,
+    /// It lacks the training data or the memory for a microbatch, and another replica does not.
+    MissingInput,
 }
 
 impl Ledger {

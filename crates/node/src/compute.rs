@@ -87,7 +87,7 @@ impl ComputePool {
         let (queue, handle, backend) =
             (self.lanes.entry(lane).or_default().clone(), self.handle.clone(), self.backend.clone());
         let (thread_count, slowdown) =
-            (if lane == JobLane::Chunk { 1 } else { self.thread_count.get() }, self.slowdown);
+            (if matches!(lane, JobLane::Chunk | JobLane::Data) { 1 } else { self.thread_count.get() }, self.slowdown);
         std::thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(move || {
             lower_thread_priority();
             // A pool shared between lanes could make a forward pass steal, and wait for, a whole fold.

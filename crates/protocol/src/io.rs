@@ -272,6 +272,9 @@ impl ExitReason {
     }
 }
 
+/// Begins the wait reason of a node that lacks data. The cause that follows this text may name the object store.
+pub const DATASET_WAIT_REASON: &str = "this node cannot obtain intact training data";
+
 /// Jobs of one lane run one at a time. Lanes run in parallel, so that a long fold does not delay a forward pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobLane {
@@ -283,6 +286,8 @@ pub enum JobLane {
     Transfer,
     /// Reads, compresses and verifies the chunks of a transfer, on one thread.
     Chunk,
+    /// Reads training tokens, on one thread. It may wait for a remote store.
+    Data,
 }
 
 /// Within a lane, the first priority runs first, and equal priorities run in order.

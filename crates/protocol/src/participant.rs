@@ -349,7 +349,9 @@ impl Participant {
         refresh_registration(context, &mut self.registration, self.required_registration_count);
         let mut report = self.replica.get_report(context);
         report.registration.clone_from(&self.registration);
-        report.health.is_current &= self.admission.has_access(context.ledger, context.member_id);
+        if !self.admission.has_access(context.ledger, context.member_id) {
+            (report.health.is_current, report.health.missing_input) = (false, None);
+        }
         let max_version = context.environment.max_protocol_version;
         report.newer_protocol_version = (max_version > context.ledger.get_protocol_version()).then_some(max_version);
         report.health.is_leaving = self.leave_deadline.is_some();
@@ -357,6 +359,7 @@ impl Participant {
         report.unreachable_members = self.broken_links.find_unreachable_members(context, has_contact);
         let announcement = self.group.announcements.get_announcement().filter(|_| has_contact);
         self.report_monitor.check_own_state(context, report.health, announcement.map(|it| it.member_id));
+        announcement.into_iter().for_each(|it| self.metrics_poller.poll_while_stalled(context, it.member_id));
         self.group.set_own_report(context, report);
         let proposals = std::mem::take(&mut context.environment.proposals);
         match (&mut self.coordinator, self.group.announcements.get_announcement()) {

@@ -355,7 +355,10 @@ impl World {
         let recorder = RecordingBackend { backend: &process.backend, sums: &self.checkers.unrounded_sums };
         let backend: &dyn Backend = if self.scenario.has_coarse_reduction() { &recorder } else { &*process.backend };
         let (lane, mut result) = (job.lane, job.run(backend));
-        result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
+        // The dataset is in memory.
+        if lane != JobLane::Data {
+            result.duration = self.machines[index].job_duration.mul_f64(self.rng.random_range(0.5..1.5));
+        }
         self.schedule_process(index, result.duration, ProcessTimer::JobFinished(lane, result));
     }
 

@@ -2,13 +2,13 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::Path;
-use std::sync::mpsc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, mpsc};
 
 use shapeshift_data::DatasetManifest;
 
 use crate::founders::{generate_genesis_keys, spawn_vetted_node};
-use crate::harness::Workspace;
+use crate::harness::{Process, Workspace};
 
 /// Answers one range request, and returns the file's name and the range's length. With `is_corrupt`, tokens are altered.
 fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Option<(String, usize)> {
@@ -27,41 +27,88 @@ fn serve_range(mut stream: TcpStream, directory: &Path, is_corrupt: bool) -> Opt
     Some((name.to_owned(), bytes.len()))
 }
 
-#[test]
-fn trains_on_ranges_from_an_unreliable_http_server_without_copying_shards() {
-    let workspace = Workspace::new();
+/// Returns the directory and the manifest of a dataset that repeats one shard.
+fn prepare_large_dataset(workspace: &Workspace) -> (PathBuf, DatasetManifest) {
     workspace.write_file("corpus.txt", &"abcdefg\n".repeat(500_000));
     workspace.run_successfully("prepare --corpus corpus.txt --output dataset");
     let directory = workspace.get_path("dataset");
     let mut manifest = DatasetManifest::read(&directory).unwrap();
     manifest.training.resize(25_000, manifest.training[0].clone());
     manifest.write(&directory).unwrap();
+    (directory, manifest)
+}
 
-    let (listener, (request_sender, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+/// Starts a run of `step_count` steps whose voters read the dataset from `listener`.
+fn start_run(workspace: &Workspace, listener: &TcpListener, step_count: u64) -> Vec<Process> {
     let url_option = format!("--dataset-url http://{}/corpus/?signature=1", listener.local_addr().unwrap());
+    let (options, voters) = generate_genesis_keys(workspace);
+    workspace.run_successfully(&format!(
+        "init --config config.toml --dataset dataset --stages 2 --replicas 2 --steps {step_count} {options}"
+    ));
+    let voters = [0, 1, 2].map(|index| {
+        let options = format!("--genesis genesis.json --listen {} {url_option}", voters[index].1);
+        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
+    });
+    voters.into_iter().chain(["vetted-0", "vetted-1"].map(|name| spawn_vetted_node(workspace, name, ""))).collect()
+}
+
+#[test]
+fn rotates_and_serves_while_the_http_server_does_not_answer() {
+    let workspace = Workspace::new();
+    workspace.append_config("[rotation]\ninterval = \"1s\"");
+    let ((directory, _), listener) = (prepare_large_dataset(&workspace), TcpListener::bind("127.0.0.1:0").unwrap());
+    let _nodes = start_run(&workspace, &listener, 1_000_000);
+    // During the outage, it holds the connections without an answer.
+    let held_streams = Arc::new(Mutex::new(None::<Vec<TcpStream>>));
+    let server_streams = held_streams.clone();
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            match &mut *server_streams.lock().unwrap() {
+                Some(streams) => streams.push(stream),
+                None => drop(serve_range(stream, &directory, false)),
+            }
+        }
+    });
+    workspace.wait_for_status("voter-0", |status| status["saved_step"].as_u64() > Some(3));
+
+    *held_streams.lock().unwrap() = Some(Vec::new());
+    let wait_for_reason =
+        |name, text| workspace.wait_for_status(name, |it| it["wait_reasons"].to_string().contains(text));
+    let status = wait_for_reason("vetted-0", "no replica of stage 0 can read the training data");
+    for name in ["voter-0", "voter-1", "voter-2"] {
+        wait_for_reason(name, "this node cannot obtain intact training data");
+    }
+    let rotation_count = status["rotation_count"].as_u64().unwrap();
+    workspace.wait_for_status("voter-0", |status| status["rotation_count"].as_u64() >= Some(rotation_count + 3));
+    workspace.run_successfully("generate --data-dir voter-0 abc --max-tokens 4");
+
+    *held_streams.lock().unwrap() = None;
+    let saved_step = status["saved_step"].as_u64().unwrap();
+    workspace.wait_for_status("voter-0", |status| {
+        status["saved_step"].as_u64() > Some(saved_step + 3) && status["wait_reasons"] == serde_json::json!([])
+    });
+}
+
+#[test]
+fn trains_on_ranges_from_an_unreliable_http_server_without_copying_shards() {
+    let workspace = Workspace::new();
+    let (directory, manifest) = prepare_large_dataset(&workspace);
+    let (listener, (request_sender, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let _nodes = start_run(&workspace, &listener, 40);
     std::thread::spawn(move || {
         let streams = listener.incoming().flatten().enumerate();
         let mut served = streams.filter_map(|(index, stream)| serve_range(stream, &directory, index % 10 == 0));
         served.try_for_each(|request| request_sender.send(request))
     });
 
-    let (options, voters) = generate_genesis_keys(&workspace);
-    workspace.run_successfully(&format!(
-        "init --config config.toml --dataset dataset --stages 2 --replicas 2 --steps 40 {options}"
-    ));
     workspace.assert_failure(
         "node --data-dir other --genesis genesis.json --key voter-0.key --dataset-url ftp://bucket",
         "https://",
     );
-    let _voters = [0, 1, 2].map(|index| {
-        let options = format!("--genesis genesis.json --listen {} {url_option}", voters[index].1);
-        workspace.spawn_process(&format!("node --data-dir voter-{index} --key voter-{index}.key {options}"))
-    });
-    let _volunteers = ["vetted-0", "vetted-1"].map(|name| spawn_vetted_node(&workspace, name, ""));
     let status = workspace.wait_for_status("voter-2", |status| status["saved_step"] == 40);
 
-    // Random tokens in a tenth of the sequences would keep the loss above 0.5.
-    assert!(status["training_loss"].as_f64().unwrap() < 0.05, "{status}");
+    // Random tokens in a tenth of the sequences would keep the loss above 0.5. The status omits a loss of 0.
+    assert!(status["training_loss"].as_f64().unwrap_or(0.0) < 0.05, "{status}");
     let lengths =
         Vec::from_iter(requests.try_iter().filter(|(name, _)| name.ends_with(".tokens")).map(|(_, length)| length));
     assert!(lengths.len() >= 40 * 16 && lengths.iter().all(|length| *length <= 32 << 10), "{lengths:?}");

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use reqwest::header::{CONTENT_RANGE, RANGE};
 use reqwest::redirect::Policy;
@@ -12,6 +13,9 @@ use super::remote::FileRange;
 use super::s3::S3Location;
 use crate::error::NodeError;
 use crate::file_transfer::CHUNK_TIMEOUT;
+
+/// A slower response fails, so that the read continues with a peer. All prefetching threads together need 2 Mbit/s.
+const MIN_BYTES_PER_SECOND: u64 = 4 << 10;
 
 /// The value of `--dataset-url`.
 pub struct HttpSource {
@@ -70,7 +74,8 @@ impl HttpSource {
         let url = self.locate_file(name).map_err(io::Error::other)?;
         let client = self.client.clone().map_err(io::Error::other)?;
         let request = client.get(url).header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
-        let mut response = request.send().await.map_err(convert_error)?;
+        let timeout = CHUNK_TIMEOUT + Duration::from_secs((range.end - range.start) / MIN_BYTES_PER_SECOND);
+        let mut response = request.timeout(timeout).send().await.map_err(convert_error)?;
         let content_range = response.headers().get(CONTENT_RANGE).and_then(|value| value.to_str().ok());
         let file_byte_count = content_range.and_then(|value| value.rsplit_once('/')?.1.parse().ok());
         let (StatusCode::PARTIAL_CONTENT, Some(file_byte_count)) = (response.status(), file_byte_count) else {

@@ -16,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 
 use shapeshift_data::{Dataset, DatasetManifest, DirectoryStore, FileStore, Prefetcher, VerifiedReader};
 use shapeshift_protocol::identity::PublicKey;
+pub(crate) use shapeshift_protocol::io::DATASET_WAIT_REASON;
 use shapeshift_protocol::status::DownloadProgress;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -33,9 +34,6 @@ use crate::file_transfer::{FileMessage, RETRY_DELAY};
 
 /// A dataset of up to this size is copied before the replica takes work, which takes about 20 s at 100 Mbit/s.
 const MAX_EAGER_BYTES: u64 = 256 << 20;
-
-/// The cause that follows this text may name the object store.
-pub(crate) const DATASET_WAIT_REASON: &str = "this node cannot obtain intact training data";
 
 /// What `status` shows about the dataset.
 #[derive(Clone, Default)]
@@ -143,7 +141,11 @@ impl DatasetLoader {
     }
 
     /// Retries for as long as no source has what it needs. The caller then runs the returned [`Replication`].
-    pub async fn open_dataset(self) -> Result<(Arc<Dataset>, Replication), NodeError> {
+    /// `start_serving` gets the dataset as soon as it has its tokenizer, before the copy that training may need.
+    pub async fn open_dataset(
+        self,
+        start_serving: impl FnOnce(Arc<Dataset>),
+    ) -> Result<(Arc<Dataset>, Replication), NodeError> {
         let manifest = Arc::new(self.obtain_manifest().await?);
         let list_object_stores = Box::new(move || self.sources.list_object_stores());
         let served_files = Arc::new(ServedFiles::new(manifest.clone(), self.reader.clone(), list_object_stores));
@@ -151,9 +153,6 @@ impl DatasetLoader {
         let mut replication =
             Replication::plan(self.locations, manifest.clone(), self.reader.clone(), self.status.clone(), served_files)
                 .await;
-        if manifest.count_token_bytes() <= MAX_EAGER_BYTES {
-            replication.copy_missing_files().await;
-        }
         let mut dataset = loop {
             let (manifest, reader) = (manifest.clone(), self.reader.clone());
             match run_blocking(move || Dataset::from_reader(manifest, &reader)).await {
@@ -162,11 +161,22 @@ impl DatasetLoader {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         };
-        if !replication.is_complete() {
+        let is_small = manifest.count_token_bytes() <= MAX_EAGER_BYTES;
+        if !is_small && !replication.is_complete() {
             dataset.set_prefetcher(self.exchange.prefetcher.get_or_init(Prefetcher::start).clone());
         }
+        let dataset = Arc::new(dataset);
+        start_serving(dataset.clone());
+        replication.copy_required_files(is_small).await;
         self.status.send_replace(DatasetStatus::default());
-        Ok((Arc::new(dataset), replication))
+        Ok((dataset, replication))
+    }
+
+    /// Opens the dataset for its tokenizer, if this node has the manifest. It copies nothing.
+    pub async fn open_stored_dataset(self) -> Option<Arc<Dataset>> {
+        run_blocking(move || Dataset::from_reader(Arc::new(self.locations.find_manifest()?), &self.reader).ok())
+            .await
+            .map(Arc::new)
     }
 
     async fn obtain_manifest(&self) -> Result<DatasetManifest, NodeError> {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use shapeshift_data::is_hash_file_name;
 use shapeshift_protocol::blob::CHUNK_SIZE;
 use shapeshift_protocol::identity::PublicKey;
 use tokio::sync::{oneshot, watch};
@@ -43,7 +44,11 @@ impl PeerClient {
         let mut requests = self.requests.lock();
         requests.retain(|request| !request.reply.is_closed());
         let FileMessage::Chunk { name, offset, bytes, file_byte_count } = reply else {
-            return requests.retain(|request| request.peer != peer);
+            // The refusal names no file. A peer of 0.2.0 refuses only the requests for block hashes.
+            return match requests.iter().position(|request| request.peer == peer && is_hash_file_name(&request.name)) {
+                Some(index) => drop(requests.remove(index)),
+                None => requests.retain(|request| request.peer != peer),
+            };
         };
         let count_bytes =
             |request: &PendingRequest| request.range.end.min(file_byte_count).saturating_sub(offset) as usize;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use shapeshift_data::{DatasetManifest, FileStore};
+use shapeshift_data::{DatasetManifest, FileStore, is_hash_file_name};
 use shapeshift_protocol::identity::PublicKey;
 use shapeshift_protocol::status::DownloadProgress;
 use tokio::runtime::Handle;
@@ -85,6 +85,20 @@ impl RemoteSources {
         Vec::from_iter(self.http.clone().map(create_store))
     }
 
+    /// Asks the other available peers if `first_peer` lacks the hashes, which the reader would otherwise compute from the
+    /// whole shard.
+    async fn fetch_hashes(&self, first_peer: PublicKey, name: &str, range: Range<u64>) -> io::Result<FileRange> {
+        let mut peers = self.client.peers.borrow().clone();
+        peers.retain(|peer, is_available| *is_available && *peer != first_peer);
+        for peer in std::iter::once(first_peer).chain(peers.into_keys()) {
+            match self.client.read_range(peer, name, range.clone()).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => return result,
+            }
+        }
+        Err(io::ErrorKind::NotFound.into())
+    }
+
     /// Tries each source once. A failure has the object store's error, or else a peer's.
     pub async fn fetch_manifest(
         self: &Arc<Self>,
@@ -109,6 +123,7 @@ impl RemoteStore {
         let name = &format!("{}{name}", self.sources.name_prefix);
         match &self.source {
             Source::Http(http) => http.read_range(name, range).await,
+            Source::Peer(peer) if is_hash_file_name(name) => self.sources.fetch_hashes(*peer, name, range).await,
             Source::Peer(peer) => self.sources.client.read_range(*peer, name, range).await,
         }
     }

@@ -18,8 +18,6 @@ use crate::file_transfer::RETRY_DELAY;
 use crate::resources::get_available_disk_bytes;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A failed pass is retried every second, so an error that has not recurred for this long is over.
-const ERROR_DISPLAY_DURATION: Duration = Duration::from_secs(5);
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Replication {
@@ -49,6 +47,10 @@ impl CopyBudget {
     }
 }
 
+fn is_absent(locations: &DatasetLocations, file: &DatasetFile) -> bool {
+    !locations.list_directories().any(|path| path.join(&file.name).exists())
+}
+
 /// Lists the files that are in no directory and reserves their space, or returns `None` if the node should not store
 /// them.
 pub(super) fn list_files_to_copy(
@@ -61,13 +63,13 @@ pub(super) fn list_files_to_copy(
         _ if locations.object_store.is_some() => 0,
         _ => *spare_bytes,
     };
-    let is_absent = |file: &DatasetFile| !locations.list_directories().any(|path| path.join(&file.name).exists());
     let mut byte_count = 0_u64;
     let count_file = |file: DatasetFile| {
         byte_count = byte_count.saturating_add(file.byte_count);
         (byte_count <= max_bytes).then_some(file)
     };
-    let files = manifest.iterate_files().filter(is_absent).map(count_file).collect::<Option<_>>()?;
+    let files =
+        manifest.iterate_files().filter(|file| is_absent(locations, file)).map(count_file).collect::<Option<_>>()?;
     *spare_bytes = spare_bytes.saturating_sub(byte_count);
     Some(files)
 }
@@ -95,8 +97,12 @@ impl Replication {
 
     async fn queue_absent_files(&mut self) {
         let (locations, manifest) = (self.locations.clone(), self.manifest.clone());
-        let files = run_blocking(move || list_files_to_copy(&locations, &manifest)).await;
-        (self.keeps_whole_copy, self.pending_files) = (files.is_some(), files.unwrap_or_default());
+        let list_files = move || match list_files_to_copy(&locations, &manifest) {
+            Some(files) => (true, files),
+            // A gateway that restarts while the sources are unreachable needs the tokenizer.
+            None => (false, manifest.get_tokenizer_file().into_iter().filter(|it| is_absent(&locations, it)).collect()),
+        };
+        (self.keeps_whole_copy, self.pending_files) = run_blocking(list_files).await;
         if !self.keeps_whole_copy {
             tracing::info!(
                 byte_count = self.manifest.count_token_bytes(),
@@ -123,11 +129,21 @@ impl Replication {
         }
     }
 
-    /// Copies all pending files, for as long as that takes.
-    pub(super) async fn copy_missing_files(&mut self) {
+    /// Whether a read of one sequence would fetch its whole shard, because no source has that shard's block hashes.
+    /// Peers of 0.2.0 serve none.
+    async fn lacks_block_hashes(&self) -> bool {
+        let largest_file = self.pending_files.iter().max_by_key(|file| file.byte_count).cloned();
+        let reader = self.reader.clone();
+        self.keeps_whole_copy
+            && run_blocking(move || largest_file.is_some_and(|it| !reader.can_fetch_hashes(&it))).await
+    }
+
+    /// Copies the pending files that training has to wait for: all of a small dataset, or else all until a source serves
+    /// block hashes.
+    pub(super) async fn copy_required_files(&mut self, is_small: bool) {
         let total_bytes: u64 = self.pending_files.iter().map(|file| file.byte_count).sum();
         let (start_time, mut received_bytes, mut retry_delay) = (Instant::now(), 0, RETRY_DELAY);
-        while !self.pending_files.is_empty() {
+        while !self.pending_files.is_empty() && (is_small || self.lacks_block_hashes().await) {
             let remaining_ratio =
                 (received_bytes > 0).then(|| (total_bytes - received_bytes) as f64 / received_bytes as f64);
             let remaining_seconds = remaining_ratio.map(|ratio| start_time.elapsed().as_secs_f64() * ratio);
@@ -147,7 +163,7 @@ impl Replication {
 
     /// Runs until the node stops. Passes do not wait for it, because they read a missing range remotely.
     pub async fn maintain_copy(mut self, report_corruption: impl Fn(String)) {
-        let (mut error_time, mut next_copy_time) = (Instant::now(), Instant::now());
+        let mut next_copy_time = Instant::now();
         loop {
             let copied_file = self.pending_files.front().filter(|_| Instant::now() >= next_copy_time).cloned();
             if copied_file.is_none() {
@@ -169,10 +185,6 @@ impl Replication {
                     report_corruption(reason);
                     self.pending_files.push_front(file);
                 }
-            }
-            if failures.error.is_some() || error_time.elapsed() > ERROR_DISPLAY_DURATION {
-                error_time = Instant::now();
-                report_error(&self.status, failures.error);
             }
         }
     }

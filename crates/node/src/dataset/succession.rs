@@ -42,6 +42,9 @@ impl DatasetLocations {
 /// One dataset that is loading or loaded. Dropping it ends its task.
 struct TrackedDataset {
     status: watch::Receiver<DatasetStatus>,
+    /// Present once requests can be served with it.
+    opened_dataset: Option<Arc<Dataset>>,
+    /// Present once it is ready for training too.
     dataset: Option<Arc<Dataset>>,
     _task: JoinSet<()>,
 }
@@ -51,6 +54,9 @@ struct TrackedState {
     /// Those of the unsaved steps.
     present_digests: Vec<Digest>,
     datasets: BTreeMap<Digest, TrackedDataset>,
+    /// The first dataset, whose tokenizer serves a restarted node until a later dataset is open.
+    stored_dataset: Option<Arc<Dataset>>,
+    stored_dataset_task: Option<JoinSet<()>>,
     /// The settings and the validation dataset with which requests are served, and the task of the validation.
     serving: Option<(Arc<Genesis>, Digest, JoinSet<()>)>,
 }
@@ -101,21 +107,42 @@ impl DatasetTracker {
         for digest in &digests {
             state.datasets.entry(*digest).or_insert_with(|| self.start_loading(*digest));
         }
-        let is_current =
-            |(genesis, digest, _): &(_, Digest, _)| Arc::ptr_eq(genesis, &ledger.genesis) && *digest == digests[0];
-        if let Some(dataset) = state.datasets[&digests[0]].dataset.clone()
-            && !state.serving.as_ref().is_some_and(is_current)
+        let first_digest = Digest(self.locations.digest);
+        if state.serving.is_none() && digests[0] != first_digest {
+            state.stored_dataset_task.get_or_insert_with(|| self.start_opening_stored_dataset());
+        }
+        let stored = state.stored_dataset.take().filter(|_| state.serving.is_none()).map(|it| (first_digest, it));
+        let opened = state.datasets[&digests[0]].opened_dataset.clone().map(|dataset| (digests[0], dataset));
+        if let Some((digest, dataset)) = opened.or(stored)
+            && !state.serving.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, &ledger.genesis) && it.1 == digest)
         {
             let task = spawn_owned_task(self.inference.clone().serve_run(ledger.get_config().clone(), dataset));
-            state.serving = Some((ledger.genesis.clone(), digests[0], task));
+            state.serving = Some((ledger.genesis.clone(), digest, task));
         }
+    }
+
+    fn start_opening_stored_dataset(&self) -> JoinSet<()> {
+        let loader = DatasetLoader::new(self.locations.clone(), self.exchange.clone());
+        let (handle, state) = (self.handle.clone(), Arc::downgrade(&self.state));
+        spawn_owned_task(async move {
+            if let Some((dataset, state)) = loader.open_stored_dataset().await.zip(state.upgrade()) {
+                state.lock().stored_dataset = Some(dataset);
+                handle.post_call(|driver| driver.follow_datasets());
+            }
+        })
     }
 
     fn start_loading(&self, digest: Digest) -> TrackedDataset {
         let loader = DatasetLoader::new(self.locations.select_dataset(digest), self.exchange.clone());
         let (status, handle, state) = (loader.status.subscribe(), self.handle.clone(), Arc::downgrade(&self.state));
         let task = spawn_owned_task(async move {
-            let (dataset, replication) = match loader.open_dataset().await {
+            let start_serving = |dataset| {
+                if let Some(state) = state.upgrade() {
+                    state.lock().datasets.entry(digest).and_modify(|tracked| tracked.opened_dataset = Some(dataset));
+                }
+                handle.post_call(|driver| driver.follow_datasets());
+            };
+            let (dataset, replication) = match loader.open_dataset(start_serving).await {
                 Ok(opened) => opened,
                 Err(error) => return handle.post_call(|driver| driver.state.failure = Some(error)),
             };
@@ -124,12 +151,11 @@ impl DatasetTracker {
                 state.datasets.entry(digest).and_modify(|tracked| tracked.dataset = Some(dataset));
                 state.send_datasets(&handle);
             }
-            handle.post_call(|driver| driver.follow_datasets());
             let report_corruption =
                 |reason| handle.post_call(|driver| driver.record_event(Event::CorruptionDetected { reason }));
             replication.maintain_copy(report_corruption).await;
         });
-        TrackedDataset { status, dataset: None, _task: task }
+        TrackedDataset { status, opened_dataset: None, dataset: None, _task: task }
     }
 
     /// Returns the state of the datasets of the unsaved steps.

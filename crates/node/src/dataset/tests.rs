@@ -29,7 +29,7 @@ async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
         };
         DatasetLoader::new(locations, DatasetExchange::start(client, incoming))
     });
-    let (_, replication) = server.open_dataset().await.unwrap();
+    let (_, replication) = server.open_dataset(drop).await.unwrap();
     tokio::spawn(replication.maintain_copy(drop));
     client
 }
@@ -38,7 +38,7 @@ async fn connect_to_server(root: &Path, is_member: bool) -> DatasetLoader {
 async fn member_fetches_the_dataset_and_replaces_a_corrupt_or_deleted_shard() {
     let root = tempfile::tempdir().unwrap();
     let (client, directory) = (connect_to_server(root.path(), true).await, root.path().join("client"));
-    let (dataset, replication) = client.open_dataset().await.unwrap();
+    let (dataset, replication) = client.open_dataset(drop).await.unwrap();
     let manifest = dataset.get_manifest().unwrap();
     assert_eq!(manifest.find_missing_files(&directory), []);
     let (reason_sender, mut reasons) = mpsc::unbounded_channel();
@@ -71,6 +71,49 @@ async fn server_refuses_other_stages_unlisted_files_and_corrupt_ranges() {
         let result = run_blocking(move || store.read_range(name.unwrap_or(&file.name), 0..1)).await;
         assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::NotFound);
     }
+}
+
+/// Answers like a peer of 0.2.0, which serves shards but refuses their block hashes.
+#[tokio::test]
+async fn large_dataset_is_copied_before_training_if_no_peer_serves_block_hashes() {
+    let root = tempfile::tempdir().unwrap();
+    let (peer_directory, own_directory) = (root.path().join("peer"), root.path().join("own"));
+    let mut manifest = prepare_dataset(&PrepareOptions::default(), &peer_directory).unwrap();
+    let shard_count = 2 * MAX_EAGER_BYTES / manifest.get_shard_file(&manifest.training[0]).byte_count;
+    manifest.training.resize(shard_count as usize, manifest.training[0].clone());
+    manifest.write(&peer_directory).unwrap();
+    let (reply_sender, replies) = mpsc::channel(1024);
+    let answer_request = move |peer, message| {
+        let FileMessage::Request { name, offset, byte_count } = message else { return };
+        let reply = if shapeshift_data::is_hash_file_name(&name) {
+            FileMessage::Unavailable
+        } else {
+            let contents = bytes::Bytes::from(std::fs::read(peer_directory.join(&name)).unwrap());
+            let bytes = contents.slice(offset as usize..contents.len().min((offset + byte_count.unwrap()) as usize));
+            FileMessage::Chunk { name, offset, bytes, file_byte_count: contents.len() as u64 }
+        };
+        reply_sender.try_send((peer, reply)).unwrap();
+    };
+    let client = PeerClient::new(watch::channel([(KEYS[0], true)].into()).1, Box::new(answer_request));
+    let locations = DatasetLocations {
+        digest: manifest.get_digest(),
+        name_prefix: String::new(),
+        own_directory: own_directory.clone(),
+        given_directory: None,
+        object_store: None,
+        copy_budget: CopyBudget::new(root.path(), None),
+    };
+    let loader = DatasetLoader::new(locations, DatasetExchange::start(client, replies));
+    let file = manifest.get_shard_file(&manifest.training[0]);
+    let (client, hash_name) = (loader.exchange.client.clone(), shapeshift_data::get_hash_file_name(&file.hash));
+    let (hashes, tokens) =
+        tokio::join!(client.read_range(KEYS[0], &hash_name, 0..32), client.read_range(KEYS[0], &file.name, 0..32));
+    assert!(hashes.is_err() && tokens.is_ok());
+
+    let mut was_copied_before_serving = None;
+    loader.open_dataset(|_| was_copied_before_serving = Some(file.verify(&own_directory).is_ok())).await.unwrap();
+    assert_eq!(was_copied_before_serving, Some(false));
+    assert_eq!(manifest.find_missing_files(&own_directory), []);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use shapeshift_protocol::inference::{
 };
 use shapeshift_protocol::io::Input;
 use shapeshift_protocol::metering::KeyHash;
-use tokio::sync::{OnceCell, RwLock, SetOnce, mpsc};
+use tokio::sync::{RwLock, SetOnce, mpsc};
 
 pub use self::terminal::{AnswerPart, Prompt, PromptRequest};
 use crate::dataset::run_blocking;
@@ -53,7 +53,8 @@ struct Run {
     sequence_length: Mutex<usize>,
     /// A proposal can replace it with one that has the same tokenizer.
     dataset: Mutex<Arc<Dataset>>,
-    ngrams: OnceCell<Arc<NgramModel>>,
+    /// Set by the first request. The inner cell is set once the model is built.
+    ngrams: OnceLock<Arc<OnceLock<Arc<NgramModel>>>>,
 }
 
 /// A submitted request. Dropping it cancels the request free of charge.
@@ -86,7 +87,7 @@ impl Inference {
         let run = self.run.get_or_init(|| Run {
             sequence_length: config.model.sequence_length.into(),
             dataset: dataset.clone().into(),
-            ngrams: OnceCell::new(),
+            ngrams: OnceLock::new(),
         });
         *run.dataset.lock() = dataset;
         *run.sequence_length.lock() = config.model.sequence_length;
@@ -177,8 +178,9 @@ impl Run {
         self.dataset.lock().clone()
     }
 
-    /// Builds the n-gram model on first use. Without a readable corpus the drafter uses only each request's tokens.
-    async fn get_ngrams(&self) -> Arc<NgramModel> {
+    /// The first call starts to build the n-gram model. Until then, and without a readable corpus, the drafter uses only
+    /// each request's tokens.
+    fn get_ngrams(&self) -> Arc<NgramModel> {
         let dataset = self.get_dataset();
         let build_model = move || {
             let corpus_length = dataset.get_manifest().map_or(0, |manifest| manifest.get_training_token_count());
@@ -187,7 +189,13 @@ impl Run {
             let excerpts = dataset.read_training_sequences(&[0; 32], 0..token_count / length as u64, length);
             Arc::new(excerpts.map(|excerpts| NgramModel::build(&excerpts.inputs)).unwrap_or_default())
         };
-        self.ngrams.get_or_init(|| run_blocking(build_model)).await.clone()
+        let start_build = || {
+            let cell = Arc::new(OnceLock::new());
+            let built_cell = cell.clone();
+            tokio::task::spawn_blocking(move || drop(built_cell.set(build_model())));
+            cell
+        };
+        self.ngrams.get_or_init(start_build).get().cloned().unwrap_or_default()
     }
 }
 

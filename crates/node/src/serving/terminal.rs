@@ -99,7 +99,7 @@ impl Inference {
             stop_tokens: stop_tokens.clone(),
             sampling: request.sampling,
             max_draft_tokens: request.max_draft_tokens,
-            ngrams: run.get_ngrams().await,
+            ngrams: run.get_ngrams(),
             options: Default::default(),
             payer: None,
         }));

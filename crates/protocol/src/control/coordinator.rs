@@ -185,6 +185,7 @@ impl Coordinator {
         if is_review_due {
             self.review_time = Some(now);
         }
+        self.schedule.observe_inputs(self.membership.has_missing_input(), now);
         let is_aborted = commands.is_empty() && is_review_due && self.is_attempt_stalled(ledger, now);
         let running_step = find_running_step(ledger, held_step);
         if is_aborted {
@@ -264,7 +265,10 @@ impl Coordinator {
                 && report.saved_position == ledger.get_saved_position()
                 && ledger.get_available_replicas(stage_index).all(is_heard)
         });
-        self.diagnose_stall(ledger, now) || is_reported || self.certificates.detect_replaced_version(ledger)
+        self.schedule.is_rotation_blocked(ledger, now)
+            || self.diagnose_stall(ledger, now)
+            || is_reported
+            || self.certificates.detect_replaced_version(ledger)
     }
 
     /// Returns whether the stall timeout has expired. If so, it blames the replicas or the leads that the save waits for.

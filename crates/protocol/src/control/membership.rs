@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::grace_periods::{GracePeriods, get_grace_period};
 use super::handover::select_checkpoint_sources;
+use super::missing_inputs::waive_missing_input;
 use super::quarantine::{Quarantines, StepTiming, WithholdingIncidents};
 use super::{HEARTBEAT_INTERVAL, decode_margin};
 use crate::context::Context;
@@ -74,9 +75,11 @@ impl Membership {
         received.report.members.retain(|member| ledger.get_member_stage(member.member_id) == Some(stage_index));
         received.report.silent_members.retain(|member_id| ledger.get_member_stage(*member_id) == Some(stage_index));
         // A member without access to its stage is neither promoted nor available, whatever it reports.
-        for member in &mut received.report.members {
-            member.health.is_current &= ledger.admission.is_active(member.member_id);
+        for member in received.report.members.iter_mut().filter(|it| !ledger.admission.is_active(it.member_id)) {
+            (member.health.is_current, member.health.missing_input) = (false, None);
         }
+        let missing_input = waive_missing_input(ledger, &mut received.report);
+        received.report.metrics.missing_input = missing_input.map(|input| (ledger.get_saved_step() + 1, input));
         let working = received.report.members.iter().filter(|member| !member.health.has_storage_failed);
         self.contact_times.extend(working.map(|member| (member.member_id, received.time)));
         let supersedes = self.reports.get(&stage_index).is_none_or(|previous| {
@@ -117,6 +120,11 @@ impl Membership {
     pub fn get_reports(&self, now: Instant) -> impl Iterator<Item = (usize, &ReceivedReport)> {
         let reports = self.reports.iter().map(|(stage_index, received)| (*stage_index, received));
         reports.filter(move |(_, received)| self.is_recent(received, now))
+    }
+
+    /// Whether no replica of some stage can train, according to its last report.
+    pub fn has_missing_input(&self) -> bool {
+        self.reports.values().any(|received| received.report.metrics.missing_input.is_some())
     }
 
     pub fn get_performances(&self) -> BTreeMap<MemberId, &Performance> {
@@ -255,11 +263,17 @@ impl Membership {
                 ledger_index: ledger.index,
             });
         }
-        let live_members = members.iter().filter(|MemberSummary { member_id, health, .. }| {
-            health.is_current && !health.is_leaving && !health.has_storage_failed && replicas.contains(member_id)
+        let healthy_members = members.iter().filter(|MemberSummary { member_id, health, .. }| {
+            !health.is_leaving && !health.has_storage_failed && replicas.contains(member_id)
         });
-        let live_replicas = live_members.map(|member| member.member_id).collect();
-        let quarantined = self.quarantines.select_members(ledger, now, report, timing, &live_replicas);
+        let (current_members, other_members): (Vec<&&MemberSummary>, Vec<_>) =
+            healthy_members.partition(|member| member.health.is_current);
+        let live_replicas = current_members.iter().map(|member| member.member_id).collect();
+        let mut quarantined = self.quarantines.select_members(ledger, now, report, timing, &live_replicas);
+        if ledger.is_active(Feature::SafetyRules) {
+            let idle_members = other_members.iter().filter(|member| member.health.missing_input.is_some());
+            quarantined.extend(idle_members.map(|member| (member.member_id, QuarantineCause::MissingInput)));
+        }
         let silent = report.silent_members.iter().copied().filter(|member_id| is_described(*member_id));
         let member_ids = silent.chain(members.iter().map(|member| member.member_id));
         for member_id in member_ids.filter(|id| replicas.contains(id) && !awaited_members.contains(id)) {

@@ -16,6 +16,7 @@ mod lead;
 mod lead_monitor;
 mod lead_penalties;
 mod membership;
+mod missing_inputs;
 mod outage;
 mod quarantine;
 mod relay;

@@ -29,6 +29,10 @@ pub(super) fn find_running_step(ledger: &Ledger, held_step: u64) -> u64 {
     ledger.get_open_steps().rfind(has_weights).expect("the step after the saved one has its weights")
 }
 
+fn does_rotation_await_step(ledger: &Ledger) -> bool {
+    ledger.rotation.as_ref().is_some_and(|next| next.after_step > ledger.get_saved_step())
+}
+
 pub(super) struct Schedule {
     saved_position: Option<Position>,
     attempt: u64,
@@ -44,6 +48,8 @@ pub(super) struct Schedule {
     abort_count: u32,
     /// After an abort, a due rotation folds the saved version, so that a failing step cannot starve it.
     is_recovering: bool,
+    /// Since when no replica of some stage has had the data or the memory for training.
+    missing_input_time: Option<Instant>,
     /// The next rotation is due one interval after this.
     rotation_origin: Instant,
     /// Whether `rotation_origin` accounts for the start of the epoch in the ledger.
@@ -63,6 +69,7 @@ impl Schedule {
             work_limits: WorkLimits::new(ledger.get_config()),
             abort_count: 0,
             is_recovering: false,
+            missing_input_time: None,
             rotation_origin: last_rotation_time,
             has_epoch_start: false,
             rotation_interval: ledger.rotation_interval,
@@ -120,6 +127,20 @@ impl Schedule {
         None
     }
 
+    pub fn observe_inputs(&mut self, has_missing_input: bool, now: Instant) {
+        self.missing_input_time = has_missing_input.then(|| self.missing_input_time.unwrap_or(now));
+    }
+
+    /// Whether rotations proceed as in a pause. That discards the unsaved steps, so a shorter outage is waited out.
+    fn is_training_blocked(&self, now: Instant) -> bool {
+        self.missing_input_time.is_some_and(|time| now - time >= self.step_duration.unwrap_or_default())
+    }
+
+    /// Whether the next rotation is scheduled after a step that lacks an input.
+    pub fn is_rotation_blocked(&self, ledger: &Ledger, now: Instant) -> bool {
+        self.is_training_blocked(now) && does_rotation_await_step(ledger)
+    }
+
     /// The recent time between two saved steps.
     pub fn get_step_duration(&self) -> Option<Duration> {
         self.step_duration
@@ -152,7 +173,7 @@ impl Schedule {
         is_requested: bool,
     ) -> Option<Command> {
         let begin = |after_step| Command::BeginRotation { epoch: ledger.next_epoch, after_step };
-        let waits_for_step = ledger.is_training() && !self.is_recovering;
+        let waits_for_step = ledger.is_training() && !self.is_recovering && !self.is_training_blocked(now);
         let overlap_count = ledger.get_depth(running_step) as u32 - 1;
         let last_rotation = ledger.list_rotations().last();
         // Only overlapped steps can start before the previous rotation is saved.
@@ -198,8 +219,9 @@ impl Schedule {
         members: impl Iterator<Item = &'a MemberSummary>,
     ) -> bool {
         let has_quorums = (0..ledger.get_stage_count()).all(|stage_index| ledger.has_available_quorum(stage_index));
-        let delays_rotation = ledger.rotation.as_ref().is_some_and(|next| next.after_step > ledger.get_saved_step());
-        if !delays_rotation && (!has_quorums || ledger.get_transition(ledger.get_saved_position()).is_none()) {
+        let is_idle = ledger.get_transition(ledger.get_saved_position()).is_none()
+            || (self.missing_input_time.is_some() && ledger.rotation.is_none());
+        if !does_rotation_await_step(ledger) && (!has_quorums || is_idle) {
             self.progress_time = now;
         }
         if now - self.progress_time < LONG_JOB_DURATION {

@@ -1,4 +1,4 @@
-//! Carries each stage's gradient norm and progress to the nodes that export them.
+//! Carries each stage's gradient norm, progress and missing input to the nodes that export them or wait for a step.
 //!
 //! Leads report them to the coordinator, which those nodes poll. The ledger would send them to every node.
 
@@ -8,12 +8,14 @@ use super::stage_summary::StageView;
 use crate::context::Context;
 use crate::feature::Feature;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{ControlMessage, Message, PassCounts, StageMetrics};
+use crate::message::{ControlMessage, Message, MissingInput, PassCounts, StageMetrics};
 use crate::status::Status;
 
 const FIRST_STAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Every volunteer may export metrics, and all replies share the coordinator's uplink.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// After this long without a saved step, every node polls, so that its status names a missing input.
+const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 
 pub(super) fn combine_member_metrics(ledger: &Ledger, view: &StageView) -> StageMetrics {
     let step = ledger.get_saved_step() + 1;
@@ -24,11 +26,22 @@ pub(super) fn combine_member_metrics(ledger: &Ledger, view: &StageView) -> Stage
     StageMetrics {
         gradient_norm: view.reports.values().find_map(|report| report.gradient_norm),
         pass_counts: pass_counts.reduce(add_counts),
+        missing_input: None,
     }
+}
+
+fn describe_missing_input(stage_index: usize, (step, input): (u64, MissingInput)) -> String {
+    let input = match input {
+        MissingInput::Data => "can read the training data",
+        MissingInput::Memory => "has the memory for a microbatch",
+    };
+    format!("no replica of stage {stage_index} {input} of step {step}; rotation and serving continue")
 }
 
 #[derive(Default)]
 pub(crate) struct MetricsPoller {
+    /// The saved step of a run that trains, and when this node first saw it.
+    last_save: Option<(u64, Instant)>,
     request_time: Option<Instant>,
     /// The last reply.
     stages: Vec<StageMetrics>,
@@ -45,6 +58,14 @@ impl MetricsPoller {
         }
     }
 
+    pub fn poll_while_stalled(&mut self, context: &mut Context, coordinator_id: MemberId) {
+        let saved_step = context.ledger.get_saved_step();
+        self.last_save.take_if(|(step, _)| *step != saved_step || !context.ledger.is_training());
+        if context.now - self.last_save.get_or_insert((saved_step, context.now)).1 > STALL_THRESHOLD {
+            self.send_due_request(context, coordinator_id);
+        }
+    }
+
     pub fn handle_reply(&mut self, ledger: &Ledger, stages: Vec<StageMetrics>) {
         if stages.len() == ledger.get_stage_count() {
             self.stages = stages;
@@ -58,7 +79,11 @@ impl MetricsPoller {
             stage.metrics = StageMetrics {
                 gradient_norm: metrics.gradient_norm.filter(|(step, norm)| *step <= saved_step && norm.is_finite()),
                 pass_counts: metrics.pass_counts.filter(|counts| counts.0 == saved_step + 1 && ledger.is_training()),
+                missing_input: None,
             };
+            let missing_input =
+                metrics.missing_input.filter(|(step, _)| *step == saved_step + 1 && ledger.is_training());
+            status.wait_reasons.extend(missing_input.map(|input| describe_missing_input(stage.stage_index, input)));
         }
     }
 }

@@ -100,6 +100,17 @@ pub struct Health {
     pub is_current: bool,
     pub has_storage_failed: bool,
     pub is_leaving: bool,
+    /// Present if the member follows the saved version, and only this keeps it from being current.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_input: Option<MissingInput>,
+}
+
+/// What a replica needs only for training.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissingInput {
+    Data,
+    /// The memory for one microbatch.
+    Memory,
 }
 
 /// Measurements for the planner.

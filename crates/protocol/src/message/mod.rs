@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::admission::{AdmissionMessage, ExpiryNotice, VoterMessage};
 pub use self::control::{
     AnnouncementVersion, AwaitedResult, ControlMessage, CoordinatorAnnouncement, Health, Heartbeat, MemberReport,
-    MemberSummary, Performance, SeedName, StageReport, VersionCertificate,
+    MemberSummary, MissingInput, Performance, SeedName, StageReport, VersionCertificate,
 };
 pub use self::feed::{Endorsement, EntryBatch, FeedMessage, LedgerStateId, Snapshot, WitnessReport};
 pub use self::monitoring::{PassCounts, StageMetrics};

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::MissingInput;
+
 /// A step, and its finished forward and backward passes. It is a tuple because heartbeats would repeat field names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PassCounts(pub u64, pub [u32; 2]);
@@ -16,4 +18,7 @@ pub struct StageMetrics {
     /// The sum over the stage's members.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pass_counts: Option<PassCounts>,
+    /// An unsaved step, and what every replica lacks for it. Only the coordinator sets this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing_input: Option<(u64, MissingInput)>,
 }

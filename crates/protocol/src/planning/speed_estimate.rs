@@ -22,13 +22,15 @@ pub(crate) enum PassKind {
 #[derive(Default)]
 pub(crate) struct SpeedEstimate {
     samples: [VecDeque<Duration>; 3],
+    /// The time to read each recent microbatch of stage 0.
+    read_samples: VecDeque<Duration>,
     last_sample_time: Option<Instant>,
 }
 
 impl SpeedEstimate {
     pub fn record_duration(&mut self, now: Instant, kind: PassKind, duration: Duration) {
         if self.is_expired(now) {
-            self.samples = Default::default();
+            *self = Self::default();
         }
         self.last_sample_time = Some(now);
         let samples = &mut self.samples[kind as usize];
@@ -36,6 +38,11 @@ impl SpeedEstimate {
             samples.pop_front();
         }
         samples.push_back(duration);
+    }
+
+    pub fn record_read_duration(&mut self, duration: Duration) {
+        self.read_samples.push_front(duration);
+        self.read_samples.truncate(MAX_SAMPLE_COUNT);
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
@@ -50,7 +57,9 @@ impl SpeedEstimate {
             sorted.get(sorted.len() / 4).copied().unwrap_or_default()
         };
         let has_enough_samples = self.samples[PassKind::Accumulation as usize].len() >= MIN_SAMPLE_COUNT;
-        has_enough_samples.then(|| self.samples.iter().map(get_lower_quartile).sum())
+        // The first reads of a new share wait for a remote store, whereas later ones are prefetched.
+        let read_samples = Some(&self.read_samples).filter(|samples| samples.len() == MAX_SAMPLE_COUNT);
+        has_enough_samples.then(|| self.samples.iter().chain(read_samples).map(get_lower_quartile).sum())
     }
 }
 

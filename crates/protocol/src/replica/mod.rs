@@ -36,13 +36,15 @@ use self::state_transfer::transfer::{SourceJobResult, TransferSource};
 use self::state_transfer::unadopted_update::UnadoptedUpdate;
 use self::training::partners::ReductionPartners;
 use self::training::step::StepJobResult;
+use self::training::token_reader::ReadOutput;
 use self::training::trainer::Trainer;
 use self::training::verification::VerificationJobResult;
 use crate::context::Context;
 use crate::io::{InitialWeights, RoleOutput, StoredContents, TransferSpool};
 use crate::ledger::{Ledger, MemberId};
 use crate::message::{
-    Health, MemberReport, Message, Performance, SeedMessage, StepMessage, TransferMessage, VerificationMessage,
+    Health, MemberReport, Message, MissingInput, Performance, SeedMessage, StepMessage, TransferMessage,
+    VerificationMessage,
 };
 use crate::planning::LinkSurvey;
 use crate::status::Status;
@@ -50,6 +52,7 @@ use crate::version::{Digest, Position, Version};
 
 pub(crate) enum ReplicaJobResult {
     Step(StepJobResult),
+    Tokens(ReadOutput),
     Verification(VerificationJobResult),
     Derived(Box<Derived>),
     Encoded(EncodedVersion),
@@ -78,6 +81,8 @@ pub(crate) struct Replica {
     link_survey: LinkSurvey,
     partners: ReductionPartners,
     is_current: bool,
+    /// Present if nothing else keeps this replica from being current.
+    missing_input: Option<MissingInput>,
     is_warmed_up: bool,
     /// The report has changed in a way that a commit may be waiting for.
     has_urgent_change: bool,
@@ -100,6 +105,7 @@ impl Replica {
             link_survey: LinkSurvey::default(),
             partners: ReductionPartners::default(),
             is_current: false,
+            missing_input: None,
             is_warmed_up: false,
             has_urgent_change: false,
         }
@@ -218,6 +224,9 @@ impl Replica {
             ReplicaJobResult::Step(result) => {
                 return self.trainer.handle_job_result(context, &mut self.chain, result, duration);
             }
+            ReplicaJobResult::Tokens(output) => {
+                return self.trainer.handle_tokens(context, &self.chain, output, duration);
+            }
             ReplicaJobResult::Verification(result) => return self.trainer.verifier.handle_job_result(context, result),
             ReplicaJobResult::Derived(derived) => {
                 let is_valid = self.chain.finish_derivation(context, *derived);
@@ -288,11 +297,15 @@ impl Replica {
             self.catch_up.fetch_missing_versions(context, &mut self.chain, self.trainer.get_last_shard_time());
         }
         self.chain.release_stale_inputs(context);
-        let has_data = !self.unadopted_update.blocks_step(context, &self.chain)
-            && self.trainer.has_step_inputs(context, &self.chain);
-        let follows_ledger = self.chain.is_anchored(context) || (self.is_current && !self.catch_up.is_lagging(context));
-        self.has_urgent_change |= self.is_current != (has_data && follows_ledger);
-        self.is_current = has_data && follows_ledger;
+        let has_weights = !self.unadopted_update.blocks_step(context, &self.chain)
+            && self.trainer.has_step_weights(context, &self.chain);
+        let was_ready = self.is_current || self.missing_input.is_some();
+        let is_ready =
+            has_weights && (self.chain.is_anchored(context) || (was_ready && !self.catch_up.is_lagging(context)));
+        let missing_input = self.trainer.find_missing_input(context).filter(|_| is_ready);
+        let state = (is_ready && missing_input.is_none(), missing_input);
+        self.has_urgent_change |= (self.is_current, self.missing_input) != state;
+        (self.is_current, self.missing_input) = state;
     }
 
     pub fn get_report(&mut self, context: &mut Context) -> MemberReport {
@@ -312,6 +325,7 @@ impl Replica {
                 is_current: self.is_current,
                 has_storage_failed: self.persistence.get_failure().is_some(),
                 is_leaving: false,
+                missing_input: self.missing_input,
             },
             performance: Performance {
                 microbatch_seconds: self
@@ -320,11 +334,7 @@ impl Replica {
                     .get_microbatch_duration()
                     .filter(|_| is_measured)
                     .map(|time| time.as_secs_f32()),
-                uplink_bytes_per_second: context
-                    .environment
-                    .uplink_bytes_per_second
-                    .filter(|_| is_measured)
-                    .map(|rate| rate as f32),
+                uplink_bytes_per_second: context.environment.uplink_bytes_per_second.map(|rate| rate as f32),
                 is_advancing: self.trainer.is_advancing(context.now),
                 awaited_result: self.trainer.find_awaited_result(context),
                 withholding_members: self.trainer.verifier.list_withholding_members(),
@@ -346,6 +356,7 @@ impl Replica {
         }
         let archive_failure = self.archive.get_write_failure();
         status.warnings.extend(archive_failure.map(|reason| format!("this node cannot retain a version: {reason}")));
+        status.wait_reasons.splice(..0, self.trainer.describe_data_wait());
         if self.catch_up.is_too_slow() {
             let reason = "this node downloads or computes more slowly than its stage advances, so it cannot catch up";
             status.wait_reasons.push(reason.to_owned());

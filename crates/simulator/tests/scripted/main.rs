@@ -23,6 +23,7 @@ mod joining;
 mod known_issues;
 mod large_ledgers;
 mod ledger_driver;
+mod missing_inputs;
 mod open_members;
 mod operators;
 mod placement;

@@ -65,6 +65,7 @@ impl Quarantines {
             // Other causes are reported again while they last, whereas a member without work withholds nothing.
             let min_duration = match cause {
                 QuarantineCause::Withholding => MIN_INCIDENT_DURATION + MIN_DURATION_AFTER_STALL,
+                QuarantineCause::MissingInput => continue,
                 _ => MIN_DURATION,
             };
             quarantines.record_suspicion(now, member_id, cause, min_duration);

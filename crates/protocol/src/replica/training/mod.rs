@@ -12,6 +12,7 @@ mod routes;
 mod stale_weights;
 pub(super) mod step;
 mod step_progress;
+pub(super) mod token_reader;
 pub(super) mod trainer;
 mod turnaround;
 pub(super) mod verification;

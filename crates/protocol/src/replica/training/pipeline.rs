@@ -14,7 +14,6 @@ use shapeshift_model::compute::{
 };
 
 use super::accumulation::{AccumulationBatch, AccumulationLimits, WeightTapeCount, has_weight_tape_memory};
-use super::corpus::TrainingCorpus;
 use super::record::Payloads;
 use super::reduction::SumMetadata;
 use super::step::{StepJobOutput, StepScope};
@@ -37,7 +36,7 @@ enum Progress {
     Taped(Option<(TapeId, usize)>),
     Accumulating,
     Summed,
-    /// A local error, such as an unreadable corpus or a lost device. The next retry tries again.
+    /// A local error, such as a lost device. The next retry tries again.
     Failed,
 }
 
@@ -274,7 +273,7 @@ impl Pipeline {
     }
 
     /// Sends what the microbatch's present neighbors lack, and starts its next pass if the inputs are here.
-    fn advance_microbatch(&mut self, context: &mut Context, scope: &StepScope, index: u32) {
+    pub fn advance_microbatch(&mut self, context: &mut Context, scope: &StepScope, index: u32) {
         if !scope.routes.is_owned(index) {
             return;
         }
@@ -300,9 +299,7 @@ impl Pipeline {
             return;
         }
         let activation = batch.get_received(TensorKind::Activation);
-        let (step, datasets) = (scope.tag.position.step, scope.datasets.as_ref().filter(|_| context.stage_index == 0));
-        let corpus = datasets.and_then(|datasets| TrainingCorpus::new(context.ledger, datasets, step, index));
-        let corpus = corpus.map(|corpus| PassInput::Corpus(Box::new(corpus)));
+        let (step, corpus) = (scope.tag.position.step, scope.tokens.get(&index).map(|tokens| tokens.create_input()));
         let Some((input, state)) =
             corpus.or(activation.clone().map(PassInput::Activation)).zip(scope.get_pass_state().cloned())
         else {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use shapeshift_model::compute::{MicrobatchInputs, PassInput, StateId};
 
-use super::corpus::{Datasets, TrainingCorpus};
+use super::corpus::{Datasets, MicrobatchTokens};
 use super::routes::Routes;
 use crate::config::RunConfig;
 use crate::context::Context;
@@ -67,6 +67,8 @@ pub(super) struct StepRecord {
     /// The result of [`compute_settings_digest`] when the step was opened.
     pub settings_digest: Digest,
     pub datasets: Option<Datasets>,
+    /// At stage 0, those of this node's microbatches.
+    pub tokens: BTreeMap<u32, MicrobatchTokens>,
     pub routes: Routes,
     pub tensors: Payloads,
     pub reduction: ReductionRecord,
@@ -164,13 +166,17 @@ impl StepRecord {
         kinds.map(find_input).collect()
     }
 
-    /// `inputs` are in the order of [`Self::list_inputs`].
-    pub fn create_microbatch(&self, context: &Context, index: u32, inputs: &[Bytes]) -> Option<MicrobatchInputs> {
+    /// `inputs` are in the order of [`Self::list_inputs`]. Only stage 0 needs `tokens`.
+    pub fn create_microbatch(
+        &self,
+        context: &Context,
+        index: u32,
+        inputs: &[Bytes],
+        tokens: Option<&MicrobatchTokens>,
+    ) -> Option<MicrobatchInputs> {
         let (mut inputs, step) = (inputs.iter().cloned(), self.tag.position.step);
         let input = match context.stage_index {
-            0 => {
-                PassInput::Corpus(Box::new(TrainingCorpus::new(context.ledger, self.datasets.as_ref()?, step, index)?))
-            }
+            0 => tokens?.create_input(),
             _ => PassInput::Activation(inputs.next()?),
         };
         let sequences = context.ledger.get_config().get_microbatch_sequences(step, index);

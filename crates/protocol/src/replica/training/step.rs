@@ -7,13 +7,14 @@ use shapeshift_model::compute::{DeriveJob, Job, JobError, StateId};
 
 use super::awaited_result::{AwaitedInput, find_awaited_tensor};
 use super::checked_message::CheckedMessage;
-use super::corpus::Datasets;
+use super::corpus::{Datasets, MicrobatchTokens};
 use super::pipeline::{Pipeline, PipelineJobOutput};
 use super::record::{ReductionRecord, StepRecord, compute_settings_digest};
 use super::reduction::{Reduction, ReductionJobOutput, SumMetadata, VerifiedShard};
 use super::routes::Routes;
 use super::stale_weights::StaleWeights;
 use super::step_progress::{StepProgress, WorkItem};
+use super::token_reader::ReadTarget;
 use crate::context::Context;
 use crate::event::{Event, StepPhase};
 use crate::io::{JobLane, JobOutput, JobPriority};
@@ -55,6 +56,8 @@ pub(in crate::replica) struct StepScope {
     /// The digest of the parent, or of the source of the stale weights.
     pub pass_digest: Option<Digest>,
     pub datasets: Option<Datasets>,
+    /// At stage 0, by microbatch.
+    pub tokens: BTreeMap<u32, MicrobatchTokens>,
     pub routes: Routes,
 }
 
@@ -139,6 +142,7 @@ impl StepWork {
                 pass_state: None,
                 pass_digest: None,
                 datasets: None,
+                tokens: BTreeMap::new(),
                 routes: Routes::default(),
             },
             pipeline: Pipeline::new(context),
@@ -178,7 +182,7 @@ impl StepWork {
 
     /// Returns `None` unless the run verifies work, and all results follow from the present weights and inputs.
     pub(super) fn create_record(&self, context: &Context) -> Option<StepRecord> {
-        let StepScope { tag, parent, pass_state, datasets, routes, .. } = &self.scope;
+        let StepScope { tag, parent, pass_state, datasets, tokens, routes, .. } = &self.scope;
         Some(StepRecord {
             weights: self.weights_digest.zip(pass_state.clone()).filter(|_| context.ledger.verifies_work())?,
             tensors: self.pipeline.list_tensors(context.member_id)?,
@@ -186,12 +190,13 @@ impl StepWork {
             parent: parent.clone(),
             settings_digest: self.settings_digest,
             datasets: datasets.clone(),
+            tokens: tokens.clone(),
             routes: routes.clone(),
             reduction: self.get_reduction_record().clone(),
         })
     }
 
-    /// Follows the plan of an unsaved step, and starts work when weights or `datasets` arrive.
+    /// Follows the plan of an unsaved step, and starts work when weights arrive.
     pub fn follow_ledger(
         &mut self,
         context: &mut Context,
@@ -208,9 +213,8 @@ impl StepWork {
         }
         let Some(plan) = context.ledger.get_plan(step) else { return };
         let has_new_parent = self.scope.parent.is_none() && parent.is_some();
-        let has_new_dataset = self.scope.datasets.is_none() && datasets.is_some();
         (self.scope.parent, self.scope.datasets) = (parent, datasets.cloned());
-        if !(self.scope.routes.update(context, plan) || has_new_parent || has_new_dataset) {
+        if !(self.scope.routes.update(context, plan) || has_new_parent) {
             return;
         }
         if let Some((_, state)) = self.scope.parent.clone().filter(|_| has_new_parent) {
@@ -241,6 +245,21 @@ impl StepWork {
         }
         self.reduction.iter_mut().for_each(|reduction| reduction.reduce_ready_shards(context, &self.scope));
         self.contribute_finished_sum(context);
+    }
+
+    pub(super) fn list_missing_tokens(&self) -> impl Iterator<Item = ReadTarget> {
+        let StepScope { work_id, tag, tokens, routes, .. } = &self.scope;
+        let indices = routes.owned_indices.iter().copied().filter(|index| !tokens.contains_key(index));
+        indices.map(|microbatch_index| ReadTarget {
+            work_id: Some(*work_id),
+            step: tag.position.step,
+            microbatch_index,
+        })
+    }
+
+    pub(super) fn add_tokens(&mut self, context: &mut Context, microbatch_index: u32, tokens: MicrobatchTokens) {
+        self.scope.tokens.insert(microbatch_index, tokens);
+        self.pipeline.advance_microbatch(context, &self.scope, microbatch_index);
     }
 
     fn set_pass_state(&mut self, context: &mut Context, state: StateId) {

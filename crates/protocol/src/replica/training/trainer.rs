@@ -12,10 +12,11 @@ use super::corpus::Datasets;
 use super::pipeline::PipelineJobOutput;
 use super::stale_weights::StaleWeights;
 use super::step::{StepJobOutput, StepJobResult, StepWork, get_parent_position};
+use super::token_reader::{ReadOutput, TokenReader};
 use super::verification::Verifier;
 use crate::context::Context;
 use crate::ledger::{Ledger, MemberId};
-use crate::message::{AwaitedResult, StepMessage, StepTag, VerificationMessage};
+use crate::message::{AwaitedResult, MissingInput, StepMessage, StepTag, VerificationMessage};
 use crate::planning::{PassKind, SpeedEstimate};
 use crate::replica::chain::Chain;
 use crate::version::{Digest, Position, Version};
@@ -28,6 +29,7 @@ const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(in crate::replica) struct Trainer {
     datasets: Datasets,
+    token_reader: TokenReader,
     steps: BTreeMap<u64, StepWork>,
     next_work_id: u64,
     has_blocked_passes: bool,
@@ -109,7 +111,29 @@ impl Trainer {
         for step in self.steps.keys().copied().collect::<Vec<_>>() {
             self.advance_step(context, chain, step);
         }
+        self.request_tokens(context, chain);
         self.verifier.check_early_evidence(context, &self.steps);
+    }
+
+    fn request_tokens(&mut self, context: &mut Context, chain: &Chain) {
+        let datasets = self.get_datasets(context.ledger).filter(|_| context.stage_index == 0).cloned();
+        self.token_reader.request_tokens(context, chain, &self.steps, datasets.as_ref());
+    }
+
+    pub fn handle_tokens(&mut self, context: &mut Context, chain: &Chain, output: ReadOutput, duration: Duration) {
+        let microbatches = self.token_reader.finish_read(context.now, output);
+        let duration = duration / microbatches.len().max(1) as u32;
+        for (target, tokens) in microbatches {
+            if let Some(work) = self.steps.get_mut(&target.step).filter(|it| Some(it.scope.work_id) == target.work_id) {
+                self.speed.record_read_duration(duration);
+                work.add_tokens(context, target.microbatch_index, tokens);
+            }
+        }
+        self.request_tokens(context, chain);
+    }
+
+    pub fn describe_data_wait(&self) -> Option<String> {
+        self.token_reader.describe_wait()
     }
 
     fn open_step(&mut self, tag: StepTag, context: &Context) -> &mut StepWork {
@@ -119,17 +143,26 @@ impl Trainer {
         })
     }
 
-    /// Whether this replica can do its part of the open steps. One that has restored or downloaded the saved version
+    /// Whether this replica can have the weights of the open steps. One that has restored or downloaded the saved version
     /// lacks the sources of their stale weights, and reports that, so that the other replicas get its microbatches.
-    pub fn has_step_inputs(&self, context: &Context, chain: &Chain) -> bool {
+    pub fn has_step_weights(&self, context: &Context, chain: &Chain) -> bool {
         let mut open_steps = self.steps.range(context.ledger.get_open_steps()).filter(|_| chain.is_anchored(context));
-        let lacks_stale_weights = open_steps.any(|(_, work)| {
+        !open_steps.any(|(_, work)| {
             let is_impossible = |weights: &StaleWeights| weights.lacks_saved_inputs(context, chain);
             !work.scope.routes.owned_indices.is_empty() && work.stale_weights.as_ref().is_some_and(is_impossible)
-        });
-        let has_datasets = context.stage_index > 0 || self.get_datasets(context.ledger).is_some();
-        let has_memory = context.environment.memory_limits.microbatch_token_count > 0;
-        !lacks_stale_weights && ((has_datasets && has_memory) || !context.ledger.is_training())
+        })
+    }
+
+    /// Returns what keeps this replica from training, although it can vote, rotate and serve.
+    pub fn find_missing_input(&self, context: &Context) -> Option<MissingInput> {
+        let lacks_data = self.get_datasets(context.ledger).is_none() || self.token_reader.is_overdue();
+        if !context.ledger.is_training() {
+            None
+        } else if context.environment.memory_limits.microbatch_token_count == 0 {
+            Some(MissingInput::Memory)
+        } else {
+            (context.stage_index == 0 && lacks_data).then_some(MissingInput::Data)
+        }
     }
 
     fn advance_step(&mut self, context: &mut Context, chain: &mut Chain, step: u64) {
@@ -145,7 +178,9 @@ impl Trainer {
             let waiters = std::mem::take(&mut work.successor_waiters).into_keys();
             self.successor_waiters.extend(waiters.filter(|id| *id != context.member_id).map(|id| (id, *version)));
         }
-        if step > context.ledger.get_saved_step() && context.has_memory_for_passes() {
+        // A replica without work runs no passes, but saves may need its vote for the update that it receives.
+        let can_follow = context.has_memory_for_passes() || !context.ledger.is_available(context.member_id);
+        if step > context.ledger.get_saved_step() && can_follow {
             work.follow_ledger(context, parent, datasets.as_ref());
             if let Some(weights) = work.stale_weights.as_mut().filter(|_| chain.is_anchored(context))
                 && let Some(state) = weights.acquire_state(context, &work.scope, chain)

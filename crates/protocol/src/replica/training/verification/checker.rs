@@ -1,17 +1,22 @@
 //! A checker's part: it recomputes a claim, and approves or disputes it. In a dispute, every checker votes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use shapeshift_model::compute::{Check, CheckJob, ClaimedWork, Finding, JobError, ShardProjection};
 use shapeshift_model::{Sketch, compute_distance};
 
 use super::claim::{Claim, Statement};
+use super::early_evidence::ReceivedEvidence;
 use super::evidence::Evidence;
 use super::{VerificationJobResult, submit_verification_job};
 use crate::context::Context;
 use crate::event::Event;
+use crate::io::{JobLane, JobPriority};
 use crate::ledger::{MemberId, Offense};
 use crate::message::{ResultId, ResultItem, VerificationMessage};
+use crate::replica::ReplicaJobResult;
+use crate::replica::training::corpus::{MicrobatchTokens, ReadJob, TrainingCorpus};
 use crate::replica::training::record::StepRecord;
 
 /// Bounds the jobs of one sender that are running, or have finished since the last save or abort.
@@ -24,6 +29,14 @@ pub(crate) struct CheckOutput {
     sender: MemberId,
     evidence: Evidence,
     check: Result<Check, JobError>,
+}
+
+/// A check that has been accepted, but not submitted.
+pub(crate) struct CheckInput {
+    record: Arc<StepRecord>,
+    received: ReceivedEvidence,
+    /// At stage 0, those of the microbatch that the check recomputes.
+    tokens: Option<MicrobatchTokens>,
 }
 
 impl CheckOutput {
@@ -45,10 +58,26 @@ pub(super) struct Checker {
     pub max_error_ratio: f64,
 }
 
+fn find_claimed_microbatch(record: &StepRecord, claim: &Claim) -> Option<u32> {
+    record.find_microbatch(claim.producer, claim.result.item, claim.terms.as_ref().map(|terms| terms.term_index))
+}
+
+/// Returns `None` unless the check of `claim` needs tokens, and this node has their datasets.
+fn create_read_job(context: &Context, record: &StepRecord, claim: &Claim) -> Option<ReadJob> {
+    let (ledger, datasets) = (context.ledger, record.datasets.as_ref().filter(|_| context.stage_index == 0)?);
+    let index = find_claimed_microbatch(record, claim).filter(|it| *it < ledger.get_config().get_microbatch_count())?;
+    let corpus = TrainingCorpus::new(ledger, datasets, record.tag.position.step, index)?;
+    Some(ReadJob { state: record.weights.1.clone(), corpora: vec![corpus] })
+}
+
 /// Returns `None` unless `claim` is well-formed, its inputs are authentic, and this node has the same weights and plan.
-fn create_job(context: &Context, record: &StepRecord, claim: &Claim) -> Option<CheckJob> {
-    let item = claim.result.item;
-    let microbatch_index = record.find_microbatch(claim.producer, item, claim.terms.as_ref().map(|it| it.term_index));
+fn create_job(
+    context: &Context,
+    record: &StepRecord,
+    claim: &Claim,
+    tokens: Option<&MicrobatchTokens>,
+) -> Option<CheckJob> {
+    let (item, microbatch_index) = (claim.result.item, find_claimed_microbatch(record, claim));
     let sources = record.list_inputs(context, item, microbatch_index)?;
     let is_authentic = sources.len() == claim.inputs.len()
         && record.compute_function_digest(context.ledger, item)? == claim.function_digest
@@ -57,7 +86,7 @@ fn create_job(context: &Context, record: &StepRecord, claim: &Claim) -> Option<C
             Statement::Result(record.identify_result(item, bytes)).is_signed_by(context, sender, signature)
         });
     let inputs = is_authentic.then(|| Vec::from_iter(claim.inputs.iter().map(|(bytes, _)| bytes.clone())))?;
-    let microbatch = microbatch_index.and_then(|index| record.create_microbatch(context, index, &inputs));
+    let microbatch = microbatch_index.and_then(|index| record.create_microbatch(context, index, &inputs, tokens));
     let parent = record.parent.as_ref().map(|(_, state)| state.clone());
     let blocks = record.reduction.find_shard(item).map(|(_, blocks)| blocks.clone());
     let work = match (item, &claim.terms) {
@@ -95,13 +124,8 @@ fn vote_in_dispute(
 }
 
 impl Checker {
-    pub fn start_check(
-        &mut self,
-        context: &mut Context,
-        record: &StepRecord,
-        (sender, is_urgent): (MemberId, bool),
-        evidence: Evidence,
-    ) -> Option<()> {
+    pub fn start_check(&mut self, context: &mut Context, record: Arc<StepRecord>, received: ReceivedEvidence) {
+        let ReceivedEvidence { sender, ref evidence, .. } = received;
         let period = (context.ledger.attempt, context.ledger.get_saved_step());
         if std::mem::replace(&mut self.period, period) != period {
             self.job_counts.values_mut().for_each(|(_, finished_count)| *finished_count = 0);
@@ -115,13 +139,28 @@ impl Checker {
             || *running_count + *finished_count >= MAX_JOBS_PER_SENDER
             || !Statement::Claim(claim).is_signed_by(context, claim.producer, &evidence.signature)
         {
-            return None;
+            return;
         }
-        submit_verification_job(context, is_urgent, create_job(context, record, claim)?, move |check| {
+        *running_count += 1;
+        let Some(job) = create_read_job(context, &record, claim) else {
+            return self.submit_check(context, CheckInput { record, received, tokens: None });
+        };
+        context.submit_job(JobLane::Data, JobPriority::Deferred, job, |result| {
+            let tokens = result.ok().and_then(|(mut microbatches, _)| microbatches.pop());
+            let input = Box::new(CheckInput { record, received, tokens });
+            Box::new(ReplicaJobResult::Verification(VerificationJobResult::TokensRead(input)))
+        });
+    }
+
+    pub fn submit_check(&mut self, context: &mut Context, CheckInput { record, received, tokens }: CheckInput) {
+        let ReceivedEvidence { sender, is_urgent, evidence, .. } = received;
+        let Some(job) = create_job(context, &record, &evidence.claim, tokens.as_ref()) else {
+            self.job_counts.entry(sender).and_modify(|(running_count, _)| *running_count -= 1);
+            return;
+        };
+        submit_verification_job(context, is_urgent, job, move |check| {
             VerificationJobResult::Checked(Box::new(CheckOutput { sender, evidence, check }))
         });
-        *running_count += 1;
-        Some(())
     }
 
     pub fn finish_check(&mut self, context: &mut Context, CheckOutput { sender, evidence, check }: CheckOutput) {

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use shapeshift_model::compute::{Job, JobError};
 
 use self::challenger::Challenger;
-use self::checker::{CheckOutput, Checker};
+use self::checker::{CheckInput, CheckOutput, Checker};
 use self::claim::Statement;
 use self::deadline::Deadline;
 use self::early_evidence::{EarlyEvidence, ReceivedEvidence};
@@ -45,6 +45,7 @@ const MAX_MISSING_SIGNATURE_SCORE: f32 = 4.0;
 
 pub(crate) enum VerificationJobResult {
     Sketched(SketchOutput),
+    TokensRead(Box<CheckInput>),
     Checked(Box<CheckOutput>),
 }
 
@@ -133,7 +134,7 @@ impl Verifier {
         if received.sender == claim.producer {
             self.challenger.sample_own_contribution(context, &record, claim);
         }
-        self.checker.start_check(context, &record, (received.sender, received.is_urgent), received.evidence);
+        self.checker.start_check(context, record, received);
     }
 
     pub(super) fn check_early_evidence(&mut self, context: &mut Context, open_steps: &BTreeMap<u64, StepWork>) {
@@ -192,6 +193,7 @@ impl Verifier {
     pub fn handle_job_result(&mut self, context: &mut Context, result: VerificationJobResult) {
         match result {
             VerificationJobResult::Sketched(output) => self.prover.finish_sketch_job(context, output),
+            VerificationJobResult::TokensRead(input) => self.checker.submit_check(context, *input),
             VerificationJobResult::Checked(output) => {
                 if let Some((producer, result)) = output.find_disputed_result() {
                     self.challenger.record_dispute(producer, result);

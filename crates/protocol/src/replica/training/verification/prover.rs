@@ -92,7 +92,7 @@ impl Proof {
         let job = SketchJob {
             state: record.weights.1.clone(),
             sum: draft.partial_sum.as_ref()?.0.clone(),
-            microbatch: record.create_microbatch(context, index, &inputs)?,
+            microbatch: record.create_microbatch(context, index, &inputs, record.tokens.get(&index))?,
             projection: ShardProjection { blocks: record.reduction.find_shard(result.item)?.1.clone(), seed },
         };
         submit_verification_job(context, is_urgent, job, move |sum_sketch| {
