@@ -20,7 +20,10 @@ const MAX_PEER_COUNT: usize = 16_384;
 /// Returns a run with `departed_count` inactive members, and the node of its first voter.
 fn create_aged_run(departed_count: u32) -> (Ledger, Node) {
     let LedgerDriver { mut run, mut ledger } = LedgerDriver::form(create_config(3, 3), 0);
-    ledger.members.values_mut().for_each(|member| member.addresses = vec!["127.0.0.1:7000".to_owned()]);
+    for member in ledger.members.values_mut() {
+        // Only a registration changes a member's addresses.
+        (member.addresses, member.registration_count) = (vec!["127.0.0.1:7000".to_owned()], 1);
+    }
     let last_id = *ledger.members.keys().last().unwrap();
     let (mut member, mut record) = (ledger.members[&last_id].clone(), ledger.admission.records[&last_id].clone());
     (member.is_available, record.status) = (false, AdmissionStatus::Inactive);
