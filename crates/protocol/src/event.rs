@@ -187,7 +187,7 @@ impl Event {
                     ledger_index: ledger.index,
                     position: save.position,
                     is_rotation: save.training_loss.is_none() && stage.parent_digest.is_some(),
-                    training_loss: crate::status::omit_zero_loss(save.training_loss),
+                    training_loss: omit_zero_loss(save.training_loss),
                     digest: stage.digest,
                     holders: stage.holders.iter().filter_map(get_key).collect(),
                     open_holders: open_holders.filter_map(get_key).collect(),
@@ -214,4 +214,9 @@ impl Event {
             _ => None,
         }
     }
+}
+
+/// The ledger records a loss of 0 for a step without targets, because no loss stands for a rotation there.
+pub(crate) fn omit_zero_loss(training_loss: Option<f32>) -> Option<f32> {
+    training_loss.filter(|loss| *loss != 0.0)
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::checkpoints::CheckpointStatus;
 use self::checkpoints::{describe_failed_rollback, describe_fallback, describe_rollback_wait, list_checkpoints};
 pub use self::verification::{VerdictStatus, VerificationStatus};
-use crate::event::QuarantineCause;
+use crate::event::{QuarantineCause, omit_zero_loss};
 use crate::identity::PublicKey;
 use crate::ledger::Ledger;
 use crate::ledger::serving::Validation;
@@ -278,9 +278,4 @@ pub struct ServingStatus {
     pub stream_count: usize,
     /// The memory set aside for those caches.
     pub cache_bytes: usize,
-}
-
-/// The ledger records a loss of 0 for a step without targets, because no loss stands for a rotation there.
-pub(crate) fn omit_zero_loss(training_loss: Option<f32>) -> Option<f32> {
-    training_loss.filter(|loss| *loss != 0.0)
 }

@@ -3,7 +3,7 @@
 use super::{Participant, Process};
 use crate::context::{Context, Environment};
 use crate::control::{Coordinator, WitnessSurvey};
-use crate::event::Event;
+use crate::event::{Event, omit_zero_loss};
 use crate::feed::EndorsedLedger;
 use crate::identity::PublicKey;
 use crate::io::{ConsensusEvent, ConsensusRequest, ExitReason};
@@ -191,8 +191,7 @@ impl Participant {
                 self.is_registered = true;
                 let Context { stage_index, incarnation, .. } = *context;
                 let (ledger_index, saved) = (ledger.index, ledger.get_saved_position());
-                let training_loss =
-                    ledger.saved.as_ref().and_then(|saved| crate::status::omit_zero_loss(saved.training_loss));
+                let training_loss = ledger.saved.as_ref().and_then(|saved| omit_zero_loss(saved.training_loss));
                 context.emit_event(Event::Registered { stage_index, incarnation, ledger_index, saved, training_loss });
             }
             _ => {}

@@ -41,7 +41,7 @@ pub(super) fn list_checkpoints(ledger: &Ledger) -> Vec<CheckpointStatus> {
         epoch: checkpoint.saved.position.epoch,
         kind: if ledger.checkpoints.is_superseded(checkpoint) { CheckpointKind::Superseded } else { checkpoint.kind },
         is_abandoned: checkpoint.is_abandoned,
-        training_loss: super::omit_zero_loss(checkpoint.saved.training_loss),
+        training_loss: crate::event::omit_zero_loss(checkpoint.saved.training_loss),
         min_holder_count: ledger.find_min_holder_count(checkpoint).0,
     }));
     statuses.sort_by_key(|status| status.step);
