@@ -5,10 +5,10 @@
 //!
 //! A module imports only from earlier layers. `tests/layers.rs` checks the source against this list.
 //!
-//! 1. `blob`, `event`, `inference`, `memory_limits`: plain values
+//! 1. `blob`, `event`, `inference`, `introduction`, `memory_limits`: plain values
 //! 2. `message`: everything that nodes send to each other
 //! 3. `io`, `status`: the interface to the driver
-//! 4. `download`, `stored_records`: helpers of the roles
+//! 4. `download`, `held_copies`, `stored_records`: helpers of the roles
 //! 5. `context`: time, randomness, the signer, the gate and the outbox
 //! 6. `feed`, `planning`: this node's copy of the ledger, and the planner
 //! 7. `admission`, `control`, `replica`, `serving`: the roles
@@ -22,7 +22,9 @@ mod control;
 pub mod download;
 pub mod event;
 pub mod feed;
+mod held_copies;
 pub mod inference;
+mod introduction;
 pub mod io;
 mod memory_limits;
 pub mod message;

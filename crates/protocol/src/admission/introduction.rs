@@ -1,37 +1,14 @@
-//! The advisory contents of an `AdmissionMessage::Introduction`. Earlier releases omit and ignore them.
-
-use std::collections::{BTreeMap, BTreeSet};
-
-use serde::{Deserialize, Serialize};
+//! Sends introductions, and signs and verifies their address records.
 
 use crate::context::{Context, Environment};
 use crate::genesis::Contact;
-use crate::identity::{PublicKey, Signature};
+use crate::identity::PublicKey;
+use crate::introduction::{AddressRecord, IntroductionDetails};
 use crate::ledger::Ledger;
 use crate::message::AdmissionMessage;
 
 const ADDRESS_RECORD_DOMAIN: &str = "shapeshift address record v1";
 const MAX_INTRODUCED_VOTER_COUNT: usize = 16;
-
-/// What the sender's ledger says, and the addresses that it lacks.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct IntroductionDetails {
-    pub ledger_index: u64,
-    pub protocol_version: u32,
-    /// The stages that each vetter's operators can draw.
-    pub vetter_stages: BTreeMap<PublicKey, BTreeSet<usize>>,
-    pub address_records: Vec<AddressRecord>,
-}
-
-/// A member's signed addresses. Unlike a `Registration`, it needs no commit and fences no process.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AddressRecord {
-    pub contact: Contact,
-    /// Of two records of one member, that with the greater number is newer.
-    pub sequence_number: u64,
-    signature: Signature,
-}
 
 impl AddressRecord {
     /// Signs the present addresses of this node.

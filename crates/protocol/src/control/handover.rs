@@ -2,15 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::ledger::checkpoints::{Checkpoint, CheckpointKind};
+use crate::held_copies::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
+use crate::ledger::checkpoints::Checkpoint;
 use crate::ledger::{Ledger, MemberId};
-
-/// The copies that a leaving node takes with it.
-pub(crate) struct HeldCopies<'a> {
-    /// Also true while the node has not read its disk.
-    pub may_hold_saved_version: bool,
-    pub checkpoints: Vec<&'a Checkpoint>,
-}
 
 /// Says why the stage of `member_id` may still need one of its `copies`, or returns `None` if enough other reachable
 /// members hold them. `is_ledger_current` is false while the node has no contact with the coordinator.
@@ -43,23 +37,6 @@ pub(crate) fn describe_handover_wait(
             describe_shortage(subject, holder_count, get_required_holder_count(checkpoint))
         })
     })
-}
-
-/// Returns the number of operators that must hold `checkpoint` before another holder may exit.
-pub(crate) fn get_required_holder_count(checkpoint: &Checkpoint) -> usize {
-    if checkpoint.kind == CheckpointKind::Pinned { 2 } else { usize::from(checkpoint.is_complete) }
-}
-
-/// Counts the operators with a reachable vetted machine that holds `checkpoint` and satisfies `is_counted`.
-pub(crate) fn count_checkpoint_holders(
-    ledger: &Ledger,
-    checkpoint: &Checkpoint,
-    stage_index: usize,
-    is_counted: impl Fn(MemberId) -> bool,
-) -> usize {
-    let holders = ledger.get_checkpoint_holders(checkpoint, stage_index).copied();
-    let holders = holders.filter(|id| ledger.is_live(*id) && ledger.is_quorum_member(*id) && is_counted(*id));
-    BTreeSet::from_iter(holders.map(|member_id| ledger.get_operator(member_id))).len()
 }
 
 /// Returns one of `leavers` for each checkpoint that no other reachable member holds. An eviction would end the access

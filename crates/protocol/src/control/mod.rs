@@ -42,9 +42,7 @@ pub(crate) use self::confirmation::LedgerConfirmer;
 pub(crate) use self::coordinator::Coordinator;
 pub(crate) use self::coordinator_route::send_proposals;
 pub(crate) use self::delay_monitor::DelayMonitor;
-pub(crate) use self::handover::{
-    HeldCopies, count_checkpoint_holders, describe_handover_wait, get_required_holder_count,
-};
+pub(crate) use self::handover::describe_handover_wait;
 pub(crate) use self::lead_penalties::ReportMonitor;
 pub(crate) use self::outage::{describe_broken_links, describe_outage, describe_quarantine};
 pub(crate) use self::relay::{StandbyReports, Subscribers, relay_message};

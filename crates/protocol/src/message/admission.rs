@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Priority, Snapshot};
-use crate::admission::IntroductionDetails;
 use crate::genesis::{Contact, Genesis};
 use crate::identity::Signature;
+use crate::introduction::IntroductionDetails;
 use crate::ledger::admission::{
     Assignment, Attestation, Certificate, InvitationError, MachineClaim, Proposal, Redemption,
 };

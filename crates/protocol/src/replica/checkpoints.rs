@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::Replica;
 use super::archive::ArchiveKey;
 use crate::context::Context;
-use crate::control::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
+use crate::held_copies::{HeldCopies, count_checkpoint_holders, get_required_holder_count};
 use crate::ledger::checkpoints::{Checkpoint, CheckpointCommand, CheckpointKind};
 use crate::ledger::{Command, Ledger};
 use crate::version::Version;
