@@ -207,14 +207,13 @@ impl Receipts {
         }
         let (Idempotency { key, fingerprint }, Receipt { step, rollback_count, .. }) = (choice.first_choice, receipt);
         let charges = self.later_choices.entry(key.into()).or_default();
-        if (rollback_count, step) > (charges.rollback_count, charges.step) {
+        // A lower step replaces the charges too, because a checkpoint answers while the loss diverges.
+        if (rollback_count, step) != (charges.rollback_count, charges.step) {
             *charges = ChoiceCharges { step, rollback_count, completion_tokens: Vec::new() };
         }
-        if (rollback_count, step) == (charges.rollback_count, charges.step) {
-            let (counts, index) = (&mut charges.completion_tokens, usize::from(choice.index));
-            counts.resize(counts.len().max(index + 1), 0);
-            counts[index] = receipt.charged_tokens.completion.try_into().unwrap_or(u32::MAX);
-        }
+        let (counts, index) = (&mut charges.completion_tokens, usize::from(choice.index));
+        counts.resize(counts.len().max(index + 1), 0);
+        counts[index] = receipt.charged_tokens.completion.try_into().unwrap_or(u32::MAX);
         let empty_receipt =
             Receipt { fingerprint, charged_tokens: TokenCounts::default(), step: None, rollback_count: 0 };
         !self.by_key.contains_key(&key) && self.set_receipt(key, empty_receipt)

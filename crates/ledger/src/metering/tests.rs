@@ -159,6 +159,16 @@ fn count_all_choices_of_a_request_as_one_key() {
 }
 
 #[test]
+fn charge_later_choices_once_when_an_earlier_step_answers() {
+    let mut metering = create_metering(u64::MAX, None);
+    let charges = [51, 40, 40].map(|step| {
+        let reservation = metering.reserve_at_step(step, &create_choice("a", 10, 1)).unwrap();
+        metering.settle_reservation(reservation, Some(5))
+    });
+    assert_eq!(charges, [15, 15, 0]);
+}
+
+#[test]
 fn bind_later_choice_to_its_request_and_step() {
     let mut metering = create_metering(u64::MAX, None);
     let charges = [(1, 2), (1, 2), (1, 1), (1, 0), (2, 2), (2, 1), (2, 2)].map(|(step, index)| {

@@ -134,6 +134,7 @@ impl CertificatePool {
             holders,
         }));
         let (attempt, ledger_index) = (ledger.attempt, ledger.index);
+        let training_loss = training_loss.map(|loss| mark_zero_loss(ledger, loss, ignored_target_count));
         Some(Save { position, attempt, ledger_index, stages, training_loss, ignored_target_count })
     }
 
@@ -157,5 +158,28 @@ impl CertificatePool {
                 && record.seed_commitments == seed_commitments
         });
         candidates.find_map(|votes| Some((&votes.record, votes.find_quorum(ledger, stage_index)?)))
+    }
+}
+
+/// A loss of 0 stands for a step without targets, so one that has rounded to 0 becomes the least positive number.
+fn mark_zero_loss(ledger: &Ledger, loss: f32, ignored_target_count: Option<u64>) -> f32 {
+    let has_targets = ledger.is_active(Feature::SafetyRules)
+        && ignored_target_count.unwrap_or(0) < ledger.get_config().training.batch_tokens as u64;
+    if has_targets && loss == 0.0 { f32::MIN_POSITIVE } else { loss }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::genesis::{Genesis, GenesisContents};
+
+    #[test]
+    fn only_a_step_without_targets_has_a_loss_of_zero() {
+        let (config, founders, voters, dataset_digest, nonce) = Default::default();
+        let ledger =
+            Ledger::new(Genesis::new(GenesisContents { config, founders, voters, dataset_digest, nonce }).into());
+        let batch_tokens = ledger.get_config().training.batch_tokens as u64;
+        let is_zero = [None, Some(1), Some(batch_tokens)].map(|count| mark_zero_loss(&ledger, 0.0, count) == 0.0);
+        assert_eq!(is_zero, [false, false, true]);
     }
 }
