@@ -51,7 +51,9 @@ def test_step_without_targets_has_no_loss(tmp_path: Path, command: str) -> None:
     if command == "local":
         checkpoints = json.loads(run_command("status", "--json", "--data-dir", tmp_path / "data").stdout)["checkpoints"]
         assert checkpoints
-        assert all(item["training_loss"] == losses[item["step"] - 1] for item in checkpoints if item["step"] > 0)
+        # The report has the shortest decimal of each f32, whereas the status widens it to f64.
+        for item in checkpoints:
+            assert item["step"] == 0 or item["training_loss"] == pytest.approx(losses[item["step"] - 1], rel=1e-7)
 
 
 def test_run_without_validation_targets_ends_successfully(tmp_path: Path) -> None:
