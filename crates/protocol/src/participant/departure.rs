@@ -68,6 +68,17 @@ impl Participant {
         let copies = self.replica.list_held_copies(self.get_ledger(), self.process.stage_index);
         describe_handover_wait(self.get_ledger(), self.process.member_id, &copies, is_ledger_current)
             .or_else(|| self.describe_vote_wait(now))
+            .or_else(|| self.describe_retirement_wait())
+    }
+
+    /// Says why the confirmation that retires a replaced set may still need this node.
+    fn describe_retirement_wait(&self) -> Option<String> {
+        let ledger = self.get_ledger();
+        let sets = ledger.get_recorded_witness_sets().filter(|_| ledger.saved.is_some())?;
+        let retirement_index = sets.find_retirement_index()?;
+        sets.list_members(self.process.stage_index).contains(&self.process.member_id).then(|| {
+            format!("too few replicas have confirmed the change of a replica set at ledger index {retirement_index}")
+        })
     }
 
     /// Says why consensus may still need this node's vote.
