@@ -37,8 +37,10 @@ struct Round {
 pub(crate) struct LedgerConfirmer {
     round: Option<Round>,
     generation_number: u64,
-    /// Without `Feature::SafetyRules`, the sets that this process has seen.
+    /// Without `Feature::SafetyRules`, the sets that this process has seen since its registration.
     observed_sets: WitnessSets,
+    /// Whether this process was registered at the previous ledger change.
+    was_registered: bool,
     /// The lowest index whose confirmation retires a set, and when this process first saw it.
     retirement: Option<(u64, Instant)>,
     /// A ledger index, and the last step and epoch that a replica can acknowledge without a later entry.
@@ -55,6 +57,10 @@ impl LedgerConfirmer {
             context.environment.confirmation = Confirmation::default();
         }
         if !ledger.is_active(Feature::SafetyRules) {
+            // An earlier ledger may be arbitrarily old, and the members of its sets may have left permanently.
+            if !std::mem::replace(&mut self.was_registered, context.is_registered()) {
+                self.observed_sets = WitnessSets::default();
+            }
             self.observed_sets.update_sets(ledger);
             // Only a confirmation retires a set, and it needs that set's quorum. Stage 0 reports to users, so it confirms
             // a change at once, before that quorum can leave.

@@ -11,6 +11,9 @@ use shapeshift_protocol::ledger::admission::FounderAction;
 use shapeshift_protocol::{Input, Ledger, StartError, read_stored_ledger};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
+use super::confirmation::confirm_ledger;
+use super::holders::leave_run;
+
 const OUTDATED: ExitReason = ExitReason::Outdated(UnsupportedProtocolVersion {
     run_version: PROTOCOL_VERSION,
     max_version: BASE_PROTOCOL_VERSION,
@@ -43,6 +46,19 @@ fn version_activates_as_soon_as_the_last_member_supports_it() {
     cluster.wait_for_steps(3);
     assert_eq!(cluster.ledger.get_protocol_version(), PROTOCOL_VERSION);
     assert!((0..cluster.nodes.len()).all(|index| cluster.is_serving(index)));
+}
+
+#[test]
+fn returning_voter_confirms_without_the_sets_of_its_stored_ledger() {
+    let (mut cluster, [first, second]) = form_old_cluster();
+    let returning_voter = first[4];
+    for &index in [returning_voter, first[3]].iter().chain(&second[2..]) {
+        leave_run(&mut cluster, index);
+        cluster.run_for(Duration::from_secs(2));
+    }
+    upgrade_nodes(&mut cluster, &[returning_voter]);
+    assert!(confirm_ledger(&mut cluster, returning_voter));
+    assert_eq!(cluster.ledger.get_protocol_version(), BASE_PROTOCOL_VERSION);
 }
 
 #[test]
