@@ -106,7 +106,11 @@ impl PendingRemovals {
         let running = members.map(|member| member.member_id).filter(|id| !ledger.admission.is_removed(*id)).collect();
         let index = self.removals.iter().position(|it| keeps_majority(ledger, settled, entry, &running, &it.targets));
         let removal = index.map(|index| self.removals.remove(index));
-        membership.removal_targets = self.list_targets().flatten().copied().collect();
+        // A report lists a crashed voter until its timeout, and an eviction would count that voter as a successor.
+        let silent_voters = settled.voters.difference(&settled.responders);
+        if !silent_voters.filter_map(|key| ledger.find_member_id(key)).any(|id| running.contains(&id)) {
+            membership.removal_targets = self.list_targets().flatten().copied().collect();
+        }
         removal.map(|Removal { proposal, unix_time, .. }| AdmissionCommand::Execute { proposal, unix_time }.into())
     }
 }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use shapeshift_protocol::Input;
 use shapeshift_protocol::io::ExitReason;
 use shapeshift_protocol::ledger::admission::{FounderAction, Proposal};
+use shapeshift_protocol::message::FeedMessage;
+use shapeshift_protocol::{Input, Message};
 use shapeshift_simulator::scripted::{TestCluster, create_config};
 
-use super::holders::{add_vetted_node, assert_handover_wait};
+use super::confirmation::confirm_ledger;
+use super::holders::{add_vetted_node, assert_handover_wait, leave_run};
 use super::operators::add_siblings;
 
 fn form_cluster(voter_count: usize, eviction_timeout: Duration) -> TestCluster {
@@ -84,6 +86,25 @@ fn leaver_waits_until_consensus_has_dropped_it() {
 }
 
 #[test]
+fn leaver_with_a_late_successor_waits_until_its_set_is_retired() {
+    let mut cluster = form_cluster(3, LONG_TIMEOUT);
+    let [successor, leaver, _] = cluster.list_replicas(1)[..] else { panic!("stage 1 must have 3 replicas") };
+    // Without this voter, stage 0 cannot confirm alone.
+    leave_run(&mut cluster, 2);
+    leave_run(&mut cluster, successor);
+    cluster.handle_input(leaver, Input::Leave);
+    assert_handover_wait(&mut cluster, leaver, "1 of the 2 reachable vetted holders");
+
+    cluster.interceptor = Box::new(|_, _, message| !matches!(message, Message::Feed(FeedMessage::Durable(_))));
+    cluster.restart_node(successor);
+    assert_handover_wait(&mut cluster, leaver, "confirmed the change of a replica set");
+    assert!(!cluster.list_replicas(1).contains(&leaver));
+    cluster.interceptor = Box::new(|_, _, _| true);
+    assert_exits(&mut cluster, &[leaver], ExitReason::Left);
+    assert!(confirm_ledger(&mut cluster, 0));
+}
+
+#[test]
 fn removal_waits_until_consensus_has_dropped_its_target() {
     let mut cluster = form_cluster(4, LONG_TIMEOUT);
     cluster.surveyed_voters = Some(cluster.list_voters());
@@ -94,6 +115,17 @@ fn removal_waits_until_consensus_has_dropped_its_target() {
     assert_eq!(cluster.nodes[1].exit_reason, None);
     cluster.surveyed_voters = None;
     assert_exits(&mut cluster, &[1], ExitReason::Removed);
+}
+
+#[test]
+fn withheld_removal_keeps_its_target_just_after_two_voters_have_crashed() {
+    let mut cluster = form_cluster(5, LONG_TIMEOUT);
+    let voters = cluster.list_voters();
+    voters[3..].iter().for_each(|index| cluster.stop_node(*index));
+    submit_removal(&mut cluster, 0, voters[1]);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.list_replicas(0), voters);
+    cluster.wait_for_steps(3);
 }
 
 #[test]
