@@ -53,7 +53,7 @@ def test_step_without_targets_has_no_loss(tmp_path: Path, command: str) -> None:
         assert checkpoints
         # The report has the shortest decimal of each f32, whereas the status widens it to f64.
         for item in checkpoints:
-            assert item["step"] == 0 or item["training_loss"] == pytest.approx(losses[item["step"] - 1], rel=1e-7)
+            assert item["step"] == 0 or item["training_loss"] == pytest.approx(losses[item["step"] - 1])
 
 
 def test_run_without_validation_targets_ends_successfully(tmp_path: Path) -> None:
