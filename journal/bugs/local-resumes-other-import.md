@@ -8,4 +8,6 @@
   both. The stages' digests cannot serve, because they include a random data seed. If the original source or the stored
   import is gone, the run resumes with a warning. Runs of earlier releases still ignore the settings that their import
   ignored.
+- **Attempts:** The first fix ignored a tokenizer file that only the new source had. That now applies only to the files
+  that the importing release did not copy.
 - **Test:** `test_resumption_refuses_another_model_or_context` in `test_import_options.py`.

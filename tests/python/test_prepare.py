@@ -216,6 +216,67 @@ def test_unknown_tokenizer_class_is_named(tmp_path: Path) -> None:
     assert 'tokenizer_class is "CohereTokenizer"' in summary
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only nine tokenizer classes are reproduced")
+def test_known_issue_unknown_tokenizer_class_gives_the_tokens_of_transformers(tmp_path: Path) -> None:
+    save_byte_level_tokenizer(tmp_path / "model", tokenizer_class="CohereTokenizerFast")
+    # The class normalizes to NFC, and tokenizer.json does not.
+    text = "e\u0301\n"
+    write_files(tmp_path, {"a.txt": text})
+    tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    expected = TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model").encode(text)
+    if tokens[:-1] != expected:
+        pytest.fail(f"the tokens are {tokens[:-1]}, expected {expected}")
+
+
+@pytest.mark.parametrize(
+    ("file_name", "fields"),
+    [
+        ("tokenizer_config.json", {"eos_token": "<|im_end|>"}),
+        ("tokenizer_config.json", {"additional_special_tokens": ["<|im_end|>"]}),
+        ("special_tokens_map.json", {"pad_token": {"content": "<|im_end|>"}}),
+        ("added_tokens.json", {"<|im_end|>": 1000}),
+    ],
+)
+def test_declared_token_outside_the_vocabulary_is_refused(
+    tmp_path: Path, file_name: str, fields: dict[str, object]
+) -> None:
+    save_llama_tokenizer(tmp_path / "model")
+    update_json(tmp_path / "model" / file_name, **fields)
+    write_files(tmp_path, {"a.txt": "a<|im_end|>b\n"})
+    result = try_command("prepare", "--tokenizer", tmp_path / "model", "--output", tmp_path / "refused")
+    assert (result.returncode, 'lacks ["<|im_end|>"]' in result.stderr) == (1, True)
+
+    tokenizer = TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model")
+    tokenizer.save_pretrained(tmp_path / "model")
+    tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    assert tokens == [*tokenizer.encode("a<|im_end|>b\n"), tokenizer.eos_token_id]
+
+
+def test_existing_dataset_is_repaired_despite_a_missing_declared_token(tmp_path: Path) -> None:
+    save_llama_tokenizer(tmp_path / "model")
+    command = ["prepare", "--tokenizer", tmp_path / "model", "--output", tmp_path / "dataset"]
+    run_command(*command)
+    files = read_files(tmp_path / "dataset")
+    update_json(tmp_path / "model/tokenizer_config.json", additional_special_tokens=["<|im_end|>"])
+    next((tmp_path / "dataset").glob("*.tokens")).unlink()
+    run_command(*command)
+    assert read_files(tmp_path / "dataset") == files
+
+
+@pytest.mark.parametrize("token", ["<extra_id_0>", "[INST]"])
+def test_cuts_in_text_without_spaces_keep_added_tokens(tmp_path: Path, token: str) -> None:
+    save_byte_level_tokenizer(tmp_path / "model")
+    tokenizer = TRANSFORMERS.AutoTokenizer.from_pretrained(tmp_path / "model")
+    tokenizer.add_tokens([token], special_tokens=True)
+    tokenizer.save_pretrained(tmp_path / "model")
+    text = "".join(f"{'模型' * (index % 7 + 1)}{token}" for index in range(10_000)) + "\n"
+    write_files(tmp_path, {"a.txt": text})
+    tokens, _ = prepare_corpus(tmp_path / "a.txt", "--tokenizer", tmp_path / "model")
+    expected = tokenizer.encode(text)
+    assert len(tokens) - 1 == len(expected)
+    assert tokens[:-1] == expected
+
+
 def test_template_with_date_is_repaired_on_another_day(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     template = "{{ strftime_now('%d %b %Y') }}{% for message in messages %}{{ message.content }}{% endfor %}"
     save_byte_level_tokenizer(tmp_path / "model", chat_template=template)

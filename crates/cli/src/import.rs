@@ -146,12 +146,18 @@ pub fn compare_imported_model(source: &str, stored: &RunConfig, directory: &Path
     if shape != stored.model {
         return describe_difference("its shape");
     }
-    // `config.json` has the shape, and release 0.1.0 did not copy every file.
+    // Release 0.1.0 copied neither `special_tokens_map.json` nor `config.json`. Up to 0.3.0, an import had neither
+    // `added_tokens.json` nor a source file.
+    let is_copied = |name: &str| match name {
+        "special_tokens_map.json" => directory.join("config.json").exists(),
+        "added_tokens.json" => directory.join(SOURCE_FILE_NAME).exists(),
+        _ => true,
+    };
+    // `config.json` has the shape.
     for name in
         TOKENIZER_SETTINGS_FILE_NAMES.into_iter().chain([TOKENIZER_FILE_NAME]).filter(|name| *name != "config.json")
     {
-        if std::fs::read(directory.join(name))
-            .is_ok_and(|bytes| std::fs::read(model_directory.join(name)).ok() != Some(bytes))
+        if is_copied(name) && std::fs::read(directory.join(name)).ok() != std::fs::read(model_directory.join(name)).ok()
         {
             return describe_difference(name);
         }
@@ -180,6 +186,7 @@ fn load_tokenizer(model: &ImportedModel) -> anyhow::Result<Option<Tokenizer>> {
         }
         return Ok(None);
     }
+    Tokenizer::check_declared_tokens(&path)?;
     let tokenizer = Tokenizer::load(&path)?;
     let messages = ["system", "user"].map(|role| ChatMessage::from_text(role, "Hello"));
     // Some templates require a system message, and others refuse one.

@@ -161,17 +161,18 @@ impl<'a> Preparation<'a> {
         let (tokenizer, tokenizer_definition, unknown_tokenizer_class) = match &options.tokenizer {
             Some(path) => {
                 let path = resolve_tokenizer_path(path);
-                let TokenizerFiles { definition, config, unknown_class } = if rules == Rules::Version1 {
+                let files = if rules == Rules::Version1 {
                     let stored = stored_manifest.and_then(|manifest| manifest.tokenizer.as_ref());
                     let config = stored.map(|tokenizer| tokenizer.config.clone()).unwrap_or_default();
-                    TokenizerFiles {
-                        definition: fs::read_to_string(&path).with_path(&path)?,
-                        config,
-                        unknown_class: None,
-                    }
+                    TokenizerFiles::from_definition(fs::read_to_string(&path).with_path(&path)?, config)
                 } else {
                     read_tokenizer_files(&path, rules)?
                 };
+                // The releases ignored missing tokens, and their datasets must still be recognized.
+                if stored_manifest.is_none() {
+                    files.check_declared_tokens(&path)?;
+                }
+                let TokenizerFiles { definition, config, unknown_class, .. } = files;
                 (Tokenizer::parse_definition(&path, definition.as_bytes(), config)?, Some(definition), unknown_class)
             }
             None => (Tokenizer::for_bytes(), None, None),

@@ -206,7 +206,7 @@ pub(crate) fn read_text<'a>(
 /// whitespace, or else before the last character.
 pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
     static WORD_END: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new(r"\p{L}([\s\p{P}--'])").expect("the pattern is valid"));
+        LazyLock::new(|| Regex::new(r"\p{L}([<\s\p{P}--'])").expect("the pattern is valid"));
     let indices = || (1..text.len()).rev();
     let is_word_byte = |byte: u8| byte.is_ascii_alphanumeric() || !byte.is_ascii();
     // A run of whitespace may continue with a character outside ASCII, such as U+3000. A part that starts with
@@ -227,7 +227,10 @@ pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
                 && (rules != Rules::Current || is_isolated(index))
         })
     };
-    let find_word_end = || Some(WORD_END.captures_iter(text).last()?.get(1)?.start());
+    let find_word_end = || {
+        let word_ends = Vec::from_iter(WORD_END.captures_iter(text).filter_map(|found| Some(found.get(1)?.start())));
+        word_ends.iter().rfind(|index| !ends_inside_brackets(&text[..**index])).or(word_ends.last()).copied()
+    };
     find_separator(b' ', &is_word_byte)
         .or_else(|| find_separator(b'\n', &|byte| !byte.is_ascii_whitespace()).map(|index| index + 1))
         .filter(|_| rules != Rules::Version1)
@@ -239,8 +242,15 @@ pub(crate) fn find_cut_index(text: &[u8], rules: Rules) -> usize {
         .unwrap_or(text.len() - 1)
 }
 
+/// Returns whether `text` may end inside an added token such as `<extra_id_0>` or `[INST]`.
+fn ends_inside_brackets(text: &[u8]) -> bool {
+    const MAX_ADDED_TOKEN_BYTES: usize = 64;
+    let last_bracket = text.iter().rev().take(MAX_ADDED_TOKEN_BYTES).find(|byte| b"<>[]".contains(byte));
+    matches!(last_bracket, Some(b'<' | b'['))
+}
+
 pub(crate) fn starts_with_punctuation(text: &str) -> bool {
-    static PUNCTUATION: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"^\p{P}").expect("the pattern is valid"));
+    static PUNCTUATION: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"^[<\p{P}]").expect("the pattern is valid"));
     PUNCTUATION.is_match(text.as_bytes())
 }
 

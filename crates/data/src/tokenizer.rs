@@ -63,6 +63,11 @@ impl Tokenizer {
         Self::parse_definition(&path, definition.as_bytes(), config)
     }
 
+    /// Refuses the `tokenizer.json` at `path` if it lacks a token that the files beside it declare.
+    pub fn check_declared_tokens(path: &Path) -> Result<(), DataError> {
+        read_tokenizer_files(path, Rules::Current)?.check_declared_tokens(path)
+    }
+
     /// Loads the tokenizer of the dataset in `directory`, and verifies its hash.
     pub fn load_from_dataset(directory: &Path, manifest: &DatasetManifest) -> Result<Self, DataError> {
         let Some((file, identity)) = manifest.get_tokenizer_file().zip(manifest.tokenizer.as_ref()) else {

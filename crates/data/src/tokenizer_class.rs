@@ -28,6 +28,9 @@ const MODEL_TYPES: [(&str, &[&str]); 10] = [
 const QWEN2_PATTERN: &str =
     r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 const END_OF_TEXT: &str = "<|endoftext|>";
+/// The special tokens that every class has a setting for.
+pub(crate) const SPECIAL_TOKEN_NAMES: [&str; 7] =
+    ["bos_token", "eos_token", "unk_token", "pad_token", "mask_token", "sep_token", "cls_token"];
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum TokenizerClass {
@@ -110,8 +113,6 @@ impl TokenizerClass {
     }
 
     pub(crate) fn get_default_tokens(self) -> impl Iterator<Item = (&'static str, &'static str)> {
-        const NAMES: [&str; 7] =
-            ["bos_token", "eos_token", "unk_token", "pad_token", "mask_token", "sep_token", "cls_token"];
         const INFILLING_TOKENS: [(&str, &str); 4] = [
             ("prefix_token", "▁<PRE>"),
             ("middle_token", "▁<MID>"),
@@ -127,7 +128,7 @@ impl TokenizerClass {
             Self::Roberta | Self::XlmRoberta => &["<s>", "</s>", "<unk>", "<pad>", "<mask>", "</s>", "<s>"],
             Self::T5 => &["", "</s>", "<unk>", "<pad>"],
         };
-        let tokens = NAMES.into_iter().zip(texts.iter().copied()).filter(|(_, text)| !text.is_empty());
+        let tokens = SPECIAL_TOKEN_NAMES.into_iter().zip(texts.iter().copied()).filter(|(_, text)| !text.is_empty());
         tokens.chain(INFILLING_TOKENS.into_iter().filter(move |_| self == Self::CodeLlama))
     }
 

@@ -1,6 +1,6 @@
 //! Combines the files of a Hugging Face tokenizer as `transformers` does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde_json::{Map, Value, json};
@@ -9,16 +9,17 @@ use crate::error::{DataError, WithPath};
 use crate::manifest::{DatasetManifest, TOKENIZER_FILE_NAME};
 use crate::source::read_text_file;
 use crate::tokenizer::TokenizerConfig;
-use crate::tokenizer_class::{TokenizerClass, find_class_name};
+use crate::tokenizer_class::{SPECIAL_TOKEN_NAMES, TokenizerClass, find_class_name};
 use crate::version_1::Rules;
 
 /// The optional files beside `tokenizer.json` that affect prompts and answers.
-pub const TOKENIZER_SETTINGS_FILE_NAMES: [&str; 5] = [
+pub const TOKENIZER_SETTINGS_FILE_NAMES: [&str; 6] = [
     "tokenizer_config.json",
     "special_tokens_map.json",
     "generation_config.json",
     "config.json",
     "chat_template.jinja",
+    "added_tokens.json",
 ];
 
 /// The result of combining a tokenizer's files.
@@ -29,6 +30,28 @@ pub(crate) struct TokenizerFiles {
     pub(crate) config: TokenizerConfig,
     /// The name of a class that `transformers` would use and that is not a [`TokenizerClass`].
     pub(crate) unknown_class: Option<String>,
+    /// The declared tokens that `definition` lacks. `transformers` appends them to the vocabulary.
+    pub(crate) missing_tokens: BTreeSet<String>,
+}
+
+impl TokenizerFiles {
+    /// Returns the files of a tokenizer whose settings are already applied.
+    pub(crate) fn from_definition(definition: String, config: TokenizerConfig) -> Self {
+        Self { definition, config, unknown_class: None, missing_tokens: BTreeSet::new() }
+    }
+
+    /// Refuses a tokenizer with `missing_tokens`. The error names `path`.
+    pub(crate) fn check_declared_tokens(&self, path: &Path) -> Result<(), DataError> {
+        if self.missing_tokens.is_empty() {
+            return Ok(());
+        }
+        let reason = format!(
+            "added_tokens lacks {:?}, which the tokenizer's settings or class declare; add them with `save_pretrained` \
+             of `AutoTokenizer`, or change the settings",
+            Vec::from_iter(&self.missing_tokens)
+        );
+        Err(DataError::from_invalid_file(path, reason))
+    }
 }
 
 /// Returns the path of the `tokenizer.json` that `path` names or contains.
@@ -40,10 +63,10 @@ pub(crate) fn resolve_tokenizer_path(path: &Path) -> PathBuf {
 pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<TokenizerFiles, DataError> {
     let text = read_text_file(path).with_path(path)?;
     if let Some(config) = read_dataset_tokenizer(path, &text).filter(|_| rules == Rules::Current) {
-        return Ok(TokenizerFiles { definition: text, config, unknown_class: None });
+        return Ok(TokenizerFiles::from_definition(text, config));
     }
     let original = parse_object(path, &text)?;
-    let [settings_path, map_path, generation_path, model_path, template_path] =
+    let [settings_path, map_path, generation_path, model_path, template_path, added_tokens_path] =
         TOKENIZER_SETTINGS_FILE_NAMES.map(|name| path.with_file_name(name));
     let (mut settings, model) = (read_optional_object(&settings_path)?, read_optional_object(&model_path)?);
     let has_added_tokens = settings.get("added_tokens_decoder").is_some();
@@ -65,6 +88,9 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
     if let Some(class) = class {
         class.replace_post_processor(&mut definition, &special_tokens);
     }
+    let reads_added_tokens = !has_added_tokens && rules == Rules::Current;
+    let added_tokens = if reads_added_tokens { read_optional_object(&added_tokens_path)? } else { Value::Null };
+    let missing_tokens = find_missing_tokens(&definition, &settings, &added_tokens, special_tokens.get("eos_token"));
 
     let generation = if generation_path.exists() { read_optional_object(&generation_path)? } else { model };
     let stop_tokens = &generation["eos_token_id"];
@@ -91,7 +117,7 @@ pub(crate) fn read_tokenizer_files(path: &Path, rules: Rules) -> Result<Tokenize
         split_special_tokens: settings["split_special_tokens"] == true && rules == Rules::Current,
     };
     let definition = if definition == original { text } else { definition.to_string() };
-    Ok(TokenizerFiles { definition, config, unknown_class })
+    Ok(TokenizerFiles { definition, config, unknown_class, missing_tokens })
 }
 
 /// Returns the tokenizer of the dataset to which `path` belongs, unless its directory has settings of its own.
@@ -138,9 +164,7 @@ fn register_added_tokens(definition: &mut Value, settings: &Value, special_token
         tokens.retain(|token| token["content"] != text);
         tokens.push(create_token(id, text, flags));
     }
-    let lists = ["additional_special_tokens", "extra_special_tokens"].map(|key| settings[key].as_array());
-    let unnamed_tokens = lists.into_iter().flatten().flatten().filter_map(get_token_text);
-    for text in special_tokens.values().map(String::as_str).chain(unnamed_tokens) {
+    for text in special_tokens.values().map(String::as_str).chain(list_unnamed_tokens(settings)) {
         // A token outside the vocabulary has no embedding.
         if let Some(id) = definition["model"]["vocab"][text].as_u64()
             && tokens.iter().all(|token| token["content"] != text)
@@ -152,6 +176,32 @@ fn register_added_tokens(definition: &mut Value, settings: &Value, special_token
         tokens.sort_by_key(|token| token["id"].as_u64());
         definition["added_tokens"] = tokens.into();
     }
+}
+
+fn list_unnamed_tokens(settings: &Value) -> impl Iterator<Item = &str> {
+    let lists = ["additional_special_tokens", "extra_special_tokens"].map(|key| settings[key].as_array());
+    lists.into_iter().flatten().flatten().filter_map(get_token_text)
+}
+
+/// Returns the declared tokens that are not added tokens of `definition`. `added_tokens` is `added_tokens.json`. Of a
+/// class's default tokens only `eos_token` counts, because no other is inserted into every document.
+fn find_missing_tokens(
+    definition: &Value,
+    settings: &Value,
+    added_tokens: &Value,
+    eos_token: Option<&String>,
+) -> BTreeSet<String> {
+    let tokens = definition["added_tokens"].as_array().into_iter().flatten();
+    let known_tokens = BTreeSet::from_iter(tokens.filter_map(get_token_text));
+    let extra_tokens = list_entries(&settings["extra_special_tokens"]).map(|(_, token)| token);
+    let named_tokens = SPECIAL_TOKEN_NAMES.iter().map(|name| &settings[name]).chain(extra_tokens);
+    named_tokens
+        .filter_map(get_token_text)
+        .chain(list_unnamed_tokens(settings))
+        .chain(list_entries(added_tokens).map(|(text, _)| text).chain(eos_token).map(String::as_str))
+        .filter(|text| !text.is_empty() && !known_tokens.contains(text))
+        .map(str::to_owned)
+        .collect()
 }
 
 fn get_token_text(token: &Value) -> Option<&str> {
