@@ -7,3 +7,4 @@
   earlier protocol version has no such field, so its limit remains unknown.
 - **Test:** `test_proposal_cannot_exceed_the_context_limit` and
   `test_genesis_of_an_earlier_protocol_version_has_no_new_setting` in `test_import_options.py`.
+  The expected failure `test_known_issue_earlier_run_refuses_a_context_above_the_limit` shows the remainder.

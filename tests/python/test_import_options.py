@@ -61,16 +61,18 @@ def test_model_settings_are_applied_or_refused() -> None:
 def test_resumption_refuses_another_model_or_context() -> None:
     command = ["local", "--data-dir=data", "--stages=2", "--replicas=2", "--time-limit=1s"]
     run_command(*command, "--import=model")
-    for name in ["copy", "weights", "shape", "template"]:
+    for name in ["copy", "weights", "shape", "template", "map"]:
         shutil.copytree("model", name)
     save_model(Path("weights"), vocab_size=400, max_position_embeddings=100, initializer_range=0.1)
     update_json(Path("shape/config.json"), rms_norm_eps=0.1)
     update_json(Path("template/tokenizer_config.json"), chat_template="a")
+    update_json(Path("map/special_tokens_map.json"), eos_token="<pad>")
     Path("run.toml").write_text("model.sequence_length = 50")
     for option, expected_error in [
         ("--import=weights", "in its weights"),
         ("--import=shape", "in its shape"),
         ("--import=template", "in tokenizer_config.json"),
+        ("--import=map", "in special_tokens_map.json"),
         ("--import=missing", "invalid --import"),
         ("--config=run.toml", "model.sequence_length is 100, not 50"),
     ]:
@@ -103,3 +105,37 @@ def test_node_refuses_an_import_that_its_genesis_lacks() -> None:
     options = ["--data-dir=node", "--key=0.key", "--genesis=genesis.json", "--dataset=dataset", "--import=stages"]
     result = try_command("node", *options, timeout_seconds=20)
     assert (result.returncode, "no imported_digests" in result.stderr) == (2, True)
+
+
+def test_export_replaces_no_snapshot_checkpoint_or_imported_stage(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, 0, "--import", "model", "--context-length=32") as cluster:
+        run_command("propose", "checkpoint", "--data-dir", cluster.directory)
+        node_directory = cluster.directory / "node-000"
+        cluster.wait_until("a checkpoint", lambda: list(node_directory.glob("state/checkpoint-*.archive")))
+    Path("link").symlink_to(next(node_directory.glob("state/stage-*.safetensors")))
+    for pattern in ["node-000/state/stage-*.safetensors", "node-000/state/checkpoint-*.archive", "import/stage-1.*"]:
+        path = next(cluster.directory.glob(pattern))
+        contents = path.read_bytes()
+        result = try_command("export-stage", "--data-dir", node_directory, "--output", path)
+        assert "is not an exported stage" in result.stderr, pattern
+        assert path.read_bytes() == contents
+    assert try_command("export-stage", "--data-dir", node_directory, "--output=link").returncode == 1
+    for _ in range(2):
+        run_command("export-stage", "--data-dir", node_directory, "--output=stage.safetensors")
+
+
+def test_import_refuses_a_declared_token_that_its_tokenizer_lacks() -> None:
+    update_json(Path("model/added_tokens.json"), **{"<|im_start|>": 399})
+    assert 'lacks ["<|im_start|>"]' in try_command("import", "model", "--stages=2", "--output=stages").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a genesis below protocol 34 lacks the limit")
+def test_known_issue_earlier_run_refuses_a_context_above_the_limit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SHAPESHIFT_MAX_PROTOCOL_VERSION", "33")
+    with run_cluster(tmp_path, 0, "--import", "model", "--context-length=32") as cluster:
+        result = try_command("propose", "configure", "--data-dir", cluster.directory, "model.sequence_length=128")
+    if result.returncode == 0:
+        pytest.fail("model.sequence_length=128 was accepted, but max_position_embeddings is 100")
+    assert "max_position_embeddings (100)" in result.stderr

@@ -67,10 +67,20 @@ async fn confirm_position(directory: &Path, position: Position) -> anyhow::Resul
     Ok(ledger.get_saved_position() >= Some(position) && confirm_ledger(directory, &ledger).await?.0)
 }
 
-/// Returns whether `path` is a safetensors file whose metadata has a step and an epoch.
+/// Returns whether `path` is a safetensors file whose metadata has a step and an epoch. The files of nodes and
+/// imports have the same format, so their names exclude them.
 fn is_stage_export(path: &Path) -> std::io::Result<bool> {
     let (mut file, mut header_length) = (BufReader::new(File::open(path)?), [0; 8]);
     file.read_exact(&mut header_length)?;
     let header: serde_json::Value = serde_json::from_reader(file.take(u64::from_le_bytes(header_length)))?;
-    Ok(["format_version", "step", "epoch"].iter().all(|key| header["__metadata__"].get(key).is_some()))
+    let metadata = &header["__metadata__"];
+    let path = path.canonicalize()?;
+    let name = path.file_stem().unwrap_or_default().to_string_lossy();
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    let is_reserved = match Vec::from_iter(name.split('-'))[..] {
+        [.., "stage", step, epoch, digest] => is_number(step) && is_number(epoch) && hex::decode(digest).is_ok(),
+        ["stage", stage_index] => is_number(stage_index) && metadata["step"] == "0" && metadata["epoch"] == "0",
+        _ => false,
+    };
+    Ok(!is_reserved && ["format_version", "step", "epoch"].iter().all(|key| metadata.get(key).is_some()))
 }
